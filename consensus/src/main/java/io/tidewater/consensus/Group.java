@@ -1,0 +1,53 @@
+package io.tidewater.consensus;
+
+import java.util.List;
+
+/** One replica of one Raft group, as its {@link Machine} and the control plane use it. */
+public interface Group {
+  /**
+   * Between {@link Machine#startedLeading} and {@link Machine#stoppedLeading}, unless handing over.
+   */
+  boolean canPropose();
+
+  /**
+   * Appends an entry and returns its index. It needs {@link #canPropose}. If the machine applies
+   * that index before it stops leading, it is this entry, and a majority followed this leader after
+   * the call.
+   */
+  long propose(byte[] data);
+
+  /** Bulk proposals should wait: too much is uncommitted, or the log is short of space. */
+  boolean isCongested();
+
+  /** The best that a majority of voters has. A silent voter counts as {@code RECLAIMING}. */
+  Room majorityRoom();
+
+  /** The leader as far as is known, or 0. */
+  int leader();
+
+  long term();
+
+  /** The latest voters that this replica knows to be committed. */
+  List<Integer> voters();
+
+  /** The last applied place. During {@link Machine#apply} that is the entry being applied. */
+  Checkpoint applied();
+
+  /** The place of an applied index that is not below the last checkpoint. */
+  Checkpoint checkpointAt(long index);
+
+  /** The machine no longer needs entries up to this index. It may say so unasked. */
+  void checkpointed(long index);
+
+  /** The machine now durably holds the state of this place. Ignored if it is applied already. */
+  void install(Checkpoint checkpoint);
+
+  /**
+   * While it leads, this replica works toward these voters through learners, one change at a time,
+   * and hands over to the preferred leader once that one is steadily caught up. 0 prefers none.
+   */
+  void aimFor(List<Integer> voters, int preferredLeader);
+
+  /** Empty when the replica is caught up and has a leader; else for whom it waits and why. */
+  String trouble();
+}

@@ -1,0 +1,42 @@
+package io.tidewater.platform;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+
+/** Runs whatever may wait for the disk away from the state machines. */
+public interface Background {
+  /** Work in one pool never waits for work in another. */
+  enum Pool {
+    /** One task at a time, in order. */
+    WAL,
+    /** Short index reads on the path of an enqueue. Tasks may overlap. */
+    LOOKUP,
+    /** Reads of payloads and index ranges. Tasks may overlap. */
+    READ,
+    /** Spilling, compaction and scrubbing. Tasks may overlap. */
+    MAINTENANCE
+  }
+
+  /** Work that touches nothing which the state machines change meanwhile. */
+  interface Task<T> {
+    T run() throws IOException;
+  }
+
+  /**
+   * Later calls one of the two consumers on the state-machine thread. An unchecked exception, in
+   * the task or in a consumer, stops the node.
+   */
+  <T> void run(Pool pool, Task<T> task, Consumer<T> done, Consumer<IOException> failed);
+
+  /** For work whose failure stops the node. */
+  default <T> void run(Pool pool, Task<T> task, Consumer<T> done) {
+    run(
+        pool,
+        task,
+        done,
+        failure -> {
+          throw new UncheckedIOException(failure);
+        });
+  }
+}

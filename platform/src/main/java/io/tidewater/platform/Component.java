@@ -1,0 +1,13 @@
+package io.tidewater.platform;
+
+/** A state machine as its node drives it, beside the messages that it is handed. */
+public interface Component {
+  /** How often {@link #tick} is called. */
+  long TICK_MILLIS = 10;
+
+  /** Acts on the passing of time. It must be nearly free when idle. */
+  void tick();
+
+  /** Follows each batch of events: sends and writes what they gave rise to, together. */
+  void flush();
+}

@@ -1,0 +1,34 @@
+package io.tidewater.platform;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A node's data directory, with names such as {@code spill/12}. Thread-safe and blocking: call it
+ * at start-up or from {@link Background} tasks. Any write may throw {@link DiskFullException}.
+ */
+public interface Disk {
+  /** Opens a file for reading and writing, creating it and its folder if need be. */
+  DiskFile open(String name) throws IOException;
+
+  /** The names of a folder's files, without the folder, sorted; empty if it does not exist. */
+  List<String> list(String folder) throws IOException;
+
+  /** Does nothing if the file does not exist. */
+  void delete(String name) throws IOException;
+
+  /** Atomically, replacing any file of the new name. */
+  void rename(String from, String to) throws IOException;
+
+  /** Makes the folder's creations, renames and deletions durable. */
+  void syncFolder(String folder) throws IOException;
+
+  /** What the file system can still take. */
+  long usableBytes() throws IOException;
+
+  /**
+   * A small file in memory, outside the data directory, that outlives the process but not a reboot.
+   * It is empty after one.
+   */
+  DiskFile openBootFile() throws IOException;
+}

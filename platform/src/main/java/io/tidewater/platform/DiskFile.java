@@ -1,0 +1,19 @@
+package io.tidewater.platform;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** An open file. Thread-safe and blocking. */
+public interface DiskFile extends Closeable {
+  /** Writes all that remains in the buffer. */
+  void write(long position, ByteBuffer bytes) throws IOException;
+
+  /** Fills the buffer, or stops at the file's end. */
+  void read(long position, ByteBuffer into) throws IOException;
+
+  /** Makes earlier writes durable. After a failure nothing is known of them. */
+  void sync() throws IOException;
+
+  long size() throws IOException;
+}

@@ -1,0 +1,14 @@
+package io.tidewater.protocol;
+
+/** Time as a state machine is handed it. */
+public interface Clock {
+  /** Milliseconds since 1970, for due times and recorded deadlines. It may jump. */
+  long wallMillis();
+
+  /** Nanoseconds from an arbitrary origin, for timeouts. It never goes back. */
+  long monotonicNanos();
+
+  default long monotonicMillis() {
+    return monotonicNanos() / 1_000_000;
+  }
+}

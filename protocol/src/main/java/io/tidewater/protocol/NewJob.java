@@ -1,0 +1,16 @@
+package io.tidewater.protocol;
+
+import java.util.Map;
+
+/**
+ * A job as a producer submits it. It falls due at the later of {@code delayMillis} after its
+ * arrival and {@code dueAtMillis}; zero leaves either out.
+ */
+public record NewJob(
+    String id,
+    String queue,
+    String type,
+    long delayMillis,
+    long dueAtMillis,
+    Map<String, String> headers,
+    byte[] payload) {}

@@ -1,0 +1,43 @@
+package io.tidewater.protocol;
+
+import java.util.List;
+import java.util.Objects;
+
+/** A type's policy with every default filled in. Zero for a rate, limit or quota means none. */
+public record PolicyInForce(
+    List<Long> retryMillis,
+    long leaseMillis,
+    long maxRunMillis,
+    long rememberMillis,
+    double ratePerSecond,
+    int concurrency,
+    double weight,
+    boolean paused,
+    long queueQuotaBytes) {
+  /** From a second to twelve hours: about 27 hours in all. */
+  private static final List<Long> DEFAULT_RETRY_MILLIS =
+      List.of(
+          1_000L,
+          5_000L,
+          30_000L,
+          120_000L,
+          600_000L,
+          1_800_000L,
+          3_600_000L,
+          10_800_000L,
+          36_000_000L,
+          43_200_000L);
+
+  public static PolicyInForce of(Policy policy) {
+    return new PolicyInForce(
+        Objects.requireNonNullElse(policy.retryMillis(), DEFAULT_RETRY_MILLIS),
+        Objects.requireNonNullElse(policy.leaseMillis(), 30_000L),
+        Objects.requireNonNullElse(policy.maxRunMillis(), 43_200_000L),
+        Objects.requireNonNullElse(policy.rememberMillis(), 0L),
+        Objects.requireNonNullElse(policy.ratePerSecond(), 0.0),
+        Objects.requireNonNullElse(policy.concurrency(), 0),
+        Objects.requireNonNullElse(policy.weight(), 1.0),
+        Objects.requireNonNullElse(policy.paused(), false),
+        Objects.requireNonNullElse(policy.queueQuotaBytes(), 0L));
+  }
+}

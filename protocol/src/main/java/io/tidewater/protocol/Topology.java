@@ -1,0 +1,81 @@
+package io.tidewater.protocol;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Look-ups on one version of the cluster map. Immutable. */
+public final class Topology {
+  private final ClusterMap map;
+  private final Map<Integer, ClusterMap.Member> members = new HashMap<>();
+  private final Map<Integer, ClusterMap.Shard> shardsById = new HashMap<>();
+  private final TreeMap<Long, ClusterMap.Shard> shardsByHash = new TreeMap<>();
+
+  public Topology(ClusterMap map) {
+    this.map = map;
+    map.members().forEach(member -> members.put(member.id(), member));
+    for (ClusterMap.Shard shard : map.shards()) {
+      shardsById.put(shard.id(), shard);
+      shardsByHash.put(shard.firstHash(), shard);
+    }
+  }
+
+  public ClusterMap map() {
+    return map;
+  }
+
+  public ClusterMap.@Nullable Member member(int id) {
+    return members.get(id);
+  }
+
+  public ClusterMap.@Nullable Shard shard(int id) {
+    return shardsById.get(id);
+  }
+
+  /** Null only while the cluster is being founded. */
+  public ClusterMap.@Nullable Shard shardOf(long hash) {
+    Map.Entry<Long, ClusterMap.Shard> entry = shardsByHash.floorEntry(hash);
+    return entry == null || hash > entry.getValue().lastHash() ? null : entry.getValue();
+  }
+
+  public PolicyInForce policyOf(String queue, String type) {
+    Policy own = map.policies().getOrDefault(new TypeName(queue, type), Policy.EMPTY);
+    Policy shared = map.policies().getOrDefault(new TypeName(queue, TypeName.ANY), Policy.EMPTY);
+    return PolicyInForce.of(own.over(shared));
+  }
+
+  public int widthOf(String queue) {
+    return map.queueWidths().getOrDefault(queue, 1);
+  }
+
+  /**
+   * The queue's dispatchers in the order in which a shard or worker should try them: its own among
+   * the active ones, then the standbys. Callers cache this, as it sorts every dispatch node.
+   *
+   * @param spread the shard's ID, or any number that a worker keeps
+   */
+  public List<Integer> dispatchersOf(String queue, int spread) {
+    long queueHash = JobKey.hashOf(queue);
+    List<Integer> ranked =
+        map.members().stream()
+            .filter(ClusterMap.Member::dispatch)
+            .map(ClusterMap.Member::id)
+            .sorted(
+                Comparator.comparingLong(id -> Hashing.xxh3_64().hashLongLongToLong(queueHash, id)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    int width = Math.min(widthOf(queue), ranked.size());
+    if (width > 1) {
+      List<Integer> active = new ArrayList<>(ranked.subList(0, width));
+      ranked.subList(0, width).clear();
+      ranked.add(0, active.remove(/* index */ Math.floorMod(spread, width)));
+      ranked.addAll(Math.min(2, ranked.size()), active);
+    }
+    return ranked;
+  }
+}

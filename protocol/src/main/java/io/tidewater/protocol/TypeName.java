@@ -1,0 +1,12 @@
+package io.tidewater.protocol;
+
+/** A type within its queue. In a policy's name, the type {@code *} is the queue's default. */
+public record TypeName(String queue, String type) implements Comparable<TypeName> {
+  public static final String ANY = "*";
+
+  @Override
+  public int compareTo(TypeName other) {
+    int byQueue = queue.compareTo(other.queue);
+    return byQueue != 0 ? byQueue : type.compareTo(other.type);
+  }
+}

@@ -1,0 +1,12 @@
+package io.tidewater.protocol.message;
+
+/** One end of a connection between a client and a node. */
+public interface Link {
+  /** Never blocks. Messages arrive in order until the connection ends; later ones are dropped. */
+  void send(Message message);
+
+  /** Also runs {@code gone}, on the caller's thread, once the message holds no more memory here. */
+  void send(Message message, Runnable gone);
+
+  void close();
+}

@@ -1,0 +1,21 @@
+package io.tidewater.protocol.message;
+
+/**
+ * Anything that travels in a frame. Tags by family: 1 to 9 handshake, 10 to 29 {@link ShardRequest}
+ * and replies, 30 to 49 {@link WorkerRequest} and replies, 50 to 99 control, 100 to 119 {@link
+ * RelayMessage}, 120 to 159 consensus, 160 to 179 log, 180 to 199 between dispatchers. A message is
+ * never changed once sent, since another thread encodes it.
+ */
+public interface Message {
+  /** Between two nodes each class has its own connection, so that none waits behind another. */
+  enum Traffic {
+    URGENT,
+    REPLICATION,
+    RELAY,
+    BULK
+  }
+
+  default Traffic traffic() {
+    return Traffic.URGENT;
+  }
+}

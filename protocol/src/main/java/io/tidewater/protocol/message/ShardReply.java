@@ -1,0 +1,21 @@
+package io.tidewater.protocol.message;
+
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+
+/** What a shard's leader answers, always after a majority has confirmed it. */
+public sealed interface ShardReply extends Reply {
+  @Tag(20)
+  record Enqueued(long requestId, List<EnqueueResult> results) implements ShardReply {}
+
+  /**
+   * Jobs that were found or changed.
+   *
+   * @param jobs left empty by sweeps other than {@code LIST_DEAD}
+   * @param cursor empty once the shard has no more
+   */
+  @Tag(21)
+  record Page(long requestId, int count, List<JobView> jobs, byte[] cursor) implements ShardReply {}
+}

@@ -1,0 +1,81 @@
+package io.tidewater.protocol.message;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+
+/** What a client asks of a shard's leader. */
+public sealed interface ShardRequest extends Request {
+  int shard();
+
+  /**
+   * Answered by {@link ShardReply.Enqueued}. A sender is a random number for each client, which
+   * numbers its jobs upward from 1 and keeps a job's serial when it resends it.
+   *
+   * @param floor the sender's lowest serial that still awaits an answer
+   */
+  @Tag(12)
+  record Enqueue(
+      long requestId, int shard, long sender, long floor, long[] serials, List<NewJob> jobs)
+      implements ShardRequest {
+    public Enqueue {
+      if (serials.length != jobs.size()) {
+        throw new IllegalArgumentException("each job needs one serial");
+      }
+    }
+  }
+
+  /**
+   * Outcomes whose dispatcher is gone or answered {@code ELSEWHERE}. Answered by {@link
+   * WorkerReply.Settled}.
+   *
+   * @param resent whether an earlier try had an unknown result, and so may have taken effect
+   */
+  @Tag(13)
+  record Settle(long requestId, int shard, boolean resent, List<Outcome> outcomes)
+      implements ShardRequest {}
+
+  /**
+   * Answered by {@link ShardReply.Page}: the unfinished job with this ID, else its latest dead one.
+   */
+  @Tag(14)
+  record Lookup(long requestId, int shard, String id) implements ShardRequest {}
+
+  /** Answered by {@link ShardReply.Page} with the unfinished job that was removed, if any. */
+  @Tag(15)
+  record Cancel(long requestId, int shard, String id) implements ShardRequest {}
+
+  /**
+   * One bounded step of an operation on many jobs, answered by {@link ShardReply.Page}. The caller
+   * repeats it with the returned cursor, so it sets the pace and can stop.
+   *
+   * @param cursor empty at first
+   */
+  @Tag(16)
+  record Sweep(
+      long requestId,
+      int shard,
+      Operation operation,
+      Selection selection,
+      boolean dryRun,
+      int limit,
+      byte[] cursor)
+      implements ShardRequest {}
+
+  /** {@code PURGE} and {@code RETRY_NOW} apply to unfinished jobs, the others to dead ones. */
+  enum Operation {
+    LIST_DEAD,
+    REDRIVE,
+    DELETE_DEAD,
+    PURGE,
+    RETRY_NOW
+  }
+
+  /**
+   * Jobs by key or, with no keys, by name and time. An empty queue or type matches all. The time is
+   * that of death for a dead job and of enqueue for any other, from inclusive and to exclusive.
+   */
+  record Selection(String queue, String type, long fromMillis, long toMillis, List<JobKey> keys) {}
+}

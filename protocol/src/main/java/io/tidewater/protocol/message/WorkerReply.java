@@ -1,0 +1,19 @@
+package io.tidewater.protocol.message;
+
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+
+/** What a dispatcher sends to a worker. */
+public sealed interface WorkerReply extends Reply {
+  /** {@code requestId} is that of the poll, or the subscription's number. */
+  @Tag(40)
+  record Deliveries(long requestId, List<Delivery> jobs) implements WorkerReply {}
+
+  @Tag(41)
+  record Settled(long requestId, List<Outcome.Status> results) implements WorkerReply {}
+
+  record Delivery(LeaseToken lease, Job job, long leaseMillis, long maxRunMillis) {}
+}

@@ -1,0 +1,43 @@
+package io.tidewater.protocol.message;
+
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+
+/**
+ * What a worker sends to a dispatcher. Empty {@code types} means all, and a {@code leaseMillis} of
+ * 0 means the policy's. Leases outlive the connection.
+ */
+public sealed interface WorkerRequest extends Message {
+  /**
+   * Asks for a stream of {@link WorkerReply.Deliveries}, with at most {@code slots} leases open at
+   * once. An outcome other than {@code EXTEND} frees its slot on arrival. Sending it again changes
+   * the slots; zero ends the subscription, which an empty delivery then confirms.
+   *
+   * @param busy leases from an earlier connection that still occupy slots
+   */
+  @Tag(30)
+  record Subscribe(
+      long subscription,
+      String queue,
+      List<String> types,
+      int slots,
+      long leaseMillis,
+      List<LeaseToken> busy)
+      implements WorkerRequest {}
+
+  /** Asks for one {@link WorkerReply.Deliveries}: when there is a job, or empty after the wait. */
+  @Tag(31)
+  record Poll(
+      long requestId, String queue, List<String> types, int max, long waitMillis, long leaseMillis)
+      implements WorkerRequest, Request {}
+
+  /** Ends a poll's wait now. */
+  @Tag(32)
+  record EndPoll(long poll) implements WorkerRequest {}
+
+  /** Answered by {@link WorkerReply.Settled}, once every outcome is durable or decided. */
+  @Tag(33)
+  record Report(long requestId, List<Outcome> outcomes) implements WorkerRequest, Request {}
+}
