@@ -1,9 +1,14 @@
 package io.tidewater.protocol;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Settings for one type, or a queue's default for its types. Null inherits. */
+/**
+ * Settings for one type, or a queue's default for its types. Null inherits.
+ *
+ * @param labels text that nodes keep but never act on, such as an SQS queue's attributes
+ */
 public record Policy(
     @Nullable List<Long> retryMillis,
     @Nullable Long leaseMillis,
@@ -13,9 +18,34 @@ public record Policy(
     @Nullable Integer concurrency,
     @Nullable Double weight,
     @Nullable Boolean paused,
-    @Nullable Long queueQuotaBytes) {
+    @Nullable Long queueQuotaBytes,
+    @Nullable Map<String, String> labels) {
   public static final Policy EMPTY =
       new Policy(null, null, null, null, null, null, null, null, null);
+
+  /** A policy with no labels. */
+  public Policy(
+      @Nullable List<Long> retryMillis,
+      @Nullable Long leaseMillis,
+      @Nullable Long maxRunMillis,
+      @Nullable Long rememberMillis,
+      @Nullable Double ratePerSecond,
+      @Nullable Integer concurrency,
+      @Nullable Double weight,
+      @Nullable Boolean paused,
+      @Nullable Long queueQuotaBytes) {
+    this(
+        retryMillis,
+        leaseMillis,
+        maxRunMillis,
+        rememberMillis,
+        ratePerSecond,
+        concurrency,
+        weight,
+        paused,
+        queueQuotaBytes,
+        null);
+  }
 
   /** This policy, with its gaps filled from another. */
   public Policy over(Policy base) {
@@ -28,6 +58,7 @@ public record Policy(
         concurrency != null ? concurrency : base.concurrency,
         weight != null ? weight : base.weight,
         paused != null ? paused : base.paused,
-        queueQuotaBytes != null ? queueQuotaBytes : base.queueQuotaBytes);
+        queueQuotaBytes != null ? queueQuotaBytes : base.queueQuotaBytes,
+        labels != null ? labels : base.labels);
   }
 }
