@@ -7,8 +7,14 @@ import java.util.Map;
  * What the control group has decided. Everyone caches it; {@link Topology} answers questions on it.
  *
  * @param copies how many voters a shard needs before it takes its first job
+ * @param members in order of ID
+ * @param controlNodes every node with a replica of the control group
  * @param shards in order of their hash ranges
  * @param queueWidths how many dispatchers share a queue, where that is more than one
+ * @param forming groups that own no hashes yet: the first shards, and the children of splits
+ * @param controlLeaving those of {@code controlNodes} that are on their way out of the group
+ * @param foundingNodes how many log nodes must join before the first shards are founded
+ * @param removed former members, whose IDs are never used again
  */
 public record ClusterMap(
     long clusterId,
@@ -19,13 +25,110 @@ public record ClusterMap(
     List<Integer> controlNodes,
     List<Shard> shards,
     Map<TypeName, Policy> policies,
-    Map<String, Integer> queueWidths) {
+    Map<String, Integer> queueWidths,
+    List<Forming> forming,
+    List<Split> splits,
+    List<Integer> controlLeaving,
+    int foundingNodes,
+    List<Integer> removed) {
+  /** What a node knows before it has joined a cluster. */
+  public static final ClusterMap NONE =
+      new ClusterMap(0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of());
 
-  /** A node. IDs start at 1; {@code address} is the native {@code host:port}. */
+  /** A map in which nothing is under way. */
+  public ClusterMap(
+      long clusterId,
+      long version,
+      int formatVersion,
+      int copies,
+      List<Member> members,
+      List<Integer> controlNodes,
+      List<Shard> shards,
+      Map<TypeName, Policy> policies,
+      Map<String, Integer> queueWidths) {
+    this(
+        clusterId,
+        version,
+        formatVersion,
+        copies,
+        members,
+        controlNodes,
+        shards,
+        policies,
+        queueWidths,
+        List.of(),
+        List.of(),
+        List.of(),
+        0,
+        List.of());
+  }
+
+  /** What an operator wants of a member. */
+  public enum Duty {
+    ACTIVE,
+    /** It gives up its replicas, leaderships and queues, as far as others can take them. */
+    DRAINING,
+    /** It is drained, and then leaves the cluster. */
+    REMOVING
+  }
+
+  /**
+   * A node. IDs start at 1; {@code address} is the native {@code host:port}.
+   *
+   * @param down it has been silent for so long that others take over its work
+   */
   public record Member(
-      int id, String address, String http, String zone, boolean log, boolean dispatch) {}
+      int id,
+      String address,
+      String http,
+      String zone,
+      boolean log,
+      boolean dispatch,
+      Duty duty,
+      boolean down) {
+    public Member(int id, String address, String http, String zone, boolean log, boolean dispatch) {
+      this(id, address, http, zone, log, dispatch, Duty.ACTIVE, false);
+    }
 
-  /** A shard owns the hashes from {@code firstHash} to {@code lastHash}. IDs start at 1. */
+    public Member with(Duty newDuty, boolean isDown) {
+      return new Member(id, address, http, zone, log, dispatch, newDuty, isDown);
+    }
+
+    public boolean takesWork() {
+      return duty == Duty.ACTIVE && !down;
+    }
+  }
+
+  /**
+   * A shard owns the hashes from {@code firstHash} to {@code lastHash}. IDs start at 1.
+   *
+   * @param replicas every node that has a replica or is getting one
+   * @param leaving those of {@code replicas} that are on their way out of the group
+   */
   public record Shard(
-      int id, long firstHash, long lastHash, List<Integer> replicas, int preferredLeader) {}
+      int id,
+      long firstHash,
+      long lastHash,
+      List<Integer> replicas,
+      int preferredLeader,
+      List<Integer> leaving) {
+    public Shard(
+        int id, long firstHash, long lastHash, List<Integer> replicas, int preferredLeader) {
+      this(id, firstHash, lastHash, replicas, preferredLeader, List.of());
+    }
+
+    /** The voters that the group is to have. */
+    public List<Integer> target() {
+      return replicas.stream().filter(node -> !leaving.contains(node)).toList();
+    }
+  }
+
+  /**
+   * A group with the range that it is to own. Only the life of its preferred leader that is named
+   * by {@code founderBoot} may found it, so it is founded at most once.
+   */
+  public record Forming(Shard shard, long founderBoot) {}
+
+  /** The child, listed in {@code forming}, is taking over the upper part of its parent's range. */
+  public record Split(int parent, int child, long firstHash, long lastHash) {}
 }

@@ -16,6 +16,7 @@ public final class Topology {
   private final Map<Integer, ClusterMap.Member> members = new HashMap<>();
   private final Map<Integer, ClusterMap.Shard> shardsById = new HashMap<>();
   private final TreeMap<Long, ClusterMap.Shard> shardsByHash = new TreeMap<>();
+  private final List<Integer> dispatchers;
 
   public Topology(ClusterMap map) {
     this.map = map;
@@ -24,6 +25,15 @@ public final class Topology {
       shardsById.put(shard.id(), shard);
       shardsByHash.put(shard.firstHash(), shard);
     }
+    map.forming().forEach(forming -> shardsById.put(forming.shard().id(), forming.shard()));
+    List<ClusterMap.Member> able =
+        map.members().stream().filter(ClusterMap.Member::dispatch).toList();
+    boolean anyWilling = able.stream().anyMatch(ClusterMap.Member::takesWork);
+    dispatchers =
+        able.stream()
+            .filter(member -> member.takesWork() || !anyWilling)
+            .map(ClusterMap.Member::id)
+            .toList();
   }
 
   public ClusterMap map() {
@@ -34,6 +44,7 @@ public final class Topology {
     return members.get(id);
   }
 
+  /** Also finds a shard that is forming, and so owns no hashes yet. */
   public ClusterMap.@Nullable Shard shard(int id) {
     return shardsById.get(id);
   }
@@ -63,9 +74,7 @@ public final class Topology {
   public List<Integer> dispatchersOf(String queue, int spread) {
     long queueHash = JobKey.hashOf(queue);
     List<Integer> ranked =
-        map.members().stream()
-            .filter(ClusterMap.Member::dispatch)
-            .map(ClusterMap.Member::id)
+        dispatchers.stream()
             .sorted(
                 Comparator.comparingLong(id -> Hashing.xxh3_64().hashLongLongToLong(queueHash, id)))
             .collect(Collectors.toCollection(ArrayList::new));

@@ -1,0 +1,98 @@
+package io.tidewater.protocol;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The step from one version of the map to the next. Members, shards and policies are named only
+ * where they change; the small parts of the map come whole.
+ *
+ * @param version of the map that results
+ * @param shards new or changed; a shard that owns hashes never goes away
+ * @param policies new or changed; {@link Policy#EMPTY} deletes one
+ * @param removed members that leave for good
+ */
+public record MapDelta(
+    long clusterId,
+    long version,
+    int formatVersion,
+    int copies,
+    List<ClusterMap.Member> members,
+    List<Integer> controlNodes,
+    List<ClusterMap.Shard> shards,
+    Map<TypeName, Policy> policies,
+    Map<String, Integer> queueWidths,
+    List<ClusterMap.Forming> forming,
+    List<ClusterMap.Split> splits,
+    List<Integer> controlLeaving,
+    int foundingNodes,
+    List<Integer> removed) {
+  /** Applies the deltas in order, passing over any that is not the next step. */
+  public static ClusterMap applyAll(ClusterMap map, List<MapDelta> deltas) {
+    ClusterMap result = map;
+    for (MapDelta delta : deltas) {
+      if (delta.follows(result)) {
+        result = delta.applyTo(result);
+      }
+    }
+    return result;
+  }
+
+  public boolean follows(ClusterMap map) {
+    return version == map.version() + 1 && (map.version() == 0 || clusterId == map.clusterId());
+  }
+
+  public ClusterMap applyTo(ClusterMap map) {
+    return new ClusterMap(
+        clusterId,
+        version,
+        formatVersion,
+        copies,
+        membersAfter(map),
+        controlNodes,
+        shardsAfter(map),
+        policiesAfter(map),
+        queueWidths,
+        forming,
+        splits,
+        controlLeaving,
+        foundingNodes,
+        Stream.concat(map.removed().stream(), removed.stream()).toList());
+  }
+
+  private List<ClusterMap.Member> membersAfter(ClusterMap map) {
+    if (members.isEmpty() && removed.isEmpty()) {
+      return map.members();
+    }
+    Map<Integer, ClusterMap.Member> byId = new TreeMap<>();
+    map.members().forEach(member -> byId.put(member.id(), member));
+    members.forEach(member -> byId.put(member.id(), member));
+    removed.forEach(byId::remove);
+    return List.copyOf(byId.values());
+  }
+
+  private List<ClusterMap.Shard> shardsAfter(ClusterMap map) {
+    if (shards.isEmpty()) {
+      return map.shards();
+    }
+    // A shard's first hash never changes, since a split takes the upper part of its range.
+    Map<Long, ClusterMap.Shard> byHash = new TreeMap<>();
+    map.shards().forEach(shard -> byHash.put(shard.firstHash(), shard));
+    shards.forEach(shard -> byHash.put(shard.firstHash(), shard));
+    return List.copyOf(byHash.values());
+  }
+
+  private Map<TypeName, Policy> policiesAfter(ClusterMap map) {
+    if (policies.isEmpty()) {
+      return map.policies();
+    }
+    Map<TypeName, Policy> merged = new LinkedHashMap<>(map.policies());
+    merged.putAll(policies);
+    merged.values().removeIf(Policy.EMPTY::equals);
+    return Collections.unmodifiableMap(merged);
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidewater.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A merge into a policy: the fields in {@code clear} are unset, then those of {@code set} set. */
+public record PolicyChange(Policy set, List<Field> clear) {
+  public static final PolicyChange DELETE = new PolicyChange(Policy.EMPTY, List.of(Field.values()));
+
+  private static final int RETRIES_MAX = 1_000;
+
+  /** The fields of a {@link Policy}. */
+  public enum Field {
+    RETRY_MS,
+    LEASE_MS,
+    MAX_RUN_MS,
+    REMEMBER_MS,
+    RATE_PER_S,
+    CONCURRENCY,
+    WEIGHT,
+    PAUSED,
+    QUEUE_QUOTA_BYTES
+  }
+
+  public Policy applyTo(Policy old) {
+    return set.over(
+        new Policy(
+            clear.contains(Field.RETRY_MS) ? null : old.retryMillis(),
+            clear.contains(Field.LEASE_MS) ? null : old.leaseMillis(),
+            clear.contains(Field.MAX_RUN_MS) ? null : old.maxRunMillis(),
+            clear.contains(Field.REMEMBER_MS) ? null : old.rememberMillis(),
+            clear.contains(Field.RATE_PER_S) ? null : old.ratePerSecond(),
+            clear.contains(Field.CONCURRENCY) ? null : old.concurrency(),
+            clear.contains(Field.WEIGHT) ? null : old.weight(),
+            clear.contains(Field.PAUSED) ? null : old.paused(),
+            clear.contains(Field.QUEUE_QUOTA_BYTES) ? null : old.queueQuotaBytes()));
+  }
+
+  /** What is wrong with making this change to the named policy, naming the field, or null. */
+  public @Nullable String check(TypeName name) {
+    boolean wholeQueue = name.type().equals(TypeName.ANY);
+    List<Long> retries = Objects.requireNonNullElse(set.retryMillis(), List.of());
+    List<@Nullable String> problems = new ArrayList<>();
+    problems.add(Limits.checkName("queue", name.queue()));
+    problems.add(wholeQueue ? null : Limits.checkName("type", name.type()));
+    problems.add(checkRange("the length of retry_ms", retries.size(), 0, RETRIES_MAX));
+    for (long wait : retries.subList(0, Math.min(retries.size(), RETRIES_MAX))) {
+      problems.add(checkRange("each of retry_ms", wait, 0, Limits.DELAY_MILLIS_MAX));
+    }
+    problems.add(checkRange("lease_ms", set.leaseMillis(), 1, Limits.DELAY_MILLIS_MAX));
+    problems.add(checkRange("max_run_ms", set.maxRunMillis(), 1, Limits.DELAY_MILLIS_MAX));
+    problems.add(checkRange("remember_ms", set.rememberMillis(), 0, Limits.DELAY_MILLIS_MAX));
+    problems.add(checkPositive("rate_per_s", set.ratePerSecond()));
+    problems.add(checkRange("concurrency", set.concurrency(), 1, Integer.MAX_VALUE));
+    problems.add(checkPositive("weight", set.weight()));
+    problems.add(checkRange("queue_quota_bytes", set.queueQuotaBytes(), 1, Long.MAX_VALUE));
+    if (set.queueQuotaBytes() != null && !wholeQueue) {
+      problems.add("queue_quota_bytes belongs to a whole queue, so the type must be *");
+    }
+    problems.removeIf(Objects::isNull);
+    return problems.isEmpty() ? null : problems.get(0);
+  }
+
+  private static @Nullable String checkRange(
+      String field, @Nullable Number value, long min, long max) {
+    return value == null || (value.longValue() >= min && value.longValue() <= max)
+        ? null
+        : field + " must be from " + min + " to " + max + ", got " + value;
+  }
+
+  private static @Nullable String checkPositive(String field, @Nullable Double value) {
+    return value == null || (value >= 1e-6 && value <= 1e9)
+        ? null
+        : field + " must be from 0.000001 to 1000000000, got " + value;
+  }
+}

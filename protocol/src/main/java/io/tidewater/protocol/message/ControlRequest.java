@@ -1,0 +1,80 @@
+package io.tidewater.protocol.message;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+
+/**
+ * What a client asks about the cluster. Any node takes any of these and passes it on if need be. A
+ * {@link Refusal.Redirect} means that the control group did not answer in time: all but {@link
+ * Init} are safe to send again.
+ */
+public sealed interface ControlRequest extends Request {
+  /** A request that the control group's leader answers. */
+  sealed interface ForLeader extends ControlRequest {}
+
+  /**
+   * Answered from the node's cache by {@link ControlReply.MapUpdate}, or by a redirect if the node
+   * belongs to no cluster yet.
+   *
+   * @param knownVersion 0 for none
+   * @param waitMillis how long to wait, up to a minute, for a later version than that
+   */
+  @Tag(50)
+  record FetchMap(long requestId, long knownVersion, long waitMillis) implements ControlRequest {}
+
+  /**
+   * Founds a cluster, once, and is answered by {@link ControlReply.Done}. Jobs are taken a moment
+   * after enough nodes have joined. Refused as {@code already_initialized} if this node or one of
+   * its seeds knows a cluster, and as {@code seed_unreachable} if a seed does not answer.
+   *
+   * @param copies 3, 5, or 1 for development
+   * @param expectedNodes how many log nodes to wait for, if that is more than {@code copies}
+   */
+  @Tag(51)
+  record Init(long requestId, int copies, int expectedNodes) implements ControlRequest {}
+
+  /** Answered by {@link ControlReply.PolicyState}. {@link PolicyChange#DELETE} deletes. */
+  @Tag(52)
+  record ChangePolicy(long requestId, TypeName name, PolicyChange change) implements ForLeader {}
+
+  /**
+   * Answered by {@link ControlReply.PolicyState}, from the node's cache if the control group is
+   * down. The map lists every policy.
+   */
+  @Tag(53)
+  record GetPolicy(long requestId, TypeName name) implements ForLeader {}
+
+  /** Answered by {@link ControlReply.Stats}. It does not need the control group. */
+  @Tag(54)
+  record GetStats(long requestId, boolean wholeCluster, boolean withTypes)
+      implements ControlRequest {}
+
+  /** Answered by {@link ControlReply.Nodes}. */
+  @Tag(55)
+  record ListNodes(long requestId) implements ForLeader {}
+
+  /**
+   * Drains or removes a node, or calls that off. Answered by {@link ControlReply.Done} once it is
+   * recorded; {@link ListNodes} shows the progress.
+   */
+  @Tag(56)
+  record SetDuty(long requestId, int node, ClusterMap.Duty duty) implements ForLeader {}
+
+  /** Answered by {@link ControlReply.StopVerdict}: may these nodes stop together? */
+  @Tag(57)
+  record OkToStop(long requestId, List<Integer> nodes) implements ControlRequest {}
+
+  /**
+   * Lets a shard's replicas (0 is the control group) stop waiting for a peer, at the risk of losing
+   * what only that peer has. Answered by {@link ControlReply.Done}.
+   */
+  @Tag(58)
+  record AcceptRisk(long requestId, int shard) implements ControlRequest {}
+
+  /** Answered by {@link ControlReply.Done}. Refused unless every member can read that format. */
+  @Tag(59)
+  record RaiseFormat(long requestId, int formatVersion) implements ForLeader {}
+}
