@@ -1,0 +1,256 @@
+package io.tidewater.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.transport.TransportException.Kind;
+import java.net.SocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One end of a connection. Its public methods are safe on any thread. Messages sent before the
+ * handshake ends wait for it, and those sent close together cost one wake-up and one write.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures of I/O arrive as the channel's end.
+public final class Connection implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int HANDSHAKE_BYTES_MAX = 8 << 10;
+
+  private final EventLoop loop;
+  private final Settings settings;
+  private final Opening opening;
+  private final Outbound outbound;
+  private final Pulse pulse;
+  private final AtomicBoolean writeScheduled = new AtomicBoolean();
+  private final Runnable writeTask = this::write;
+  private volatile @Nullable Receiver receiver;
+  private volatile @Nullable Channel channel;
+  private volatile boolean open;
+  private volatile boolean ended;
+  private volatile boolean reading = true;
+  private volatile int frameBytesMax;
+  private volatile Handshake.@Nullable Welcome welcome;
+
+  Connection(EventLoop loop, Settings settings, Opening opening, @Nullable Receiver receiver) {
+    this.loop = loop;
+    this.settings = settings;
+    this.opening = opening;
+    this.receiver = receiver;
+    frameBytesMax = settings.frameBytesMax();
+    outbound =
+        new Outbound(
+            settings.codec(), gone -> Objects.requireNonNull(this.receiver).released(gone));
+    pulse = new Pulse(this, loop, settings);
+  }
+
+  @Override
+  public void send(Message message) {
+    outbound.add(message);
+    scheduleWrite();
+  }
+
+  /** {@code gone} runs by way of {@link Receiver#released}. */
+  @Override
+  public void send(Message message, Runnable gone) {
+    outbound.add(message, gone);
+    scheduleWrite();
+  }
+
+  /** Writes what the socket will take of the messages sent so far, and closes. */
+  @Override
+  public void close() {
+    onLoop(() -> {
+      write();
+      end(new TransportException(Kind.CLOSED, "this side closed the connection"));
+    });
+  }
+
+  /** While false nothing more is read, which holds the sender back. It is not taken for dead. */
+  public void setReading(boolean reading) {
+    if (this.reading != reading) {
+      this.reading = reading;
+      onLoop(this::applyReading);
+    }
+  }
+
+  /** Replaces {@link Settings#frameBytesMax} here, say to allow a client less than a peer. */
+  public void limitFrames(int bytesMax) {
+    frameBytesMax = bytesMax;
+  }
+
+  /** Bytes that are encoded and wait for room in the socket. */
+  public long unsentBytes() {
+    return outbound.unsentBytes();
+  }
+
+  /** Whether the handshake has succeeded and the connection has not ended. */
+  public boolean isOpen() {
+    return open;
+  }
+
+  /** The listening side's identity; null unless the handshake succeeded. */
+  public Handshake.@Nullable Welcome welcome() {
+    return welcome;
+  }
+
+  public @Nullable SocketAddress remoteAddress() {
+    Channel current = channel;
+    return current == null ? null : current.remoteAddress();
+  }
+
+  /** Null without TLS. It holds the other side's certificate, if that sent one. */
+  public @Nullable SSLSession tlsSession() {
+    Channel current = channel;
+    SslHandler tls = current == null ? null : current.pipeline().get(SslHandler.class);
+    return tls == null ? null : tls.engine().getSession();
+  }
+
+  void attach(Channel attached) {
+    channel = attached;
+    attached.pipeline().addLast(new Inbound(this, settings.codec(), pulse));
+    pulse.arm();
+    if (ended) {
+      attached.close();
+    }
+  }
+
+  void connected() {
+    Handshake first = opening.first();
+    if (first != null) {
+      writeHandshake(first);
+    }
+  }
+
+  void shake(Handshake handshake) throws TransportException {
+    if (handshake instanceof Handshake.Denied denied) {
+      end(new TransportException(denied.kind(), "the other side says: " + denied.message()));
+    } else if (open) {
+      throw new TransportException(Kind.MALFORMED, "the handshake was repeated");
+    } else {
+      opening.answer(this, handshake);
+    }
+  }
+
+  void welcome(Handshake.Welcome identity, Receiver accepted) {
+    receiver = accepted;
+    writeHandshake(identity);
+    opened(identity);
+  }
+
+  void opened(Handshake.Welcome identity) {
+    welcome = identity;
+    open = true;
+    applyReading();
+    Objects.requireNonNull(receiver).opened(this);
+    write();
+  }
+
+  void deliver(List<Message> messages, int bytes) {
+    Objects.requireNonNull(receiver).received(this, messages, bytes);
+  }
+
+  void beat() {
+    Channel current = Objects.requireNonNull(channel);
+    if (outbound.unsentBytes() == 0 && current.isWritable()) {
+      ByteBuf out = current.alloc().directBuffer(Frames.HEADER_BYTES + 1);
+      Frames.end(out, Frames.begin(out, Frames.BEAT));
+      current.writeAndFlush(out);
+    }
+  }
+
+  /** Ends the connection, and tells the other side why if the socket has room. */
+  void deny(TransportException cause) {
+    if (!ended) {
+      writeHandshake(new Handshake.Denied(cause.kind(), String.valueOf(cause.getMessage())));
+      end(cause);
+    }
+  }
+
+  void denyInTheClear(TransportException cause) {
+    Objects.requireNonNull(channel).pipeline().remove(SslHandler.class);
+    deny(cause);
+  }
+
+  void end(TransportException cause) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    open = false;
+    Channel current = channel;
+    if (current != null) {
+      current.close();
+    }
+    Receiver hearing = receiver;
+    if (hearing == null) {
+      LOG.debug("Dropped a connection from {}: {}", remoteAddress(), cause.getMessage());
+    } else {
+      outbound.discard();
+      hearing.closed(this, cause);
+    }
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  int frameBytesMax() {
+    return open ? frameBytesMax : HANDSHAKE_BYTES_MAX;
+  }
+
+  private void applyReading() {
+    if (open) {
+      Objects.requireNonNull(channel).config().setAutoRead(reading);
+      pulse.setPaused(!reading);
+    }
+  }
+
+  private void writeHandshake(Handshake handshake) {
+    Channel current = Objects.requireNonNull(channel);
+    ByteBuf out = current.alloc().directBuffer();
+    int start = Frames.begin(out, Frames.HANDSHAKE);
+    Frames.HANDSHAKES.write(out, handshake);
+    Frames.end(out, start);
+    current.writeAndFlush(out);
+  }
+
+  private void scheduleWrite() {
+    if (!writeScheduled.get() && writeScheduled.compareAndSet(false, true)) {
+      onLoop(writeTask);
+    }
+  }
+
+  private void write() {
+    writeScheduled.set(false);
+    try {
+      if (ended && receiver != null) {
+        outbound.discard();
+      } else if (open && outbound.writeTo(Objects.requireNonNull(channel))) {
+        pulse.wrote();
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOG.error("Could not encode a message for {}", remoteAddress(), e);
+      end(TransportException.of(e));
+    }
+  }
+
+  private void onLoop(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      // The transport has shut down, which closed this connection.
+      writeScheduled.set(false);
+      outbound.discard();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.tidewater.transport;
+
+import io.netty.channel.EventLoop;
+import io.tidewater.transport.TransportException.Kind;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notices a silent peer without pings. A side that has read something, or has stopped reading,
+ * sends a beat unless it has something else to say. So whoever sends hears back, even from behind a
+ * full socket, and an idle connection has no traffic and no timer.
+ *
+ * <p>It counts ticks rather than reading a clock, so a pause of this process blames nobody else.
+ */
+final class Pulse {
+  private static final long TICK_MILLIS = 500;
+  private static final int NOT_COUNTING = -1;
+
+  private final Connection connection;
+  private final EventLoop loop;
+  private final Settings settings;
+  private boolean armed;
+  private boolean owesBeat;
+  private boolean paused;
+  private int silentTicks = NOT_COUNTING;
+  private int frameTicks = NOT_COUNTING;
+  private int handshakeTicks;
+
+  Pulse(Connection connection, EventLoop loop, Settings settings) {
+    this.connection = connection;
+    this.loop = loop;
+    this.settings = settings;
+  }
+
+  void wrote() {
+    owesBeat = false;
+    silentTicks = Math.max(silentTicks, 0);
+    arm();
+  }
+
+  void heard() {
+    silentTicks = NOT_COUNTING;
+  }
+
+  void frameIncomplete() {
+    frameTicks = Math.max(frameTicks, 0);
+    owesBeat = true;
+    arm();
+  }
+
+  void frameComplete(boolean wantsBeat) {
+    frameTicks = NOT_COUNTING;
+    if (wantsBeat) {
+      owesBeat = true;
+      arm();
+    }
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+    arm();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A tick that is no longer wanted does nothing.
+  void arm() {
+    if (!armed && !loop.isShuttingDown()) {
+      armed = true;
+      loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void tick() {
+    armed = false;
+    if (connection.hasEnded()) {
+      return;
+    }
+    if (!connection.isOpen()) {
+      if (++handshakeTicks * TICK_MILLIS > settings.silenceMillis()) {
+        giveUp("no Tidewater handshake came within " + settings.silenceMillis());
+      }
+      arm();
+      return;
+    }
+    if (owesBeat || paused) {
+      owesBeat = false;
+      connection.beat();
+    }
+    if (!paused && silentTicks >= 0 && ++silentTicks * TICK_MILLIS > settings.silenceMillis()) {
+      giveUp("the other side was silent for " + settings.silenceMillis());
+    }
+    if (!paused && frameTicks >= 0 && ++frameTicks * TICK_MILLIS > settings.frameMillisMax()) {
+      giveUp("a frame took over " + settings.frameMillisMax());
+    }
+    if (paused || silentTicks >= 0 || frameTicks >= 0) {
+      arm();
+    }
+  }
+
+  private void giveUp(String reason) {
+    connection.deny(new TransportException(Kind.SILENT, reason + " ms"));
+  }
+}

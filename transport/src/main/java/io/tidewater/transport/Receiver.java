@@ -1,0 +1,28 @@
+package io.tidewater.transport;
+
+import io.tidewater.protocol.message.Message;
+import java.util.List;
+
+/** Hears what happens on a connection. It runs on the I/O thread, so it must not block. */
+public interface Receiver {
+  /** The handshake has succeeded. Nothing is sent or received before this. */
+  default void opened(Connection connection) {}
+
+  /**
+   * The messages of one read, in a list that the receiver may keep.
+   *
+   * @param bytes their size on the wire
+   */
+  void received(Connection connection, List<Message> messages, int bytes);
+
+  /** The last call other than {@link #released}; it also reports a dial that failed. */
+  void closed(Connection connection, TransportException cause);
+
+  /**
+   * The callbacks of {@link Connection#send(Message, Runnable)} whose messages hold no more memory.
+   * Override it to run them on the thread that sent.
+   */
+  default void released(List<Runnable> callbacks) {
+    callbacks.forEach(Runnable::run);
+  }
+}

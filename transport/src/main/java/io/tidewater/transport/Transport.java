@@ -1,0 +1,160 @@
+package io.tidewater.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** I/O threads, and the connections that they carry. Thread-safe. */
+public final class Transport implements AutoCloseable {
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  /** A listening socket. Closing it leaves its connections open. */
+  public static final class Port implements AutoCloseable {
+    private final Channel channel;
+
+    private Port(Channel channel) {
+      this.channel = channel;
+    }
+
+    public InetSocketAddress address() {
+      return (InetSocketAddress) channel.localAddress();
+    }
+
+    @Override
+    public void close() {
+      channel.close().awaitUninterruptibly();
+    }
+  }
+
+  private final EventLoopGroup group;
+
+  /** Its threads are daemons, and each starts when first used. */
+  public Transport(int threads) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threads,
+            new DefaultThreadFactory("tidewater-io", true),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** For other servers, such as HTTP, that share these threads. */
+  public EventLoopGroup group() {
+    return group;
+  }
+
+  /** The kind of listening channel that suits {@link #group}. */
+  public static Class<? extends ServerChannel> serverChannelType() {
+    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** Returns at once. A failure to connect reaches {@link Receiver#closed}. */
+  public Connection connect(
+      String address, Handshake.Hello hello, Settings settings, Receiver receiver) {
+    return connect(group.next(), address, hello, settings, receiver);
+  }
+
+  /** Connects on one of {@link #group}'s threads. The receiver hears nothing within the call. */
+  public Connection connect(
+      EventLoop loop, String address, Handshake.Hello hello, Settings settings, Receiver receiver) {
+    InetSocketAddress remote = Addresses.parse(address);
+    Connection connection = new Connection(loop, settings, new Opening.Dialling(hello), receiver);
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    tune(channel);
+                    SslContext tls = settings.tls();
+                    if (tls != null) {
+                      String host = remote.getHostString();
+                      channel
+                          .pipeline()
+                          .addLast(tls.newHandler(channel.alloc(), host, remote.getPort()));
+                    }
+                    connection.attach(channel);
+                  }
+                });
+    loop.execute(() ->
+        bootstrap
+            .connect(remote)
+            .addListener(dial -> {
+              if (!dial.isSuccess()) {
+                connection.end(TransportException.of(dial.cause()));
+              }
+            }));
+    return connection;
+  }
+
+  /** Blocks until the socket is bound. Port 0 picks a free one. */
+  public Port listen(InetSocketAddress address, Settings settings, Acceptor acceptor)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(serverChannelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    tune(channel);
+                    SslContext tls = settings.tls();
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    Opening opening = new Opening.Accepting(acceptor);
+                    new Connection(channel.eventLoop(), settings, opening, null).attach(channel);
+                  }
+                })
+            .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    return new Port(bound.channel());
+  }
+
+  /** Closes every connection, and waits for the threads to end. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static void tune(Channel channel) {
+    channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8 << 10, 16 << 10, 1 << 20));
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 20, 2 << 20));
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+  }
+}
