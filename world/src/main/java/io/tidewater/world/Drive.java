@@ -1,0 +1,317 @@
+package io.tidewater.world;
+
+import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A host's disk, with the faults that a test can give it. */
+public final class Drive implements Disk {
+  /** Unwinds the task in which the process died. */
+  static final class Crash extends Error {
+    final boolean powerLoss;
+
+    Crash(boolean powerLoss) {
+      super("armed crash", null, false, false);
+      this.powerLoss = powerLoss;
+    }
+  }
+
+  /** The failure that {@link #failNextSync} causes. */
+  public static final class SyncFailedException extends IOException {
+    SyncFailedException(String name) {
+      super("Input/output error while syncing " + name);
+    }
+  }
+
+  /** A copy of the data directory, such as a backup. */
+  public static final class Snapshot {
+    private final Map<String, Inode> files = new TreeMap<>();
+    private final MemoryIndex.Tables tables;
+
+    private Snapshot(Drive drive) {
+      drive.files.forEach((name, file) -> files.put(name, file.copy()));
+      tables = drive.index.snapshot();
+    }
+  }
+
+  /** Atomically unlinks one name and links another. Either may be absent. */
+  private record NameChange(String folder, String unlinked, String linked, @Nullable Inode file) {
+    void applyTo(Map<String, Inode> names) {
+      names.remove(unlinked);
+      if (file != null) {
+        names.put(linked, file);
+      }
+    }
+  }
+
+  private final World world;
+  private final MemoryIndex index = new MemoryIndex(this);
+  private final TreeMap<String, Inode> files = new TreeMap<>();
+  private final TreeMap<String, Inode> syncedNames = new TreeMap<>();
+  private final List<NameChange> unsyncedNames = new ArrayList<>();
+  private Inode bootFile = new Inode();
+  private long capacityBytes = 1L << 40;
+  private long latencyNanos = 300_000;
+  private boolean failNextSync;
+  private int changesUntilCrash;
+  private @Nullable Crash armed;
+
+  Drive(World world) {
+    this.world = world;
+  }
+
+  public MemoryIndex index() {
+    return index;
+  }
+
+  /** The files and the index together. */
+  public long usedBytes() {
+    long bytes = index.sizeBytes();
+    for (Inode file : files.values()) {
+      bytes += file.size();
+    }
+    return bytes;
+  }
+
+  /** Every file's size by its full name. */
+  public NavigableMap<String, Integer> fileSizes() {
+    NavigableMap<String, Integer> sizes = new TreeMap<>();
+    files.forEach((name, file) -> sizes.put(name, file.size()));
+    return sizes;
+  }
+
+  /** A write that would take {@link #usedBytes} past this fails. Overwriting always works. */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  /** The mean time of a background task, 300 at first. */
+  public void setLatencyMicros(long micros) {
+    latencyNanos = micros * 1_000;
+  }
+
+  /** The next sync of a file fails, and tears the writes that it should have kept. */
+  public void failNextSync() {
+    failNextSync = true;
+  }
+
+  /** Calls off a failed sync or an armed crash that has not struck yet. */
+  public void disarm() {
+    failNextSync = false;
+    disarmCrash();
+  }
+
+  public void flipBit(String name, int position) {
+    Objects.requireNonNull(files.get(name), name).flipBit(position, world.random().nextInt(8));
+  }
+
+  public Snapshot snapshot() {
+    return new Snapshot(this);
+  }
+
+  /** Puts an older copy in place while the host is down. The boot file stays as it is. */
+  public void rollBackTo(Snapshot snapshot) {
+    wipe();
+    snapshot.files.forEach((name, file) -> files.put(name, file.copy()));
+    syncedNames.putAll(files);
+    index.restore(snapshot.tables);
+  }
+
+  /** Empties the data directory while the host is down. The boot file stays as it is. */
+  public void wipe() {
+    files.clear();
+    syncedNames.clear();
+    unsyncedNames.clear();
+    index.clear();
+  }
+
+  @Override
+  public DiskFile open(String name) {
+    Inode file = files.get(name);
+    if (file == null) {
+      file = new Inode();
+      change(new NameChange(folderOf(name), "", name, file));
+    }
+    return new Handle(name, file, true);
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    return files.keySet().stream()
+        .filter(name -> folderOf(name).equals(folder))
+        .map(name -> name.substring(name.lastIndexOf('/') + 1))
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) {
+    change(new NameChange(folderOf(name), name, "", null));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Inode file = files.get(from);
+    if (file == null) {
+      throw new NoSuchFileException(from);
+    }
+    change(new NameChange(folderOf(to), from, to, file));
+  }
+
+  @Override
+  public void syncFolder(String folder) {
+    beforeChange();
+    for (NameChange change : unsyncedNames) {
+      if (change.folder.equals(folder)) {
+        change.applyTo(syncedNames);
+      }
+    }
+    unsyncedNames.removeIf(change -> change.folder.equals(folder));
+  }
+
+  @Override
+  public long usableBytes() {
+    return Math.max(0, capacityBytes - usedBytes());
+  }
+
+  @Override
+  public DiskFile openBootFile() {
+    return new Handle("the boot file", bootFile, false);
+  }
+
+  long latencyNanos() {
+    return latencyNanos;
+  }
+
+  void armCrash(int nth, boolean powerLoss) {
+    changesUntilCrash = nth;
+    armed = new Crash(powerLoss);
+  }
+
+  void disarmCrash() {
+    armed = null;
+  }
+
+  /** Once it has thrown it keeps throwing, so that no {@code finally} block outlives the crash. */
+  void beforeChange() {
+    if (armed != null && --changesUntilCrash <= 0) {
+      throw armed;
+    }
+  }
+
+  void reserve(long bytes, String name) throws DiskFullException {
+    if (bytes > 0 && bytes > usableBytes()) {
+      world.count("write refused by a full disk");
+      throw new DiskFullException("No space left on device for " + name);
+    }
+  }
+
+  /** Each folder keeps its unsynced name changes up to some point. */
+  void losePower() {
+    Set<String> cutFolders = new HashSet<>();
+    for (NameChange change : unsyncedNames) {
+      if (cutFolders.contains(change.folder) || world.chance(0.4)) {
+        cutFolders.add(change.folder);
+        world.count("unsynced name change lost");
+      } else {
+        change.applyTo(syncedNames);
+      }
+    }
+    unsyncedNames.clear();
+    files.clear();
+    files.putAll(syncedNames);
+    files.values().forEach(file -> file.loseUnsynced(world));
+    bootFile = new Inode();
+  }
+
+  static boolean isInjected(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof SyncFailedException
+            || failure instanceof DamagedIndexException
+            || isInjected(failure.getCause()));
+  }
+
+  private void change(NameChange change) {
+    beforeChange();
+    change.applyTo(files);
+    unsyncedNames.add(change);
+  }
+
+  private static String folderOf(String name) {
+    return name.substring(0, Math.max(0, name.lastIndexOf('/')));
+  }
+
+  private final class Handle implements DiskFile {
+    private final String name;
+    private final Inode file;
+    private final boolean onDisk;
+    private boolean closed;
+
+    Handle(String name, Inode file, boolean onDisk) {
+      this.name = name;
+      this.file = file;
+      this.onDisk = onDisk;
+    }
+
+    @Override
+    public void write(long position, ByteBuffer bytes) throws IOException {
+      checkOpen();
+      beforeChange();
+      if (onDisk) {
+        reserve(position + bytes.remaining() - file.size(), name);
+      }
+      file.write(Math.toIntExact(position), bytes);
+      if (!onDisk) {
+        file.sync();
+      }
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) throws IOException {
+      checkOpen();
+      file.read(position, into);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      checkOpen();
+      beforeChange();
+      if (onDisk && failNextSync) {
+        failNextSync = false;
+        file.loseUnsynced(world);
+        throw new SyncFailedException(name);
+      }
+      file.sync();
+    }
+
+    @Override
+    public long size() throws IOException {
+      checkOpen();
+      return file.size();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private void checkOpen() throws ClosedChannelException {
+      if (closed) {
+        throw new ClosedChannelException();
+      }
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package io.tidewater.world;
+
+import io.tidewater.platform.Component;
+import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Clock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: its clock and disk, which last, and the program that it runs in each life. */
+public final class Host<P extends Program> {
+  /** What every wall clock shows at first. */
+  public static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private static final long BATCH_NANOS = 20_000;
+
+  private final World world;
+  private final int id;
+  private final Program.Starter<P> starter;
+  private final Drive drive;
+  private @Nullable Life life;
+  private Consumer<Throwable> onStop = _ -> {};
+  private long wallOffsetMillis;
+  private long noticedDownAtNanos;
+
+  Host(World world, int id, Program.Starter<P> starter) {
+    this.world = world;
+    this.id = id;
+    this.starter = starter;
+    this.drive = new Drive(world);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public Drive drive() {
+    return drive;
+  }
+
+  public boolean isUp() {
+    return life != null;
+  }
+
+  public boolean isPaused() {
+    return life != null && life.paused;
+  }
+
+  /** The program of the present life. Call into it freely: a flush follows by the next tick. */
+  public P program() {
+    return Objects.requireNonNull(life().program, "the program is still starting");
+  }
+
+  /** Starts a life. The host stays down if an injected disk fault strikes the start-up. */
+  public void start() {
+    if (life != null) {
+      throw new IllegalStateException("host " + id + " is up already");
+    }
+    world.trace("n" + id + " starts");
+    Life next = new Life();
+    life = next;
+    next.guarded(next::boot);
+  }
+
+  /** Hands the program an event, with a flush after it. It is dropped if the host is down. */
+  public void execute(Consumer<P> event) {
+    if (life != null) {
+      life.execute(() -> event.accept(program()));
+    }
+  }
+
+  /** Kills the process, perhaps in the middle of its disk tasks. Unsynced writes survive. */
+  public void crash() {
+    end(false, true);
+  }
+
+  /** Also drops or tears unsynced writes, and loses the boot file. The host may be down already. */
+  public void powerLoss() {
+    end(true, true);
+  }
+
+  /** Ends this life, or the next, just before the disk's nth change from now. */
+  public void crashAtDiskOperation(int nth, boolean powerLoss) {
+    drive.armCrash(nth, powerLoss);
+  }
+
+  /** Says whom to tell when an injected disk fault or an armed crash stops the host. */
+  public void onStop(Consumer<Throwable> listener) {
+    onStop = listener;
+  }
+
+  /** Freezes the program. Its events wait, and its clocks run on. */
+  public void pause() {
+    world.trace("n" + id + " pauses");
+    life().paused = true;
+  }
+
+  public void resume() {
+    Life resumed = life;
+    if (resumed != null && resumed.paused) {
+      world.trace("n" + id + " resumes");
+      resumed.paused = false;
+      while (!resumed.backlog.isEmpty()) {
+        resumed.execute(resumed.backlog.remove());
+      }
+    }
+  }
+
+  public void jumpWallClock(long millis) {
+    world.trace("n" + id + " clock jumps " + millis + " ms");
+    wallOffsetMillis += millis;
+  }
+
+  public long wallMillis() {
+    return EPOCH_MILLIS + world.nowMillis() + wallOffsetMillis;
+  }
+
+  /** Opens a connection to this host from a test. If the host is down, the connection closes. */
+  public Connection connect(Connection.Listener client) {
+    return new Connection(world, 0, Runnable::run, client, this);
+  }
+
+  /** Opens a connection from this host's present life. The listener runs as its events do. */
+  public Connection connectTo(Host<?> server, Connection.Listener client) {
+    Connection connection = new Connection(world, id, life()::execute, client, server);
+    adopt(connection);
+    return connection;
+  }
+
+  /** The open connections to and from this host. */
+  public List<Connection> connections() {
+    return life == null ? List.of() : life.connections.stream().filter(Connection::isOpen).toList();
+  }
+
+  /** Ties the connection to the present life, and returns how to hand that life an event. */
+  Consumer<Runnable> adopt(Connection connection) {
+    life().connections.removeIf(other -> !other.isOpen());
+    life().connections.add(connection);
+    return life()::execute;
+  }
+
+  boolean isKnownDown() {
+    return life == null && world.nowNanos() >= noticedDownAtNanos;
+  }
+
+  private Life life() {
+    return Objects.requireNonNull(life, "the host is down");
+  }
+
+  private void end(boolean powerLoss, boolean interruptTasks) {
+    Life ended = life;
+    life = null;
+    world.trace("n" + id + (powerLoss ? " loses power" : " crashes"));
+    if (ended != null) {
+      drive.disarmCrash();
+      ended.pools.abandon(interruptTasks);
+      // A killed process's sockets are reset at once; a dead machine's just fall silent.
+      long silenceNanos = powerLoss ? world.latencyNanos(1_500 * World.MILLI) : 0;
+      noticedDownAtNanos = world.nowNanos() + silenceNanos + World.MILLI;
+      ended.connections.forEach(connection -> connection.severAfter(silenceNanos));
+    }
+    if (powerLoss) {
+      drive.losePower();
+    }
+  }
+
+  private final class Life implements Clock {
+    private final long originNanos = world.random().nextLong(1L << 50) - world.nowNanos();
+    private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+    private final List<Connection> connections = new ArrayList<>();
+    private final Pools pools = new Pools(world, drive, this::guarded, this::execute);
+    private @Nullable P program;
+    private boolean paused;
+    private boolean flushDue;
+
+    @Override
+    public long wallMillis() {
+      return Host.this.wallMillis();
+    }
+
+    @Override
+    public long monotonicNanos() {
+      return originNanos + world.nowNanos();
+    }
+
+    void boot() {
+      Network network = world.network().endOf(id);
+      RandomGenerator random = world.random().split();
+      try {
+        program =
+            starter.start(new Platform(id, this, random, network, pools, drive, drive.index()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      world.afterNanos(world.random().nextLong(Component.TICK_MILLIS * World.MILLI), this::tick);
+    }
+
+    void execute(Runnable event) {
+      if (paused) {
+        backlog.add(event);
+      } else if (life == this) {
+        guarded(event);
+        if (!flushDue) {
+          flushDue = true;
+          world.afterNanos(world.latencyNanos(BATCH_NANOS), this::endBatch);
+        }
+      }
+    }
+
+    private void endBatch() {
+      flushDue = false;
+      if (!paused) {
+        guarded(() -> program().flush());
+      }
+    }
+
+    private void tick() {
+      if (life == this) {
+        world.afterMillis(Component.TICK_MILLIS, this::tick);
+        if (!paused) {
+          guarded(() -> program().tick());
+          guarded(() -> program().flush());
+        }
+      }
+    }
+
+    /** An injected fault may stop the host. Any other exception is a bug, and ends the run. */
+    void guarded(Runnable work) {
+      if (life != this) {
+        return;
+      }
+      try {
+        work.run();
+      } catch (Drive.Crash crash) {
+        world.count("crash inside a disk task");
+        end(crash.powerLoss, true);
+        onStop.accept(crash);
+      } catch (RuntimeException e) {
+        if (!Drive.isInjected(e)) {
+          world.trace("n" + id + " throws " + e);
+          throw e;
+        }
+        world.count("node stopped by a disk fault");
+        end(false, false);
+        onStop.accept(e);
+      }
+    }
+  }
+}

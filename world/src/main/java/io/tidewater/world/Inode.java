@@ -1,0 +1,88 @@
+package io.tidewater.world;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A file's bytes, and how to undo the writes that are not yet synced. */
+final class Inode {
+  private static final int SECTOR_BYTES = 512;
+
+  private record Unsynced(int position, byte[] before) {}
+
+  private final List<Unsynced> unsynced = new ArrayList<>();
+  private byte[] bytes = new byte[0];
+  private int size;
+  private int syncedSize;
+
+  int size() {
+    return size;
+  }
+
+  void write(int position, ByteBuffer from) {
+    int length = from.remaining();
+    if (length == 0) {
+      return;
+    }
+    if (position + length > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(position + length, bytes.length * 2));
+    }
+    unsynced.add(new Unsynced(position, Arrays.copyOfRange(bytes, position, position + length)));
+    from.get(bytes, position, length);
+    size = Math.max(size, position + length);
+  }
+
+  void read(long position, ByteBuffer into) {
+    if (position < size) {
+      into.put(bytes, (int) position, (int) Math.min(into.remaining(), size - position));
+    }
+  }
+
+  void sync() {
+    unsynced.clear();
+    syncedSize = size;
+  }
+
+  /** Keeps all, none, or any sectors of the unsynced writes. A sector is never half written. */
+  void loseUnsynced(World world) {
+    if (unsynced.isEmpty()) {
+      return;
+    }
+    double dropChance = world.random().nextInt(4) / 3.0;
+    world.count(dropChance > 0 && dropChance < 1 ? "write torn" : "write dropped or kept whole");
+    Set<Integer> keptSectors = new HashSet<>();
+    for (Unsynced write : unsynced.reversed()) {
+      int end = write.position + write.before.length;
+      for (int at = write.position; at < end; ) {
+        int sector = at / SECTOR_BYTES;
+        int next = Math.min(end, (sector + 1) * SECTOR_BYTES);
+        if (!keptSectors.contains(sector) && world.chance(dropChance)) {
+          System.arraycopy(write.before, at - write.position, bytes, at, next - at);
+        } else {
+          keptSectors.add(sector);
+        }
+        at = next;
+      }
+    }
+    if (world.chance(dropChance)) {
+      size = world.chance(dropChance) ? syncedSize : world.random().nextInt(syncedSize, size + 1);
+      Arrays.fill(bytes, size, bytes.length, (byte) 0);
+    }
+    sync();
+  }
+
+  void flipBit(int position, int bit) {
+    bytes[position] = (byte) (bytes[position] ^ (1 << bit));
+  }
+
+  Inode copy() {
+    Inode copy = new Inode();
+    copy.bytes = Arrays.copyOf(bytes, size);
+    copy.size = size;
+    copy.syncedSize = size;
+    return copy;
+  }
+}

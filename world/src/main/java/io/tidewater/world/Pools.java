@@ -1,0 +1,102 @@
+package io.tidewater.world;
+
+import io.tidewater.platform.Background;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One life's background work. A task runs in one instant, between two random waits. */
+final class Pools implements Background {
+  private final World world;
+  private final Drive drive;
+  private final Consumer<Runnable> offThread;
+  private final Consumer<Runnable> onThread;
+  private final ArrayDeque<Work<?>> walQueue = new ArrayDeque<>();
+  private final Set<Work<?>> started = new LinkedHashSet<>();
+
+  Pools(World world, Drive drive, Consumer<Runnable> offThread, Consumer<Runnable> onThread) {
+    this.world = world;
+    this.drive = drive;
+    this.offThread = offThread;
+    this.onThread = onThread;
+  }
+
+  @Override
+  public <T> void run(Pool pool, Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
+    Work<T> work = new Work<>(pool, task, done, failed);
+    if (pool == Pool.WAL) {
+      walQueue.add(work);
+    }
+    if (pool != Pool.WAL || walQueue.size() == 1) {
+      work.start();
+    }
+  }
+
+  /** The process is dying: each task that was under way may get through some of its changes. */
+  void abandon(boolean partlyRun) {
+    for (Work<?> work : partlyRun ? List.copyOf(started) : List.<Work<?>>of()) {
+      drive.armCrash(1 + world.random().nextInt(world.chance(0.5) ? 3 : 10), false);
+      try {
+        work.task.run();
+      } catch (Drive.Crash | IOException cutShort) {
+        world.count("crash inside a disk task");
+      } catch (UncheckedIOException e) {
+        world.trace("a dying task fails: " + e);
+      } finally {
+        drive.disarmCrash();
+      }
+    }
+    started.clear();
+  }
+
+  private final class Work<T> {
+    private final Pool pool;
+    private final Task<T> task;
+    private final Consumer<T> done;
+    private final Consumer<IOException> failed;
+
+    Work(Pool pool, Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
+      this.pool = pool;
+      this.task = task;
+      this.done = done;
+      this.failed = failed;
+    }
+
+    void start() {
+      started.add(this);
+      world.afterNanos(waitNanos(), () -> offThread.accept(this::run));
+    }
+
+    private void run() {
+      started.remove(this);
+      try {
+        T result = task.run();
+        finish(() -> done.accept(result));
+      } catch (IOException e) {
+        finish(() -> failed.accept(e));
+      }
+    }
+
+    private void finish(Runnable callback) {
+      world.afterNanos(
+          waitNanos(),
+          () -> {
+            if (pool == Pool.WAL) {
+              walQueue.remove();
+              if (!walQueue.isEmpty()) {
+                walQueue.element().start();
+              }
+            }
+            onThread.accept(callback);
+          });
+    }
+
+    private long waitNanos() {
+      return world.latencyNanos(drive.latencyNanos() / 2 * (pool == Pool.MAINTENANCE ? 4 : 1));
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.tidewater.world;
+
+import io.tidewater.platform.Network;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The network between hosts. Messages of one traffic class keep their order unless told not to. */
+public final class Wires {
+  private static final long BREAK_NOTICED_NANOS = 2_000 * World.MILLI;
+
+  /** Sees each message between nodes as it is sent. */
+  public interface Tap {
+    /** Returns false to lose the message. */
+    boolean passes(int from, int to, Message message);
+  }
+
+  /** One direction between two hosts. */
+  private static final class Route {
+    final long[] lastArrivalNanos = new long[Message.Traffic.values().length];
+    long cutAtNanos = -1;
+  }
+
+  private final World world;
+  private final Map<Integer, Route> routes = new HashMap<>();
+  private final List<Tap> taps = new ArrayList<>();
+  private @Nullable Codec<Message> codec;
+  private long latencyNanos = 200_000;
+  private double loss;
+  private double duplication;
+  private double reordering;
+  private long reorderingNanos;
+
+  Wires(World world) {
+    this.world = world;
+  }
+
+  /** Encodes and decodes every message, as a socket would. */
+  public void useCodec(Codec<Message> codec) {
+    this.codec = codec;
+  }
+
+  public void tap(Tap tap) {
+    taps.add(tap);
+  }
+
+  /** The mean one-way delay, 200 at first. */
+  public void setLatencyMicros(long micros) {
+    latencyNanos = micros * 1_000;
+  }
+
+  public void setLoss(double probability) {
+    loss = probability;
+  }
+
+  public void setDuplication(double probability) {
+    duplication = probability;
+  }
+
+  /** Holds some messages back for about this long, while later ones pass. */
+  public void setReordering(double probability, long meanMillis) {
+    reordering = probability;
+    reorderingNanos = meanMillis * World.MILLI;
+  }
+
+  /** Loses what one host sends to another. Connections between them stall. */
+  public void cutOneWay(int from, int to) {
+    Route route = route(from, to);
+    if (route.cutAtNanos < 0 && from != to) {
+      world.trace("cut n" + from + " -> n" + to);
+      route.cutAtNanos = world.nowNanos();
+    }
+  }
+
+  public void cut(int one, int other) {
+    cutOneWay(one, other);
+    cutOneWay(other, one);
+  }
+
+  public void partition(Collection<Integer> side, Collection<Integer> otherSide) {
+    side.forEach(one -> otherSide.forEach(other -> cut(one, other)));
+  }
+
+  /** Ends every cut. */
+  public void heal() {
+    world.trace("network heals");
+    routes.values().forEach(route -> route.cutAtNanos = -1);
+  }
+
+  /** Ends every cut, and all loss, duplication and reordering. */
+  public void calm() {
+    heal();
+    loss = 0;
+    duplication = 0;
+    reordering = 0;
+  }
+
+  public boolean isCut(int from, int to) {
+    return route(from, to).cutAtNanos >= 0;
+  }
+
+  Network endOf(int self) {
+    return new Network() {
+      @Override
+      public void send(int node, Message message) {
+        carry(self, node, message);
+      }
+
+      @Override
+      public boolean isBroken(int node) {
+        long cutAtNanos = Math.max(route(self, node).cutAtNanos, route(node, self).cutAtNanos);
+        if (cutAtNanos >= 0) {
+          return world.nowNanos() - cutAtNanos > BREAK_NOTICED_NANOS;
+        }
+        Host<?> peer = world.host(node);
+        return peer == null || peer.isKnownDown();
+      }
+    };
+  }
+
+  long delayNanos() {
+    return world.latencyNanos(latencyNanos);
+  }
+
+  Message copyOf(Message message) {
+    return codec == null ? message : codec.decode(codec.encode(message));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Only an array index, within one run.
+  private void carry(int from, int to, Message message) {
+    Route route = route(from, to);
+    boolean remote = from != to;
+    boolean lost = route.cutAtNanos >= 0 || (remote && world.chance(loss));
+    for (int i = 0; i < taps.size(); i++) {
+      lost |= !taps.get(i).passes(from, to, message);
+    }
+    if (world.isTracing()) {
+      world.trace("n" + from + (lost ? " -x n" : " -> n") + to + " " + Describe.value(message));
+    }
+    if (lost) {
+      return;
+    }
+    Message copy = remote ? copyOf(message) : message;
+    Runnable arrival = () -> arrive(from, to, copy);
+    int lane = message.traffic().ordinal();
+    long arrivalNanos = world.nowNanos() + (remote ? delayNanos() : 1_000);
+    if (remote && world.chance(reordering)) {
+      arrivalNanos += world.latencyNanos(reorderingNanos);
+    } else {
+      arrivalNanos = Math.max(arrivalNanos, route.lastArrivalNanos[lane]);
+      route.lastArrivalNanos[lane] = arrivalNanos;
+    }
+    world.afterNanos(arrivalNanos - world.nowNanos(), arrival);
+    if (remote && world.chance(duplication)) {
+      world.afterNanos(world.latencyNanos(latencyNanos + reorderingNanos), arrival);
+    }
+  }
+
+  private void arrive(int from, int to, Message message) {
+    Host<?> host = world.host(to);
+    if (host != null) {
+      host.execute(program -> program.receive(from, message));
+    }
+  }
+
+  private Route route(int from, int to) {
+    return routes.computeIfAbsent(from * 1_021 + to, _ -> new Route());
+  }
+}
