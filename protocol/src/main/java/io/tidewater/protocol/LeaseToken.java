@@ -7,9 +7,20 @@ import java.util.Base64;
 /**
  * One lease of one job. {@code leaseId} is never zero and never repeats: a dispatcher counts up
  * from a random number at each start.
+ *
+ * @param seal binds the token to its job's queue where access is by token. A node adds it on the
+ *     way out and takes it off on the way in, so state machines only ever see zero
  */
-public record LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId) {
+public record LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId, long seal) {
   private static final Codec<LeaseToken> CODEC = Codec.of(LeaseToken.class);
+
+  public LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId) {
+    this(key, attempt, dispatcher, leaseId, 0);
+  }
+
+  public LeaseToken withSeal(long newSeal) {
+    return new LeaseToken(key, attempt, dispatcher, leaseId, newSeal);
+  }
 
   public static LeaseToken parse(String text) {
     try {

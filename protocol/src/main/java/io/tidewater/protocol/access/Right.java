@@ -1,0 +1,11 @@
+package io.tidewater.protocol.access;
+
+/** What a token may do with a queue. No right includes another. */
+public enum Right {
+  /** Enqueue jobs. */
+  PRODUCE,
+  /** Lease jobs and report their outcomes. */
+  WORK,
+  /** Look at, cancel and redrive jobs, and set policies. On every queue, also run the cluster. */
+  ADMIN
+}

@@ -1,0 +1,52 @@
+package io.tidewater.protocol.access;
+
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The tokens that a node accepts. Immutable. */
+public final class Tokens {
+  /** No token is needed, and everyone may do everything. */
+  public static final Tokens OPEN = new Tokens(List.of());
+
+  private final Map<String, Token> byName = new HashMap<>();
+  private final Map<String, Token> byDigest = new HashMap<>();
+
+  public Tokens(List<Token> tokens) {
+    for (Token token : tokens) {
+      if (byName.put(token.name(), token) != null
+          || byDigest.put(digestOf(token.secret()), token) != null) {
+        throw new IllegalArgumentException(token + " has the name or the secret of another");
+      }
+    }
+  }
+
+  /** True of {@link #OPEN} alone: an empty list of tokens lets nobody in. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isOpen() {
+    return this == OPEN;
+  }
+
+  public @Nullable Token bySecret(String secret) {
+    return byDigest.get(digestOf(secret));
+  }
+
+  public @Nullable Token byName(String name) {
+    return byName.get(name);
+  }
+
+  /** Comparing digests keeps the time of a look-up from telling how much of a guess was right. */
+  private static String digestOf(String secret) {
+    try {
+      byte[] bytes = secret.getBytes(StandardCharsets.UTF_8);
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
+    }
+  }
+}
