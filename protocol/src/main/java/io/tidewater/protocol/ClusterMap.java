@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -31,6 +32,8 @@ public record ClusterMap(
     List<Integer> controlLeaving,
     int foundingNodes,
     List<Integer> removed) {
+  public static final int CONTROL_GROUP = 0;
+
   /** What a node knows before it has joined a cluster. */
   public static final ClusterMap NONE =
       new ClusterMap(0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of());
@@ -61,6 +64,32 @@ public record ClusterMap(
         List.of(),
         0,
         List.of());
+  }
+
+  /** The control group, described as a shard that owns no hashes. */
+  public Shard controlGroup() {
+    return new Shard(CONTROL_GROUP, 0, -1, controlNodes, 0, controlLeaving);
+  }
+
+  /** The control group, the shards and the groups that are forming. */
+  public List<Shard> groups() {
+    List<Shard> groups = new ArrayList<>();
+    groups.add(controlGroup());
+    groups.addAll(shards);
+    forming.forEach(group -> groups.add(group.shard()));
+    return groups;
+  }
+
+  /** Whether every hash has a shard, which holds for good once the cluster is founded. */
+  public boolean coversAllHashes() {
+    long covered = -1;
+    for (Shard shard : shards) {
+      if (shard.firstHash() != covered + 1) {
+        return false;
+      }
+      covered = shard.lastHash();
+    }
+    return covered == Long.MAX_VALUE;
   }
 
   /** What an operator wants of a member. */

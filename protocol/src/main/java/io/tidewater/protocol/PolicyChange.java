@@ -10,6 +10,7 @@ public record PolicyChange(Policy set, List<Field> clear) {
   public static final PolicyChange DELETE = new PolicyChange(Policy.EMPTY, List.of(Field.values()));
 
   private static final int RETRIES_MAX = 1_000;
+  private static final int LABEL_CHARS_MAX = 32 << 10;
 
   /** The fields of a {@link Policy}. */
   public enum Field {
@@ -21,7 +22,8 @@ public record PolicyChange(Policy set, List<Field> clear) {
     CONCURRENCY,
     WEIGHT,
     PAUSED,
-    QUEUE_QUOTA_BYTES
+    QUEUE_QUOTA_BYTES,
+    LABELS
   }
 
   public Policy applyTo(Policy old) {
@@ -35,7 +37,8 @@ public record PolicyChange(Policy set, List<Field> clear) {
             clear.contains(Field.CONCURRENCY) ? null : old.concurrency(),
             clear.contains(Field.WEIGHT) ? null : old.weight(),
             clear.contains(Field.PAUSED) ? null : old.paused(),
-            clear.contains(Field.QUEUE_QUOTA_BYTES) ? null : old.queueQuotaBytes()));
+            clear.contains(Field.QUEUE_QUOTA_BYTES) ? null : old.queueQuotaBytes(),
+            clear.contains(Field.LABELS) ? null : old.labels()));
   }
 
   /** What is wrong with making this change to the named policy, naming the field, or null. */
@@ -58,6 +61,10 @@ public record PolicyChange(Policy set, List<Field> clear) {
     problems.add(checkRange("queue_quota_bytes", set.queueQuotaBytes(), 1, Long.MAX_VALUE));
     if (set.queueQuotaBytes() != null && !wholeQueue) {
       problems.add("queue_quota_bytes belongs to a whole queue, so the type must be *");
+    }
+    if (set.labels() != null) {
+      int chars = set.labels().toString().length();
+      problems.add(checkRange("the length of the labels", chars, 0, LABEL_CHARS_MAX));
     }
     problems.removeIf(Objects::isNull);
     return problems.isEmpty() ? null : problems.get(0);

@@ -46,7 +46,8 @@ public sealed interface ControlReply extends Reply {
    * Each node's figures, with the types taken out of them and summed, in order of name.
    *
    * @param silent members that did not answer
-   * @param shardsMissing shards for which no leader answered, and which the sums therefore lack
+   * @param shardsMissing shards for which no leader answered: the types lack them, and the totals
+   *     use a follower's figures
    */
   @Tag(68)
   record Stats(
