@@ -1,0 +1,128 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Pulled;
+import java.util.BitSet;
+
+/**
+ * A type's jobs in the log, as far as they are known here, and how many to fetch ahead. It keeps a
+ * bit for each shard and no more, since types times shards can run to millions.
+ */
+final class Backlog {
+  private static final int WINDOW_JOBS_MIN = 8;
+  private static final int WINDOW_JOBS_MAX = 8_192;
+  private static final int PULL_JOBS_MAX = 512;
+  private static final int PULL_BYTES_MAX = 2 << 20;
+
+  /** Pulled jobs that sit here longer than this were fetched too early. */
+  private static final long LEAD = 200 * Nanos.MILLI;
+
+  /** Sessions that have jobs waiting and no pull open. */
+  private final BitSet pullable = new BitSet(0);
+
+  private int nextSession;
+  private int openPulls;
+
+  /** Jobs asked for, plus pulled ones still buffered. */
+  private int aheadJobs;
+
+  private int windowJobs = WINDOW_JOBS_MIN;
+  private int meanJobBytes = 8 << 10;
+  private int nextJobBytes;
+  private long lastSat;
+  private long oldestDueAtMillis;
+
+  boolean isEmpty() {
+    return openPulls == 0 && pullable.isEmpty();
+  }
+
+  int windowJobs() {
+    return windowJobs;
+  }
+
+  /** That of the shard last heard from, which the others are near. */
+  long oldestDueAtMillis() {
+    return oldestDueAtMillis;
+  }
+
+  boolean wantsPull() {
+    return !pullable.isEmpty() && aheadJobs <= windowJobs / 2;
+  }
+
+  void waitsAt(Session session, long dueAtMillis) {
+    oldestDueAtMillis = isEmpty() ? dueAtMillis : Math.min(oldestDueAtMillis, dueAtMillis);
+    pullable.set(session.index);
+  }
+
+  void forget(Session session) {
+    pullable.clear(session.index);
+  }
+
+  Pull nextPull(String type, long bufferBytesMax) {
+    int jobs = Math.min(windowJobs / 2, PULL_JOBS_MAX);
+    long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
+    long bytes = Math.min(bytesMax, jobs * (meanJobBytes + meanJobBytes / 4L));
+    long oneJobBytes = Math.max(nextJobBytes, Math.min(meanJobBytes, bufferBytesMax / 2));
+    return new Pull(type, jobs, (int) Math.max(bytes, oneJobBytes));
+  }
+
+  /** Returns the index of the session to send it to. Shards take turns. */
+  int open(Pull pull) {
+    int index = pullable.nextSetBit(nextSession);
+    if (index < 0) {
+      index = pullable.nextSetBit(0);
+    }
+    pullable.clear(index);
+    nextSession = index + 1;
+    nextJobBytes = 0;
+    openPulls++;
+    aheadJobs += pull.jobsMax();
+    return index;
+  }
+
+  void close(Pull pull) {
+    openPulls--;
+    aheadJobs -= pull.jobsMax();
+  }
+
+  /** Call before its jobs are buffered. */
+  void answered(Session session, Pulled pulled, boolean ranDry) {
+    if (!pulled.more()) {
+      pullable.clear(session.index);
+      return;
+    }
+    pullable.set(session.index);
+    nextJobBytes = Math.max(nextJobBytes, pulled.nextBytes());
+    // A shard whose jobs are older than the last one's goes again, so that ages stay level.
+    if (pulled.jobs().isEmpty() || pulled.oldestDueAtMillis() < oldestDueAtMillis) {
+      nextSession = session.index;
+    }
+    oldestDueAtMillis = pulled.oldestDueAtMillis();
+    if (lastSat > LEAD) {
+      windowJobs = Math.max(WINDOW_JOBS_MIN, windowJobs * 3 / 4);
+    } else if (ranDry && !pulled.jobs().isEmpty()) {
+      windowJobs = Math.min(WINDOW_JOBS_MAX, windowJobs * 2);
+    }
+  }
+
+  void arrived(BufferedJob job) {
+    meanJobBytes += (job.weightBytes - meanJobBytes) / 8;
+    if (job.pulled) {
+      aheadJobs++;
+    }
+  }
+
+  void left(BufferedJob job) {
+    if (job.pulled) {
+      aheadJobs--;
+    }
+  }
+
+  void started(BufferedJob job, long now) {
+    lastSat = now - job.arrivedAt;
+  }
+
+  void shrink() {
+    windowJobs = Math.max(WINDOW_JOBS_MIN, windowJobs / 2);
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import org.jspecify.annotations.Nullable;
+
+/** A job that waits here for a slot. */
+final class BufferedJob extends HeldJob {
+  final Relayed relayed;
+  final int weightBytes;
+  final boolean pulled;
+  final long arrivedAt;
+
+  /** When its wait began, which for a pulled job was in the log. */
+  final long dueAt;
+
+  @Nullable BufferedJob older;
+  @Nullable BufferedJob newer;
+
+  BufferedJob(
+      Session session,
+      JobType type,
+      Relayed relayed,
+      int weightBytes,
+      boolean pulled,
+      long arrivedAt,
+      long dueAt) {
+    super(session, type, relayed.key());
+    this.relayed = relayed;
+    this.weightBytes = weightBytes;
+    this.pulled = pulled;
+    this.arrivedAt = arrivedAt;
+    this.dueAt = dueAt;
+  }
+}

@@ -1,0 +1,140 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.platform.Component;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One node's dispatcher. It takes sessions from any shard's relay and requests from any worker, and
+ * stays within its memory. Everything that it holds is also in the log, so it may forget anything.
+ * It starts no job before it has been given a topology.
+ */
+public final class Dispatcher implements Component {
+  private static final long TICK = TICK_MILLIS * Nanos.MILLI;
+
+  private final Clock clock;
+  private final long origin;
+  private final Memory memory;
+  private final Agenda agenda = new Agenda();
+  private final Catalog catalog;
+  private final Prefetcher prefetcher;
+  private final Leases leases;
+  private final Outbox outbox;
+  private final Scheduler scheduler;
+  private final Intake intake;
+  private final Sessions sessions;
+  private final Workers workers;
+  private long tickedAt;
+  private long tidiedAt;
+
+  /** The memory should be at least seven times the largest job. */
+  public Dispatcher(Platform platform, long memoryBytesMax) {
+    clock = platform.clock();
+    origin = clock.monotonicNanos();
+    memory = new Memory(memoryBytesMax);
+    catalog = new Catalog(memory);
+    prefetcher = new Prefetcher(clock, memory, catalog);
+    var strays = new Strays(memory, agenda);
+    long firstLeaseId = platform.random().nextLong(1L << 62);
+    leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays);
+    outbox = new Outbox(memory, agenda);
+    scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
+    intake = new Intake(clock, memory, catalog, agenda, leases, prefetcher);
+    sessions = new Sessions(platform.network(), memory, catalog, intake);
+    workers = new Workers(memory, catalog, agenda, leases, strays, prefetcher);
+  }
+
+  public void topologyChanged(Topology topology) {
+    long now = now();
+    catalog.topologyChanged(topology, type -> typeChanged(type, now));
+  }
+
+  public void receive(int from, RelayMessage.ToDispatcher message) {
+    sessions.receive(from, message, now());
+  }
+
+  public void receive(Link worker, WorkerRequest request) {
+    workers.receive(worker, request, now());
+  }
+
+  /** Ends the connection's subscriptions and polls. Its leases run on. */
+  public void closed(Link worker) {
+    workers.closed(worker, now());
+  }
+
+  @Override
+  public void tick() {
+    long now = now();
+    tickedAt = now;
+    sessions.tick(now);
+    leases.tick(now);
+    workers.tick(now);
+    scheduler.tick();
+    outbox.closeStuckLinks(now);
+    if (now - tidiedAt >= Nanos.SECOND) {
+      for (JobQueue queue : catalog.queues()) {
+        queue.startsPerSecond = queue.starts * Nanos.SECOND / (now - tidiedAt);
+        queue.starts = 0;
+      }
+      tidiedAt = now;
+      catalog.forgetIdle(now, type -> typeChanged(type, now));
+    }
+  }
+
+  @Override
+  public void flush() {
+    long now = now();
+    if (now - tickedAt > 5 * TICK) {
+      // After a pause, no job may be offered for a shard that has been silent meanwhile.
+      sessions.tick(now);
+    }
+    scheduler.run(now);
+    outbox.send(poll -> workers.end(poll, now), now);
+    intake.limitFresh(now);
+    prefetcher.pull(now);
+    sessions.flush(now);
+  }
+
+  /** Never above the bound. It includes credit and pulls that relays have yet to use. */
+  public long usedBytes() {
+    return memory.usedBytes();
+  }
+
+  /** The types that have jobs here or waiting in the log, or had some lately. */
+  public List<NodeStats.DispatchType> typeStats() {
+    long now = now();
+    List<NodeStats.DispatchType> stats = new ArrayList<>();
+    catalog.forEachType(type -> stats.add(TypeStats.of(type, now)));
+    return stats;
+  }
+
+  /** The jobs started here in the last second, for each queue that had any. */
+  public Map<String, Long> jobsPerSecond() {
+    Map<String, Long> rates = new LinkedHashMap<>();
+    for (JobQueue queue : catalog.queues()) {
+      if (queue.startsPerSecond > 0) {
+        rates.put(queue.name, queue.startsPerSecond);
+      }
+    }
+    return rates;
+  }
+
+  private void typeChanged(JobType type, long now) {
+    type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
+    prefetcher.reconsider(type, now);
+    agenda.offer(type);
+  }
+
+  private long now() {
+    return clock.monotonicNanos() - origin;
+  }
+}

@@ -1,0 +1,214 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.message.RelayMessage.Feed;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Pulled;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import io.tidewater.protocol.message.RelayMessage.Verdict;
+import io.tidewater.protocol.message.RelayMessage.Waiting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies what a relay feeds, and undoes it when a round ends. */
+final class Intake {
+  private final Clock clock;
+  private final Memory memory;
+  private final Catalog catalog;
+  private final Agenda agenda;
+  private final Leases leases;
+  private final Prefetcher prefetcher;
+
+  /** Fresh jobs since the last flush. */
+  private final List<BufferedJob> fresh = new ArrayList<>();
+
+  Intake(
+      Clock clock,
+      Memory memory,
+      Catalog catalog,
+      Agenda agenda,
+      Leases leases,
+      Prefetcher prefetcher) {
+    this.clock = clock;
+    this.memory = memory;
+    this.catalog = catalog;
+    this.agenda = agenda;
+    this.leases = leases;
+    this.prefetcher = prefetcher;
+  }
+
+  /** Returns false if the relay sent what was not asked for, so that the round cannot go on. */
+  boolean apply(Session session, Feed feed, long now) {
+    for (Verdict verdict : feed.verdicts()) {
+      leases.settle(session, verdict);
+    }
+    for (long sequence : feed.dropped()) {
+      forget(session.jobs.get(sequence), now);
+    }
+    for (Relayed relayed : feed.fresh()) {
+      if (!takeFresh(session, relayed, now)) {
+        return false;
+      }
+    }
+    for (Pulled pulled : feed.pulled()) {
+      if (!takePulled(session, pulled, now)) {
+        return false;
+      }
+    }
+    for (Waiting waiting : feed.waiting()) {
+      noteWaiting(session, waiting, now);
+    }
+    if (feed.recall() && !session.recalled) {
+      session.recalled = true;
+      bufferedOf(session).forEach(prefetcher::giveBack);
+      session.queue.types.values().forEach(type -> type.backlog.forget(session));
+    }
+    return true;
+  }
+
+  /** Follows the scheduler: fresh jobs that found no slot may be too many. */
+  void limitFresh(long now) {
+    for (BufferedJob job : fresh) {
+      if (job.type.buffered > 0 && job.session.inRound) {
+        prefetcher.limitFresh(job.session, job.type, now);
+      }
+    }
+    fresh.clear();
+  }
+
+  /** Forgets what is waiting at the shard and what was asked of it. */
+  void forgetBacklog(Session session, long now) {
+    for (Pull pull : List.copyOf(session.openPulls.values())) {
+      closePull(session, pull);
+    }
+    for (JobType type : session.queue.types.values()) {
+      type.backlog.forget(session);
+      prefetcher.consider(type, now);
+    }
+  }
+
+  /** The next round's opening will not name them, so the shard will offer them again. */
+  void forgetBuffered(Session session, long now) {
+    bufferedOf(session).forEach(job -> forget(job, now));
+  }
+
+  void forgetAll(Session session, long now) {
+    List.copyOf(session.jobs.values()).forEach(job -> forget(job, now));
+  }
+
+  private void forget(@Nullable HeldJob held, long now) {
+    switch (held) {
+      case null -> {}
+      case Lease lease -> leases.drop(lease, now);
+      case BufferedJob job -> {
+        prefetcher.discard(job);
+        prefetcher.consider(job.type, now);
+      }
+    }
+  }
+
+  private boolean takeFresh(Session session, Relayed relayed, long now) {
+    int bytes = relayed.job().weightBytes();
+    if (bytes > session.creditBytes) {
+      return false;
+    }
+    session.creditBytes -= bytes;
+    memory.free(Use.CREDIT, bytes);
+    memory.take(Use.BUFFER, bytes);
+    JobType type = catalog.type(session, relayed.job().type());
+    BufferedJob job = buffer(session, type, relayed, bytes, false, now, now);
+    if (job != null) {
+      fresh.add(job);
+    }
+    return true;
+  }
+
+  private boolean takePulled(Session session, Pulled pulled, long now) {
+    Pull pull = session.openPulls.get(pulled.type());
+    if (pull == null) {
+      return false;
+    }
+    JobType type = closePull(session, pull);
+    if (!session.recalled) {
+      type.backlog.answered(session, pulled, type.buffered == 0);
+    }
+    long wallMillis = clock.wallMillis();
+    int bytesLeft = pull.bytesMax();
+    for (Relayed relayed : pulled.jobs()) {
+      int bytes = relayed.job().weightBytes();
+      bytesLeft -= bytes;
+      if (bytesLeft < 0) {
+        return false;
+      }
+      memory.take(Use.BUFFER, bytes);
+      long waitedMillis = Math.clamp(wallMillis - relayed.dueAtMillis(), 0, Integer.MAX_VALUE);
+      buffer(session, type, relayed, bytes, true, now - waitedMillis * Nanos.MILLI, now);
+    }
+    prefetcher.consider(type, now);
+    return true;
+  }
+
+  private JobType closePull(Session session, Pull pull) {
+    JobType type = Objects.requireNonNull(session.queue.types.get(pull.type()));
+    session.openPulls.remove(pull.type());
+    session.queue.openPulls--;
+    type.backlog.close(pull);
+    memory.free(Use.BUFFER, pull.bytesMax());
+    return type;
+  }
+
+  /** Its bytes are already counted as buffered. Null if the job is not kept. */
+  private @Nullable BufferedJob buffer(
+      Session session,
+      @Nullable JobType type,
+      Relayed relayed,
+      int bytes,
+      boolean pulled,
+      long dueAt,
+      long now) {
+    long sequence = relayed.key().sequence();
+    session.inflowBytes += bytes;
+    if (session.jobs.containsKey(sequence)) {
+      memory.free(Use.BUFFER, bytes);
+      return null;
+    }
+    if (type == null || !type.isServed() || session.recalled) {
+      memory.free(Use.BUFFER, bytes);
+      session.hold(relayed.job().type());
+      session.giveBack(sequence);
+      return null;
+    }
+    var job = new BufferedJob(session, type, relayed, bytes, pulled, now, dueAt);
+    session.jobs.put(sequence, job);
+    type.add(job);
+    type.activeAt = now;
+    agenda.offer(type);
+    return job;
+  }
+
+  private void noteWaiting(Session session, Waiting waiting, long now) {
+    // The answer to an open pull will say whether any are left.
+    if (session.recalled || session.openPulls.containsKey(waiting.type())) {
+      return;
+    }
+    JobType type = catalog.type(session, waiting.type());
+    if (type != null) {
+      type.backlog.waitsAt(session, waiting.oldestDueAtMillis());
+      type.activeAt = now;
+      prefetcher.consider(type, now);
+    }
+  }
+
+  private static List<BufferedJob> bufferedOf(Session session) {
+    List<BufferedJob> buffered = new ArrayList<>();
+    for (HeldJob held : session.jobs.values()) {
+      if (held instanceof BufferedJob job) {
+        buffered.add(job);
+      }
+    }
+    return buffered;
+  }
+}

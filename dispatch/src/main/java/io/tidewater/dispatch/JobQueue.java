@@ -1,0 +1,61 @@
+package io.tidewater.dispatch;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What this dispatcher knows of one queue: its types, its pools of workers and its shards. */
+final class JobQueue {
+  static final int BYTES = 768;
+
+  final String name;
+  final Map<String, JobType> types = new LinkedHashMap<>();
+  final Map<Pool.Key, Pool> pools = new LinkedHashMap<>();
+  final Map<Integer, Session> sessions = new LinkedHashMap<>();
+  private final List<@Nullable Session> sessionsByIndex = new ArrayList<>();
+
+  int openPulls;
+  long starts;
+  long startsPerSecond;
+
+  JobQueue(String name) {
+    this.name = name;
+  }
+
+  Session addSession(int shard, List<Session> speakers) {
+    int index = sessionsByIndex.indexOf(null);
+    if (index < 0) {
+      index = sessionsByIndex.size();
+      sessionsByIndex.add(null);
+    }
+    var session = new Session(this, shard, index, speakers);
+    sessionsByIndex.set(index, session);
+    sessions.put(shard, session);
+    return session;
+  }
+
+  void removeSession(Session session) {
+    sessionsByIndex.set(session.index, null);
+    sessions.remove(session.shard);
+  }
+
+  Session sessionAt(int index) {
+    return Objects.requireNonNull(sessionsByIndex.get(index));
+  }
+
+  boolean isHandled(String type) {
+    return pools.values().stream().anyMatch(pool -> pool.handles(type));
+  }
+
+  /** Types that were not worth remembering may be now. */
+  void lookAgainForMissedTypes() {
+    sessions.values().forEach(session -> session.missedWork |= session.missedTypes);
+  }
+
+  boolean isUnused() {
+    return types.isEmpty() && pools.isEmpty() && sessions.isEmpty();
+  }
+}

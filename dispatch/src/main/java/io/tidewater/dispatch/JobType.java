@@ -1,0 +1,102 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.PolicyInForce;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One type in one queue: its buffered jobs in order of arrival, and who can run them. */
+final class JobType {
+  /** A type is behind once its next job has waited this long. */
+  static final long BEHIND = 250 * Nanos.MILLI;
+
+  final JobQueue queue;
+  final String name;
+  final List<Claim> claims = new ArrayList<>(1);
+  final Backlog backlog = new Backlog();
+  final Throttle throttle = new Throttle();
+  PolicyInForce policy;
+
+  int recordBytes;
+  int buffered;
+  int running;
+
+  /** Leases that name it, running or not. */
+  int leases;
+
+  long activeAt;
+  long startedAt = Nanos.NEVER;
+
+  /** Whether the scheduler is to look at it in the next flush. */
+  boolean offered;
+
+  /** The claim to try first, so that pools take turns. */
+  int nextClaim;
+
+  private @Nullable BufferedJob oldest;
+  private @Nullable BufferedJob newest;
+
+  JobType(JobQueue queue, String name, PolicyInForce policy) {
+    this.queue = queue;
+    this.name = name;
+    this.policy = policy;
+  }
+
+  /** Whether its jobs are wanted here at all. */
+  boolean isServed() {
+    return !claims.isEmpty() && !policy.paused();
+  }
+
+  boolean canStart(long now) {
+    return oldest != null && throttle.allows(running, now);
+  }
+
+  long waitedFor(long now) {
+    return oldest == null ? 0 : now - oldest.dueAt;
+  }
+
+  boolean isBehind(long now) {
+    return waitedFor(now) > BEHIND;
+  }
+
+  boolean isIdle() {
+    return buffered == 0 && leases == 0 && backlog.isEmpty();
+  }
+
+  @Nullable BufferedJob oldest() {
+    return oldest;
+  }
+
+  @Nullable BufferedJob newest() {
+    return newest;
+  }
+
+  void add(BufferedJob job) {
+    job.older = newest;
+    if (newest == null) {
+      oldest = job;
+    } else {
+      newest.newer = job;
+    }
+    newest = job;
+    buffered++;
+    backlog.arrived(job);
+  }
+
+  void remove(BufferedJob job) {
+    if (job.older == null) {
+      oldest = job.newer;
+    } else {
+      job.older.newer = job.newer;
+    }
+    if (job.newer == null) {
+      newest = job.older;
+    } else {
+      job.newer.older = job.older;
+    }
+    job.older = null;
+    job.newer = null;
+    buffered--;
+    backlog.left(job);
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.LeaseToken;
+import org.jspecify.annotations.Nullable;
+
+/** A job from its start until its shard has recorded how it ended. It holds no payload. */
+final class Lease extends HeldJob {
+  /** The part of a job's weight that stays behind when its payload leaves. */
+  static final int BYTES = 256;
+
+  final LeaseToken token;
+  final Claim claim;
+  final long startedAt;
+  final long lengthMillis;
+  Taker taker;
+  long deadline;
+  boolean running = true;
+
+  /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
+  boolean timed;
+
+  /** How it got its slot. */
+  final Lane lane;
+
+  @Nullable PendingReport extension;
+  @Nullable PendingReport ending;
+
+  Lease(
+      BufferedJob job,
+      LeaseToken token,
+      Claim claim,
+      Lane lane,
+      Taker taker,
+      long lengthMillis,
+      long now) {
+    super(job.session, job.type, job.key);
+    this.token = token;
+    this.claim = claim;
+    this.lane = lane;
+    this.taker = taker;
+    this.lengthMillis = lengthMillis;
+    this.startedAt = now;
+    this.deadline = now + lengthMillis * Nanos.MILLI;
+  }
+}

@@ -1,0 +1,257 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Outcome.Status;
+import io.tidewater.protocol.message.RelayMessage.Verdict;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every lease from its start to its shard's verdict on how it ended. */
+final class Leases {
+  /** A lease that lasts this long is recorded in the log, and then survives this dispatcher. */
+  private static final long RECORD_AFTER = Nanos.SECOND;
+
+  /** What the lease's own bytes leave room for, when there is no memory for more. */
+  private static final int ERROR_CHARS_PREPAID = 32;
+
+  private final int self;
+  private final Memory memory;
+  private final Agenda agenda;
+  private final Strays strays;
+  private final Long2ObjectHashMap<Lease> byId = Session.newMap();
+
+  /** Nearly all leases end here, in order of their start, and never need sorting. */
+  private final SequencedSet<Lease> young = new LinkedHashSet<>();
+
+  private final TreeSet<Lease> byDeadline =
+      new TreeSet<>(
+          Comparator.<Lease>comparingLong(lease -> lease.deadline)
+              .thenComparingLong(lease -> lease.token.leaseId()));
+
+  private long lastLeaseId;
+  private long lastReportId;
+
+  Leases(int self, long firstLeaseId, Memory memory, Agenda agenda, Strays strays) {
+    this.self = self;
+    this.lastLeaseId = firstLeaseId;
+    this.memory = memory;
+    this.agenda = agenda;
+    this.strays = strays;
+  }
+
+  Lease start(BufferedJob job, Claim claim, Lane lane, Taker taker, long now) {
+    JobType type = job.type;
+    var token = new LeaseToken(job.key, job.relayed.attempts() + 1, self, ++lastLeaseId);
+    long millis = taker.leaseMillis > 0 ? taker.leaseMillis : type.policy.leaseMillis();
+    var lease = new Lease(job, token, claim, lane, taker, millis, now);
+    memory.move(Use.BUFFER, Use.LEASES, Lease.BYTES);
+    job.session.jobs.put(job.key.sequence(), lease);
+    byId.put(token.leaseId(), lease);
+    lease.timed = lease.deadline - now <= RECORD_AFTER;
+    (lease.timed ? byDeadline : young).add(lease);
+    taker.busy++;
+    type.leases++;
+    type.running++;
+    type.startedAt = now;
+    type.throttle.started(now);
+    type.queue.starts++;
+    claim.pool.running++;
+    claim.pool.lanes.started(claim, lane, now);
+    return lease;
+  }
+
+  void tick(long now) {
+    while (!young.isEmpty() && now - young.getFirst().startedAt >= RECORD_AFTER) {
+      Lease lease = young.getFirst();
+      extend(lease, lease.deadline);
+      doubtWorker(lease, Worker.Standing.QUIET);
+    }
+    while (!byDeadline.isEmpty() && byDeadline.first().deadline <= now) {
+      Lease lease = byDeadline.first();
+      doubtWorker(lease, Worker.Standing.SILENT);
+      abandon(lease, now);
+      lease.ending = report(lease, Outcome.of(lease.token, Action.EXPIRE));
+    }
+  }
+
+  /** Takes a worker's outcome, and sets its status in the answer now or after the verdict. */
+  void receive(Outcome outcome, Answer answer, int index, long now) {
+    Lease lease = find(outcome.lease());
+    PendingReport report = lease == null ? null : apply(lease, outcome, now);
+    if (report == null) {
+      answer.set(index, Status.ELSEWHERE);
+    } else if (report.lease.session.isOutOfTouch(now)) {
+      // The report is kept, and may yet take effect. That matters only if it cannot be repeated.
+      boolean repeatable = outcome.action() == Action.COMPLETE || outcome.action() == Action.EXTEND;
+      answer.set(index, repeatable ? Status.ELSEWHERE : Status.UNKNOWN);
+    } else {
+      report.await(answer, index);
+    }
+  }
+
+  /** Lets a running lease fill a slot of a worker's new subscription. False if it is not here. */
+  boolean moveTo(Taker taker, LeaseToken token) {
+    Lease lease = find(token);
+    if (lease == null || !lease.running) {
+      return false;
+    }
+    lease.taker.busy--;
+    agenda.refresh(lease.taker);
+    lease.taker = taker;
+    taker.busy++;
+    return true;
+  }
+
+  void settle(Session session, Verdict verdict) {
+    PendingReport report = session.reports.get(verdict.id());
+    if (report == null) {
+      return;
+    }
+    Lease lease = report.lease;
+    boolean ends = report == lease.ending;
+    // An earlier leader may have recorded a report that its successor calls stale.
+    Status refused = report.timesSent > 1 ? Status.UNKNOWN : Status.ELSEWHERE;
+    close(report, verdict.status() == Status.OK ? Status.OK : refused);
+    if (ends) {
+      remove(lease);
+    }
+  }
+
+  /** The shard has taken the job back, or is no longer listening. */
+  void drop(Lease lease, long now) {
+    if (lease.running) {
+      abandon(lease, now);
+    }
+    remove(lease);
+  }
+
+  private @Nullable Lease find(LeaseToken token) {
+    Lease lease = byId.get(token.leaseId());
+    return lease != null && lease.token.equals(token) ? lease : null;
+  }
+
+  /** Returns the report whose verdict answers the outcome; null if only the shard can tell. */
+  private @Nullable PendingReport apply(Lease lease, Outcome outcome, long now) {
+    if (!lease.running) {
+      PendingReport first = lease.ending;
+      boolean shares =
+          first != null
+              && first.outcome.action() == outcome.action()
+              && !lease.session.isOutOfTouch(now);
+      return shares ? payForRepeat(first) : null;
+    }
+    if (outcome.action() == Action.EXTEND) {
+      long millis = outcome.millis() == Outcome.BY_POLICY ? lease.lengthMillis : outcome.millis();
+      boolean repeat = lease.extension != null;
+      PendingReport report = extend(lease, now + millis * Nanos.MILLI);
+      return repeat ? payForRepeat(report) : report;
+    }
+    stop(lease, now);
+    lease.taker.busy--;
+    agenda.refresh(lease.taker);
+    String error = outcome.error();
+    int errorBytes = error.length() > ERROR_CHARS_PREPAID ? 2 * error.length() : 0;
+    boolean paid = memory.tryTake(Use.LEASES, errorBytes);
+    String kept = paid ? error : error.substring(0, ERROR_CHARS_PREPAID);
+    PendingReport report =
+        report(lease, new Outcome(lease.token, outcome.action(), kept, outcome.millis()));
+    report.extraBytes = paid ? errorBytes : 0;
+    lease.ending = report;
+    return report;
+  }
+
+  private @Nullable PendingReport payForRepeat(@Nullable PendingReport report) {
+    if (report == null || !memory.tryTake(Use.LEASES, PendingReport.REPEAT_BYTES)) {
+      return null;
+    }
+    report.extraBytes += PendingReport.REPEAT_BYTES;
+    return report;
+  }
+
+  /** A new extension stands in for an unsettled one, so a lease never has more than one. */
+  private PendingReport extend(Lease lease, long deadline) {
+    (lease.timed ? byDeadline : young).remove(lease);
+    lease.timed = true;
+    lease.deadline = deadline;
+    byDeadline.add(lease);
+    PendingReport report = report(lease, Outcome.of(lease.token, Action.EXTEND));
+    PendingReport earlier = lease.extension;
+    if (earlier != null) {
+      lease.session.reports.remove(earlier.id);
+      report.takeWaitersOf(earlier);
+      report.extraBytes = earlier.extraBytes;
+    }
+    lease.extension = report;
+    return report;
+  }
+
+  private PendingReport report(Lease lease, Outcome outcome) {
+    var report = new PendingReport(++lastReportId, lease, outcome);
+    lease.session.report(report);
+    return report;
+  }
+
+  private static void doubtWorker(Lease lease, Worker.Standing standing) {
+    // One connection may carry the polls of many workers, and a poll is itself a sign of life.
+    if (!lease.taker.pool.key.polled()) {
+      lease.taker.worker.doubt(standing, lease.startedAt);
+    }
+  }
+
+  /** Ends a lease whose worker may still be running the job. */
+  private void abandon(Lease lease, long now) {
+    stop(lease, now);
+    lease.taker.busy--;
+    strays.add(lease.taker, lease.token);
+    agenda.refresh(lease.taker);
+  }
+
+  private void stop(Lease lease, long now) {
+    (lease.timed ? byDeadline : young).remove(lease);
+    lease.running = false;
+    JobType type = lease.type;
+    if (!type.throttle.allowsConcurrency(type.running--)) {
+      agenda.offer(type);
+    }
+    type.activeAt = now;
+    Pool pool = lease.claim.pool;
+    pool.running--;
+    pool.usedAt = now;
+    pool.lanes.finished(lease, now);
+    agenda.wake(pool);
+  }
+
+  private void remove(Lease lease) {
+    giveUp(lease.extension);
+    giveUp(lease.ending);
+    lease.session.jobs.remove(lease.key.sequence());
+    byId.remove(lease.token.leaseId());
+    lease.type.leases--;
+    memory.free(Use.LEASES, Lease.BYTES);
+  }
+
+  private void giveUp(@Nullable PendingReport report) {
+    if (report != null) {
+      close(report, report.timesSent > 0 ? Status.UNKNOWN : Status.ELSEWHERE);
+    }
+  }
+
+  private void close(PendingReport report, Status status) {
+    Lease lease = report.lease;
+    lease.session.reports.remove(report.id);
+    if (report == lease.ending) {
+      lease.ending = null;
+    } else {
+      lease.extension = null;
+    }
+    memory.free(Use.LEASES, report.extraBytes);
+    report.answer(status);
+  }
+}

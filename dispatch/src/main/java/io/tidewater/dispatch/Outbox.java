@@ -1,0 +1,106 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.message.WorkerReply.Deliveries;
+import io.tidewater.protocol.message.WorkerReply.Delivery;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gathers a flush's jobs into one message a taker, and counts their bytes until they have left. */
+final class Outbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
+
+  /** A subscription takes this many jobs in a row, and then another has its turn. */
+  private static final int TURN_JOBS = 64;
+
+  private static final long STUCK_AFTER = Nanos.SECOND;
+
+  private final Memory memory;
+  private final Agenda agenda;
+  private final List<Taker> filled = new ArrayList<>();
+  private final Set<Worker> sending = new LinkedHashSet<>();
+
+  Outbox(Memory memory, Agenda agenda) {
+    this.memory = memory;
+    this.agenda = agenda;
+  }
+
+  void add(Lease lease, BufferedJob job, long now) {
+    Taker taker = lease.taker;
+    Worker worker = taker.worker;
+    if (taker.outbox == null) {
+      taker.outbox = new ArrayList<>(4);
+      filled.add(taker);
+    }
+    List<Delivery> jobs = taker.outbox;
+    jobs.add(
+        new Delivery(
+            lease.token, job.relayed.job(), lease.lengthMillis, job.type.policy.maxRunMillis()));
+    int bytes = job.weightBytes - Lease.BYTES;
+    memory.move(Use.BUFFER, Use.UNSENT, bytes);
+    taker.outboxBytes += bytes;
+    if (worker.unsentBytes == 0) {
+      worker.drainedAt = now;
+      sending.add(worker);
+    }
+    worker.unsentBytes += bytes;
+    if (worker.isClogged()) {
+      worker.takers.values().forEach(Taker::refresh);
+    } else if (jobs.size() % TURN_JOBS == 0 && !taker.pool.key.polled()) {
+      taker.requeue();
+    } else {
+      taker.refresh();
+    }
+  }
+
+  /** Calls {@code answered} for each poll that got jobs. */
+  void send(Consumer<Taker> answered, long now) {
+    for (Taker taker : filled) {
+      var deliveries = new Deliveries(taker.id, Objects.requireNonNull(taker.outbox));
+      Worker worker = taker.worker;
+      int bytes = taker.outboxBytes;
+      taker.outbox = null;
+      taker.outboxBytes = 0;
+      if (taker.pool.key.polled()) {
+        answered.accept(taker);
+      } else {
+        taker.requeue();
+      }
+      worker.link.send(deliveries, () -> gone(worker, bytes, now));
+    }
+    filled.clear();
+  }
+
+  /** One stuck socket holds little, but many could hold everything. Their leases will expire. */
+  void closeStuckLinks(long now) {
+    if (memory.bytesOf(Use.UNSENT) < memory.limitBytes() / 4) {
+      return;
+    }
+    for (Worker worker : List.copyOf(sending)) {
+      if (now - worker.drainedAt > STUCK_AFTER) {
+        LOG.warn("Closing a worker's connection: it has left {} bytes unread", worker.unsentBytes);
+        sending.remove(worker);
+        worker.link.close();
+      }
+    }
+  }
+
+  private void gone(Worker worker, int bytes, long sentAt) {
+    boolean wasClogged = worker.isClogged();
+    memory.free(Use.UNSENT, bytes);
+    worker.unsentBytes -= bytes;
+    worker.drainedAt = Math.max(worker.drainedAt, sentAt);
+    if (worker.unsentBytes == 0) {
+      sending.remove(worker);
+    }
+    if (wasClogged) {
+      worker.takers.values().forEach(agenda::refresh);
+    }
+  }
+}

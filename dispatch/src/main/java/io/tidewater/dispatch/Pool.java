@@ -1,0 +1,77 @@
+package io.tidewater.dispatch;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/** The subscriptions, or the polls, of one queue that list the same types. */
+final class Pool {
+  /** No types means all. */
+  record Key(List<String> types, boolean polled) {
+    /** Each name comes with the claim that its type may make. */
+    long bytes() {
+      long bytes = 1_024;
+      for (String type : types) {
+        bytes += 96 + type.length() + Claim.BYTES;
+      }
+      return bytes;
+    }
+  }
+
+  final JobQueue queue;
+  final Key key;
+  final Lanes lanes = new Lanes(this);
+  final Reserve reserve = new Reserve(this);
+
+  int takers;
+  int running;
+  int freeSlots;
+  long usedAt;
+
+  /** Whether the scheduler is to look at it in the next flush. */
+  boolean woken;
+
+  private final Set<String> types;
+
+  /** Takers with free slots, longest unserved first. */
+  private final SequencedSet<Taker> ready = new LinkedHashSet<>();
+
+  /** Likewise, for those whose worker may have frozen. */
+  private final SequencedSet<Taker> doubtful = new LinkedHashSet<>();
+
+  Pool(JobQueue queue, Key key) {
+    this.queue = queue;
+    this.key = key;
+    this.types = new HashSet<>(key.types());
+  }
+
+  boolean handles(String type) {
+    return types.isEmpty() || types.contains(type);
+  }
+
+  /** For pollers this is an estimate: what they run, and what they are asking for. */
+  int slots() {
+    return running + freeSlots;
+  }
+
+  boolean isUnused() {
+    return takers == 0 && running == 0;
+  }
+
+  /** Only while there is a free slot. */
+  Taker nextTaker() {
+    return ready.isEmpty() ? doubtful.getFirst() : ready.getFirst();
+  }
+
+  void list(Taker taker, boolean isDoubtful) {
+    (isDoubtful ? doubtful : ready).add(taker);
+  }
+
+  void unlist(Taker taker) {
+    if (!ready.remove(taker)) {
+      doubtful.remove(taker);
+    }
+  }
+}

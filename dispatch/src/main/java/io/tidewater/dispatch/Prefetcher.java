@@ -1,0 +1,216 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** Shares the buffer among types: pulls jobs ahead of their turn, and evicts those in the way. */
+final class Prefetcher {
+  /** Jobs that fell due more recently than this are a retry or a hiccup, not a backlog. */
+  private static final long RECENT_MILLIS = 1_000;
+
+  private static final long UNBLOCK_EVERY = 50 * Nanos.MILLI;
+  private static final long STALE_AFTER = 100 * Nanos.MILLI;
+
+  private final Clock clock;
+  private final Memory memory;
+  private final Catalog catalog;
+
+  /**
+   * Types that want a pull. The urgent go first, and have a quarter of the buffer to themselves.
+   */
+  private final SequencedSet<JobType> urgent = new LinkedHashSet<>();
+
+  private final SequencedSet<JobType> ordinary = new LinkedHashSet<>();
+  private long unblockedAt = Nanos.NEVER;
+
+  Prefetcher(Clock clock, Memory memory, Catalog catalog) {
+    this.clock = clock;
+    this.memory = memory;
+    this.catalog = catalog;
+  }
+
+  /** Follows any change that may make the type want a pull. */
+  void consider(JobType type, long now) {
+    if (wantsPull(type) && !urgent.contains(type) && !ordinary.contains(type)) {
+      (isUrgent(type, now) ? urgent : ordinary).add(type);
+    }
+  }
+
+  /** Follows a change in the type's policy or pools. */
+  void reconsider(JobType type, long now) {
+    if (type.isServed()) {
+      consider(type, now);
+    } else {
+      evictDownTo(type, 0);
+    }
+  }
+
+  void pull(long now) {
+    if (pullFor(urgent, memory.bufferBytesMax(), now)
+        && pullFor(ordinary, memory.bufferBytesMax() * 3 / 4, now)) {
+      return;
+    }
+    if (now - unblockedAt >= UNBLOCK_EVERY) {
+      unblockedAt = now;
+      unblock(now);
+    }
+  }
+
+  /**
+   * Decides, once the scheduler has had its pick, whether a shard is to keep a type's next jobs.
+   */
+  void limitFresh(Session session, JobType type, long now) {
+    int window = type.backlog.windowJobs();
+    boolean full = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax();
+    if (type.buffered > window && (full || type.isBehind(now))) {
+      session.hold(type.name);
+    }
+    if (full && type.buffered > 0) {
+      session.hold(type.name);
+      evictDownTo(type, 0, memory.bytesOf(Use.BUFFER) - memory.bufferBytesMax());
+    }
+  }
+
+  /** Evicts jobs if that is what it takes to have these bytes free. */
+  void makeRoom(long bytes, long now) {
+    long lacking = bytes - (memory.limitBytes() - memory.usedBytes());
+    if (lacking > 0 && bytes <= memory.recordRoomBytes()) {
+      evict(lacking + memory.limitBytes() / 32, now);
+    }
+  }
+
+  /** Forgets a buffered job without telling its shard. */
+  void discard(BufferedJob job) {
+    job.type.remove(job);
+    job.session.jobs.remove(job.key.sequence());
+    memory.free(Use.BUFFER, job.weightBytes);
+  }
+
+  void giveBack(BufferedJob job) {
+    discard(job);
+    job.session.giveBack(job.key.sequence());
+  }
+
+  /** Returns false if some type has to wait for memory. */
+  private boolean pullFor(SequencedSet<JobType> types, long bufferBytesMax, long now) {
+    while (!types.isEmpty()) {
+      JobType type = types.getFirst();
+      if (wantsPull(type)) {
+        Pull pull = type.backlog.nextPull(type.name, memory.bufferBytesMax());
+        if (pull.bytesMax() > roomBytes(bufferBytesMax)) {
+          return false;
+        }
+        memory.take(Use.BUFFER, pull.bytesMax());
+        type.queue.sessionAt(type.backlog.open(pull)).pull(pull);
+        type.queue.openPulls++;
+      }
+      types.removeFirst();
+      consider(type, now);
+    }
+    return true;
+  }
+
+  private long roomBytes(long bufferBytesMax) {
+    return Math.min(memory.roomBytes(), bufferBytesMax - memory.bytesOf(Use.BUFFER));
+  }
+
+  /** A buffer full of jobs that cannot start must not keep out those that could. */
+  private void unblock(long now) {
+    for (JobType type : List.copyOf(ordinary)) {
+      if (hasIdleWorker(type, now)) {
+        ordinary.remove(type);
+        urgent.add(type);
+      }
+    }
+    long neededBytes = 0;
+    for (JobType type : List.copyOf(urgent).reversed()) {
+      if (wantsPull(type) && (hasIdleWorker(type, now) || isQuick(type, now))) {
+        urgent.addFirst(type);
+        neededBytes += type.backlog.nextPull(type.name, memory.bufferBytesMax()).bytesMax();
+      }
+    }
+    if (neededBytes > 0) {
+      long bytes = Math.min(neededBytes, memory.bufferBytesMax() / 2);
+      evict(bytes - roomBytes(memory.bufferBytesMax()), now - STALE_AFTER);
+      pullFor(urgent, memory.bufferBytesMax(), now);
+    }
+  }
+
+  /** Evicts jobs that arrived by the given time, from the types that have gone longest unserved. */
+  private void evict(long bytes, long arrivedBy) {
+    if (bytes <= 0) {
+      return;
+    }
+    List<JobType> victims = new ArrayList<>();
+    catalog.forEachType(type -> {
+      BufferedJob oldest = type.oldest();
+      if (oldest != null && oldest.arrivedAt <= arrivedBy) {
+        victims.add(type);
+      }
+    });
+    victims.sort(Comparator.comparingLong(type -> type.startedAt));
+    long lacking = bytes;
+    // A type that keeps one job keeps its place in line for a slot.
+    for (int keep = 1; keep >= 0; keep--) {
+      for (JobType type : victims) {
+        lacking -= evictDownTo(type, keep, lacking);
+      }
+    }
+  }
+
+  private void evictDownTo(JobType type, int jobs) {
+    evictDownTo(type, jobs, Long.MAX_VALUE);
+  }
+
+  /** Returns the bytes freed. It stops early once they reach {@code enoughBytes}. */
+  private long evictDownTo(JobType type, int jobs, long enoughBytes) {
+    long freed = 0;
+    for (BufferedJob job = type.newest();
+        job != null && type.buffered > jobs && freed < enoughBytes;
+        job = type.newest()) {
+      freed += job.weightBytes;
+      job.session.hold(type.name);
+      giveBack(job);
+    }
+    if (freed > 0) {
+      type.backlog.shrink();
+      if (wantsPull(type) && !urgent.contains(type)) {
+        ordinary.add(type);
+      }
+    }
+    return freed;
+  }
+
+  private static boolean wantsPull(JobType type) {
+    return type.backlog.wantsPull() && type.isServed();
+  }
+
+  private boolean isUrgent(JobType type, long now) {
+    return clock.wallMillis() - type.backlog.oldestDueAtMillis() < RECENT_MILLIS
+        || isQuick(type, now);
+  }
+
+  private static boolean isQuick(JobType type, long now) {
+    for (Claim claim : type.claims) {
+      if (claim.pool.lanes.isQuick(claim, now)) {
+        return type.throttle.allows(type.running, now);
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasIdleWorker(JobType type, long now) {
+    for (Claim claim : type.claims) {
+      if (claim.pool.freeSlots > 0 && claim.pool.lanes.isEmpty()) {
+        return type.buffered == 0 && type.throttle.allows(type.running, now);
+      }
+    }
+    return false;
+  }
+}

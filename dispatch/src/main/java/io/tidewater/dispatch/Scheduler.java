@@ -1,0 +1,104 @@
+package io.tidewater.dispatch;
+
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+
+/** Matches buffered jobs with free slots. {@link Lanes} decides who goes first in a shortage. */
+final class Scheduler {
+  private final Agenda agenda;
+  private final Leases leases;
+  private final Outbox outbox;
+  private final Prefetcher prefetcher;
+
+  /** Pools with waiting types, and types held back by their rate: time alone can free these. */
+  private final Set<Pool> contended = new LinkedHashSet<>();
+
+  private final Set<JobType> throttled = new LinkedHashSet<>();
+
+  Scheduler(Agenda agenda, Leases leases, Outbox outbox, Prefetcher prefetcher) {
+    this.agenda = agenda;
+    this.leases = leases;
+    this.outbox = outbox;
+    this.prefetcher = prefetcher;
+  }
+
+  void tick() {
+    contended.forEach(agenda::wake);
+    contended.clear();
+    throttled.forEach(agenda::offer);
+    throttled.clear();
+  }
+
+  void run(long now) {
+    for (JobType type = agenda.types.poll(); type != null; type = agenda.types.poll()) {
+      type.offered = false;
+      startWhereSlotsAbound(type, now);
+      if (type.canStart(now)) {
+        for (Claim claim : type.claims) {
+          if (claim.lane == null || claim.lane != claim.pool.lanes.laneOf(claim, now)) {
+            claim.pool.lanes.place(claim, now);
+          }
+          agenda.wake(claim.pool);
+        }
+      }
+      noteThrottling(type, now);
+    }
+    for (Pool pool = agenda.pools.poll(); pool != null; pool = agenda.pools.poll()) {
+      pool.woken = false;
+      fill(pool, now);
+    }
+  }
+
+  /** The common case: nobody waits and there is room for all, so order does not matter. */
+  private void startWhereSlotsAbound(JobType type, long now) {
+    int claims = type.claims.size();
+    for (int tried = 0; tried < claims && type.buffered > 0; tried++) {
+      type.nextClaim = (type.nextClaim + 1) % claims;
+      Claim claim = type.claims.get(type.nextClaim);
+      Pool pool = claim.pool;
+      if (!pool.key.polled()
+          && pool.freeSlots - type.buffered >= pool.slots() / 4
+          && pool.lanes.isEmpty()) {
+        while (pool.freeSlots > 0 && type.canStart(now)) {
+          start(claim, pool.lanes.laneOf(claim, now), now);
+        }
+      }
+    }
+  }
+
+  private void fill(Pool pool, long now) {
+    while (pool.freeSlots > 0) {
+      Claim claim = pool.lanes.next(now);
+      if (claim == null) {
+        break;
+      }
+      start(claim, Objects.requireNonNull(claim.lane), now);
+      pool.lanes.place(claim, now);
+      noteThrottling(claim.type, now);
+    }
+    if (!pool.lanes.isEmpty()) {
+      pool.lanes.stillWaiting(now);
+      contended.add(pool);
+    }
+  }
+
+  private void start(Claim claim, Lane lane, long now) {
+    JobType type = claim.type;
+    BufferedJob job = Objects.requireNonNull(type.oldest());
+    if (lane != Lane.FAIR || !type.isBehind(now)) {
+      claim.pool.reserve.timelyStart(claim, now);
+    }
+    type.remove(job);
+    type.backlog.started(job, now);
+    Lease lease = leases.start(job, claim, lane, claim.pool.nextTaker(), now);
+    outbox.add(lease, job, now);
+    prefetcher.consider(type, now);
+  }
+
+  private void noteThrottling(JobType type, long now) {
+    if (type.buffered > 0 && !type.throttle.allowsRate(now)) {
+      throttled.add(type);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.message.RelayMessage.Demand;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Report;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+
+/** This side of the conversation with one shard about one queue, and what it has yet to say. */
+final class Session {
+  static final int BYTES = 1_024;
+
+  /** After this much silence, workers are sent to the shard with their outcomes. */
+  private static final long OUT_OF_TOUCH = 3 * Nanos.SECOND;
+
+  private static final long[] NO_SEQUENCES = {};
+
+  final JobQueue queue;
+  final int shard;
+
+  /** Its place among the queue's sessions, by which types remember where their jobs wait. */
+  final int index;
+
+  final Long2ObjectHashMap<HeldJob> jobs = newMap();
+  final Long2ObjectHashMap<PendingReport> reports = newMap();
+  final Map<String, Pull> openPulls = new LinkedHashMap<>();
+
+  int relay;
+  long epoch;
+  long round = Long.MIN_VALUE;
+  long openedAt;
+  long heardAt;
+  long spokeAt;
+  long feedNumber;
+  boolean inRound;
+  boolean closed;
+  boolean recalled;
+
+  /** Whether a type that waits at the shard went unnoted, for lack of memory. */
+  boolean missedTypes;
+
+  /** Whether a new round would now let one of those types run. */
+  boolean missedWork;
+
+  long creditBytes;
+  long creditBytesWanted;
+
+  /** Bytes of jobs received lately; it decays. */
+  long inflowBytes;
+
+  private final List<Session> speakers;
+  private final Set<String> holds = new LinkedHashSet<>();
+  private final LongArrayList returned = new LongArrayList();
+  private final List<PendingReport> unsentReports = new ArrayList<>();
+  private final List<Pull> unsentPulls = new ArrayList<>();
+  private long demandNumber;
+  private boolean speaking;
+
+  /** The session adds itself to {@code speakers} when it has something to send. */
+  Session(JobQueue queue, int shard, int index, List<Session> speakers) {
+    this.queue = queue;
+    this.shard = shard;
+    this.index = index;
+    this.speakers = speakers;
+  }
+
+  static <T> Long2ObjectHashMap<T> newMap() {
+    return new Long2ObjectHashMap<>(8, Hashing.DEFAULT_LOAD_FACTOR, false);
+  }
+
+  void startRound(int relay, long epoch, long round, long now) {
+    this.relay = relay;
+    this.epoch = epoch;
+    this.round = round;
+    openedAt = now;
+    heardAt = now;
+    feedNumber = 0;
+    demandNumber = 0;
+    inRound = true;
+    closed = false;
+    recalled = false;
+    missedTypes = false;
+    missedWork = false;
+    holds.clear();
+    returned.clear();
+    unsentPulls.clear();
+    unsentReports.clear();
+    unsentReports.addAll(reports.values());
+    unsentReports.sort(Comparator.comparingLong(report -> report.id));
+    speak();
+  }
+
+  boolean isOutOfTouch(long now) {
+    return now - heardAt > OUT_OF_TOUCH;
+  }
+
+  void hold(String type) {
+    holds.add(type);
+    speak();
+  }
+
+  void giveBack(long sequence) {
+    if (inRound) {
+      returned.addLong(sequence);
+      speak();
+    }
+  }
+
+  void report(PendingReport report) {
+    reports.put(report.id, report);
+    if (inRound) {
+      unsentReports.add(report);
+      speak();
+    }
+  }
+
+  void pull(Pull pull) {
+    openPulls.put(pull.type(), pull);
+    unsentPulls.add(pull);
+    speak();
+  }
+
+  /** Has a demand sent at the next flush, even an empty one. */
+  void speak() {
+    if (!speaking) {
+      speaking = true;
+      speakers.add(this);
+    }
+  }
+
+  void spoke() {
+    speaking = false;
+  }
+
+  Demand nextDemand(long moreCreditBytes, long now) {
+    List<Report> toReport = new ArrayList<>(unsentReports.size());
+    for (PendingReport report : unsentReports) {
+      if (report == report.lease.ending || report == report.lease.extension) {
+        toReport.add(report.toSend(now));
+      }
+    }
+    var demand =
+        new Demand(
+            shard,
+            queue.name,
+            round,
+            ++demandNumber,
+            moreCreditBytes,
+            holds.isEmpty() ? List.of() : List.copyOf(holds),
+            returned.isEmpty() ? NO_SEQUENCES : returned.toLongArray(),
+            toReport,
+            unsentPulls.isEmpty() ? List.of() : List.copyOf(unsentPulls));
+    holds.clear();
+    returned.clear();
+    unsentReports.clear();
+    unsentPulls.clear();
+    spokeAt = now;
+    return demand;
+  }
+}

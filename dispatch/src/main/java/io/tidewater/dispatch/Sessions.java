@@ -1,0 +1,184 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.platform.Network;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.RelayMessage.Close;
+import io.tidewater.protocol.message.RelayMessage.Feed;
+import io.tidewater.protocol.message.RelayMessage.Held;
+import io.tidewater.protocol.message.RelayMessage.Open;
+import io.tidewater.protocol.message.RelayMessage.Opened;
+import io.tidewater.protocol.message.RelayMessage.Reopen;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rounds of every session: opening, numbering, heartbeats, silence and closing. */
+final class Sessions {
+  private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
+
+  private static final long SILENCE = RelayMessage.SILENCE_MILLIS * Nanos.MILLI;
+  private static final long HEARTBEAT = RelayMessage.HEARTBEAT_MILLIS * Nanos.MILLI * 3 / 4;
+  private static final long FORGET_AFTER = 30 * Nanos.SECOND;
+  private static final long DIVIDE_CREDIT_EVERY = 100 * Nanos.MILLI;
+
+  /** A round lasts at least this long before it is ended only to tidy up. */
+  private static final long ROUND_MIN = 2 * Nanos.SECOND;
+
+  private final Network network;
+  private final Memory memory;
+  private final Catalog catalog;
+  private final Intake intake;
+  private final Credit credit;
+  private final Set<Session> all = new LinkedHashSet<>();
+  private final List<Session> speakers = new ArrayList<>();
+  private long creditDividedAt = Nanos.NEVER;
+
+  Sessions(Network network, Memory memory, Catalog catalog, Intake intake) {
+    this.network = network;
+    this.memory = memory;
+    this.catalog = catalog;
+    this.intake = intake;
+    this.credit = new Credit(memory);
+  }
+
+  void receive(int from, RelayMessage.ToDispatcher message, long now) {
+    JobQueue queue = catalog.find(message.queue());
+    Session session = queue == null ? null : queue.sessions.get(message.shard());
+    if (session != null) {
+      // If this node was paused, the message is old, and the shard may have moved on.
+      checkSilence(session, now);
+    }
+    switch (message) {
+      case Open open -> open(from, session, open, now);
+      case Feed feed -> feed(from, session, feed, now);
+      case Close close -> {
+        if (session != null && close.round() >= session.round) {
+          // It stays a while, so that a late copy of its opening is known to be old.
+          leaveRound(session, now);
+          intake.forgetAll(session, now);
+          session.round = close.round();
+          session.closed = true;
+        }
+      }
+    }
+  }
+
+  void tick(long now) {
+    if (now - creditDividedAt >= DIVIDE_CREDIT_EVERY) {
+      creditDividedAt = now;
+      credit.divide(all);
+    }
+    for (var sessions = all.iterator(); sessions.hasNext(); ) {
+      Session session = sessions.next();
+      checkSilence(session, now);
+      if (session.inRound) {
+        tend(session, now);
+      } else if (now - session.heardAt > (session.closed ? ROUND_MIN : FORGET_AFTER)) {
+        intake.forgetAll(session, now);
+        sessions.remove();
+        session.queue.removeSession(session);
+        memory.free(Use.RECORDS, Session.BYTES);
+      } else if (session.isOutOfTouch(now)) {
+        session.reports.values().forEach(report -> report.answer(Outcome.Status.UNKNOWN));
+      }
+    }
+  }
+
+  void flush(long now) {
+    for (Session session : speakers) {
+      session.spoke();
+      if (session.inRound) {
+        network.send(session.relay, session.nextDemand(credit.topUp(session), now));
+      }
+    }
+    speakers.clear();
+  }
+
+  private void tend(Session session, long now) {
+    if (now - session.openedAt > ROUND_MIN && (session.missedWork || credit.isHoarding(session))) {
+      endRound(session, now);
+    } else if (now - session.spokeAt >= HEARTBEAT || credit.isLow(session)) {
+      session.speak();
+    }
+  }
+
+  private void open(int from, @Nullable Session known, Open open, long now) {
+    if (known != null && open.round() <= known.round) {
+      if (open.round() == known.round && !known.inRound && !known.closed) {
+        askForRound(from, open, open.round());
+      }
+      return;
+    }
+    Session session = known != null ? known : add(open);
+    if (session == null) {
+      return;
+    }
+    leaveRound(session, now);
+    if (session.epoch != open.epoch()) {
+      intake.forgetAll(session, now);
+    }
+    session.startRound(from, open.epoch(), open.round(), now);
+    session.creditBytesWanted = Math.max(session.creditBytesWanted, credit.baseBytes(all.size()));
+    List<Held> held = new ArrayList<>(session.jobs.size());
+    session.jobs.values().forEach(job -> held.add(new Held(job.key.sequence(), job.type.name)));
+    network.send(from, new Opened(open.shard(), open.queue(), open.round(), held));
+  }
+
+  /** Null if memory is short. The relay then tries again, or tries another dispatcher. */
+  private @Nullable Session add(Open open) {
+    JobQueue queue = catalog.queue(open.queue());
+    if (queue == null || !catalog.tryRecord(Session.BYTES)) {
+      LOG.warn("No dispatch memory is left for another queue of shard {}", open.shard());
+      return null;
+    }
+    Session session = queue.addSession(open.shard(), speakers);
+    all.add(session);
+    return session;
+  }
+
+  private void feed(int from, @Nullable Session session, Feed feed, long now) {
+    if (session != null && feed.round() < session.round) {
+      return;
+    }
+    if (session == null || feed.round() > session.round || !session.inRound) {
+      askForRound(from, feed, feed.round());
+    } else if (feed.number() > session.feedNumber) {
+      session.heardAt = now;
+      if (feed.number() != ++session.feedNumber || !intake.apply(session, feed, now)) {
+        endRound(session, now);
+      } else if (credit.isLow(session)) {
+        session.speak();
+      }
+    }
+  }
+
+  private void checkSilence(Session session, long now) {
+    if (session.inRound && now - session.heardAt >= SILENCE) {
+      endRound(session, now);
+    }
+  }
+
+  private void endRound(Session session, long now) {
+    leaveRound(session, now);
+    intake.forgetBuffered(session, now);
+    network.send(session.relay, new Reopen(session.shard, session.queue.name, session.round));
+  }
+
+  private void leaveRound(Session session, long now) {
+    if (session.inRound) {
+      session.inRound = false;
+      credit.revoke(session);
+      intake.forgetBacklog(session, now);
+    }
+  }
+
+  private void askForRound(int relay, RelayMessage about, long round) {
+    network.send(relay, new Reopen(about.shard(), about.queue(), round));
+  }
+}

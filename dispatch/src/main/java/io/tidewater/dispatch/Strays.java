@@ -1,0 +1,45 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.LeaseToken;
+
+/** Keeps a subscription's slot filled by a lease that is not running here, until it is reported. */
+final class Strays {
+  private static final int BYTES = 64;
+
+  private final Memory memory;
+  private final Agenda agenda;
+
+  Strays(Memory memory, Agenda agenda) {
+    this.memory = memory;
+    this.agenda = agenda;
+  }
+
+  /** Without the memory the slot counts as free, which at worst makes a job wait at the worker. */
+  void add(Taker taker, LeaseToken token) {
+    if (!taker.ended
+        && !taker.worker.strays.containsKey(token.leaseId())
+        && memory.tryTake(Use.RECORDS, BYTES)) {
+      taker.worker.strays.put(token.leaseId(), taker);
+      taker.busy++;
+    }
+  }
+
+  void reported(Worker worker, LeaseToken token) {
+    Taker taker = worker.strays.isEmpty() ? null : worker.strays.remove(token.leaseId());
+    if (taker != null) {
+      memory.free(Use.RECORDS, BYTES);
+      taker.busy--;
+      agenda.refresh(taker);
+    }
+  }
+
+  void forget(Taker taker) {
+    var strays = taker.worker.strays;
+    int before = strays.size();
+    if (before > 0 && !taker.pool.key.polled()) {
+      strays.values().removeIf(holder -> holder == taker);
+      memory.free(Use.RECORDS, (long) BYTES * (before - strays.size()));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.message.Link;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One connection that has asked for jobs, and how far it can be trusted with more. */
+final class Worker {
+  static final int BYTES = 256;
+
+  /** How it has behaved since it was last heard from. */
+  enum Standing {
+    HEARD,
+    /** It has had a job for a second. It gets more only if nobody else is free. */
+    QUIET,
+    /** It let a lease expire, and gets no more. */
+    SILENT
+  }
+
+  final Link link;
+  final Map<Long, Taker> takers = new LinkedHashMap<>(2);
+
+  /**
+   * Leases that are not running here but still fill one of its slots, by ID: they expired, were
+   * dropped, or came from another dispatcher. Only the worker's report frees the slot.
+   */
+  final Map<Long, Taker> strays = new LinkedHashMap<>(0);
+
+  Standing standing = Standing.HEARD;
+  long heardAt;
+  long unsentBytes;
+
+  /** When its socket last took a delivery, or had none to take. */
+  long drainedAt;
+
+  private final long unsentBytesMax;
+
+  Worker(Link link, long unsentBytesMax) {
+    this.link = link;
+    this.unsentBytesMax = unsentBytesMax;
+  }
+
+  boolean isClogged() {
+    return unsentBytes >= unsentBytesMax;
+  }
+
+  boolean takesJobs() {
+    return standing != Standing.SILENT && !isClogged();
+  }
+
+  boolean isDoubtful() {
+    return standing != Standing.HEARD;
+  }
+
+  /** Lowers its standing if it has said nothing since the given time. */
+  void doubt(Standing lower, long since) {
+    if (heardAt <= since && standing.compareTo(lower) < 0) {
+      standing = lower;
+      takers.values().forEach(Taker::requeue);
+    }
+  }
+}
