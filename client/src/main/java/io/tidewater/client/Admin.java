@@ -1,0 +1,132 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlReply.PolicyState;
+import io.tidewater.protocol.message.ShardRequest.Operation;
+import io.tidewater.protocol.message.ShardRequest.Selection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's calls. Each blocks, and throws a {@link TidewaterException} if it fails. */
+public final class Admin {
+  private final Engine engine;
+  private final AsyncAdmin async;
+
+  Admin(Engine engine) {
+    this.engine = engine;
+    async = new AsyncAdmin(engine);
+  }
+
+  public AsyncAdmin async() {
+    return async;
+  }
+
+  /** The unfinished job with this ID, or else its latest dead one. */
+  public Optional<JobView> lookUp(String id) {
+    return engine.await(() -> async.lookUp(id));
+  }
+
+  /** Removes and returns the unfinished job with this ID. A handler that has it runs on. */
+  public Optional<JobView> cancel(String id) {
+    return engine.await(() -> async.cancel(id));
+  }
+
+  /** A page of dead letters. Pass null at first, then each page's cursor until that is null. */
+  public Sweep.Page listDead(Selection selection, int limit, @Nullable String cursor) {
+    return engine.await(() -> async.listDead(selection, limit, cursor));
+  }
+
+  /** Makes dead letters new jobs at attempt 1, except those whose ID is in use. */
+  public BulkOperation redrive(Selection selection) {
+    return async.bulk(Operation.REDRIVE, selection);
+  }
+
+  public BulkOperation deleteDead(Selection selection) {
+    return async.bulk(Operation.DELETE_DEAD, selection);
+  }
+
+  /** Removes unfinished jobs. */
+  public BulkOperation purge(Selection selection) {
+    return async.bulk(Operation.PURGE, selection);
+  }
+
+  /** Ends the wait of jobs in backoff. */
+  public BulkOperation retryNow(Selection selection) {
+    return async.bulk(Operation.RETRY_NOW, selection);
+  }
+
+  /** What is set under this name and what is in force. Type {@code *} is the queue's default. */
+  public PolicyState policy(String queue, String type) {
+    return engine.await(() -> async.policy(queue, type));
+  }
+
+  public PolicyState changePolicy(String queue, String type, PolicyEdit edit) {
+    return changePolicy(queue, type, edit.toChange());
+  }
+
+  public PolicyState changePolicy(String queue, String type, PolicyChange change) {
+    return engine.await(() -> async.changePolicy(queue, type, change));
+  }
+
+  public PolicyState deletePolicy(String queue, String type) {
+    return changePolicy(queue, type, PolicyChange.DELETE);
+  }
+
+  /** Every policy that is set, in order of name. */
+  public Map<TypeName, Policy> policies() {
+    return engine.await(async::policies);
+  }
+
+  /** The members and shards, as a node has them now. */
+  public Topology topology() {
+    return engine.await(async::topology);
+  }
+
+  /** The cluster's figures. The sums lack the shards in {@code shardsMissing}. */
+  public ControlReply.Stats stats(boolean withTypes) {
+    return engine.await(() -> async.stats(withTypes));
+  }
+
+  public ControlReply.Nodes nodes() {
+    return engine.await(async::nodes);
+  }
+
+  /** Starts to drain or remove a node, or calls that off. {@link #nodes} shows the progress. */
+  public void setDuty(int node, ClusterMap.Duty duty) {
+    engine.await(() -> async.setDuty(node, duty));
+  }
+
+  /** Why these nodes should not stop together; empty if they safely can. */
+  public List<String> objectionsToStopping(List<Integer> nodes) {
+    return engine.await(() -> async.objectionsToStopping(nodes));
+  }
+
+  /** Lets a shard stop waiting for a replica, at the risk of losing what only that one has. */
+  public void acceptRisk(int shard) {
+    engine.await(() -> async.acceptRisk(shard));
+  }
+
+  /** Moves the cluster to a newer format, after which older programs cannot join it. */
+  public void raiseFormat(int formatVersion) {
+    engine.await(() -> async.raiseFormat(formatVersion));
+  }
+
+  /**
+   * Founds a cluster and returns its ID. Make the client with {@link Tidewater.Builder#build},
+   * since there is no cluster to connect to yet.
+   *
+   * @param expectedNodes how many log nodes to wait for, if that is more than {@code copies}
+   */
+  public long init(int copies, int expectedNodes) {
+    return engine.await(() -> async.init(copies, expectedNodes)).clusterId();
+  }
+}

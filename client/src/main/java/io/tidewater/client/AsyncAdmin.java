@@ -1,0 +1,133 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Failure;
+import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlReply.Done;
+import io.tidewater.protocol.message.ControlReply.PolicyState;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@link Admin} without blocking; the methods are described there. Futures fail with a {@link
+ * TidewaterException}.
+ */
+public final class AsyncAdmin {
+  private final Engine engine;
+
+  AsyncAdmin(Engine engine) {
+    this.engine = engine;
+  }
+
+  public CompletableFuture<Optional<JobView>> lookUp(String id) {
+    Objects.requireNonNull(id, "id");
+    return engine.call(core -> core.lookUp(id));
+  }
+
+  public CompletableFuture<Optional<JobView>> cancel(String id) {
+    Objects.requireNonNull(id, "id");
+    return engine.call(core -> core.cancel(id));
+  }
+
+  public CompletableFuture<Sweep.Page> listDead(
+      ShardRequest.Selection selection, int limit, @Nullable String cursor) {
+    return step(ShardRequest.Operation.LIST_DEAD, selection, false, limit, cursor);
+  }
+
+  /** One step of a bulk operation, for a caller that keeps the cursor. The first has none. */
+  public CompletableFuture<Sweep.Page> step(
+      ShardRequest.Operation operation,
+      ShardRequest.Selection selection,
+      boolean dryRun,
+      int limit,
+      @Nullable String cursor) {
+    return engine.call(core -> core.sweep(new Sweep(operation, selection, dryRun), limit, cursor));
+  }
+
+  public BulkOperation bulk(ShardRequest.Operation operation, ShardRequest.Selection selection) {
+    return new BulkOperation(engine, operation, selection);
+  }
+
+  public CompletableFuture<PolicyState> policy(String queue, String type) {
+    TypeName name = new TypeName(queue, type);
+    return ask(PolicyState.class, id -> new ControlRequest.GetPolicy(id, name));
+  }
+
+  public CompletableFuture<PolicyState> changePolicy(
+      String queue, String type, PolicyChange change) {
+    TypeName name = new TypeName(queue, type);
+    String problem = change.check(name);
+    return problem != null
+        ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
+        : ask(PolicyState.class, id -> new ControlRequest.ChangePolicy(id, name, change));
+  }
+
+  public CompletableFuture<Map<TypeName, Policy>> policies() {
+    return topology().thenApply(topology -> new TreeMap<>(topology.map().policies()));
+  }
+
+  public CompletableFuture<Topology> topology() {
+    return engine.call(ClientCore::refreshTopology);
+  }
+
+  /**
+   * The map with no round trip. From the first call on, it follows changes within a second or so.
+   */
+  public CompletableFuture<Topology> cachedTopology() {
+    return engine.call(core -> {
+      core.watchTopology();
+      return core.topology();
+    });
+  }
+
+  public CompletableFuture<ControlReply.Stats> stats(boolean withTypes) {
+    return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, withTypes));
+  }
+
+  public CompletableFuture<ControlReply.Nodes> nodes() {
+    return ask(ControlReply.Nodes.class, ControlRequest.ListNodes::new);
+  }
+
+  public CompletableFuture<Done> setDuty(int node, ClusterMap.Duty duty) {
+    return ask(Done.class, id -> new ControlRequest.SetDuty(id, node, duty));
+  }
+
+  public CompletableFuture<List<String>> objectionsToStopping(List<Integer> nodes) {
+    List<Integer> copy = List.copyOf(nodes);
+    return ask(ControlReply.StopVerdict.class, id -> new ControlRequest.OkToStop(id, copy))
+        .thenApply(ControlReply.StopVerdict::objections);
+  }
+
+  public CompletableFuture<Done> acceptRisk(int shard) {
+    return ask(Done.class, id -> new ControlRequest.AcceptRisk(id, shard));
+  }
+
+  public CompletableFuture<Done> raiseFormat(int formatVersion) {
+    return ask(Done.class, id -> new ControlRequest.RaiseFormat(id, formatVersion));
+  }
+
+  public CompletableFuture<Done> init(int copies, int expectedNodes) {
+    return ask(Done.class, id -> new ControlRequest.Init(id, copies, expectedNodes));
+  }
+
+  /** Sends any node the request that the function makes from a request ID. */
+  public <R extends ControlReply> CompletableFuture<R> ask(
+      Class<R> replyType, LongFunction<ControlRequest> request) {
+    return engine.call(core -> core.control(request).thenApply(replyType::cast));
+  }
+}

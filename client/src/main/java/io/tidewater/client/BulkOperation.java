@@ -1,0 +1,114 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation on many jobs. Set its options, then {@link #run} or {@link #start} it, once. It goes
+ * in durable steps, so one that stops or fails leaves the rest untouched and can be repeated. A
+ * step that is repeated after a failover may leave some jobs out of the count.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures reach the caller through the result.
+public final class BulkOperation {
+  private static final int STEP_JOBS_MAX = 1_000;
+  private static final int STEPS_PER_SECOND = 10;
+
+  private final Engine engine;
+  private final ShardRequest.Operation operation;
+  private final ShardRequest.Selection selection;
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private final AtomicBoolean started = new AtomicBoolean();
+  private final AtomicLong count = new AtomicLong();
+  private boolean dryRun;
+  private double ratePerSecond = Double.POSITIVE_INFINITY;
+  private LongConsumer progress = total -> {};
+  private volatile boolean stopping;
+
+  BulkOperation(Engine engine, ShardRequest.Operation operation, ShardRequest.Selection selection) {
+    this.engine = engine;
+    this.operation = operation;
+    this.selection = selection;
+  }
+
+  /** Counts the jobs that it would touch, and changes nothing. */
+  public BulkOperation dryRun(boolean countOnly) {
+    dryRun = countOnly;
+    return this;
+  }
+
+  /** Touches at most this many jobs a second. By default there is no limit. */
+  public BulkOperation rate(double jobsPerSecond) {
+    if (!(jobsPerSecond > 0)) {
+      throw new IllegalArgumentException("rate must be above 0, got " + jobsPerSecond);
+    }
+    ratePerSecond = jobsPerSecond;
+    return this;
+  }
+
+  /** Is told the count after each step, on the client's I/O thread. */
+  public BulkOperation onProgress(LongConsumer listener) {
+    progress = listener;
+    return this;
+  }
+
+  /** Runs it to the end, and returns the number of jobs. */
+  public long run() {
+    return engine.await(this::start);
+  }
+
+  /** The future gives the number of jobs, once it has ended or been stopped. */
+  public CompletableFuture<Long> start() {
+    if (started.compareAndSet(false, true)) {
+      engine.run(() -> step(null));
+    }
+    return result;
+  }
+
+  /** Ends it after the present step. Safe on any thread. */
+  public void stop() {
+    stopping = true;
+  }
+
+  /** The number of jobs so far. Safe on any thread. */
+  public long count() {
+    return count.get();
+  }
+
+  private void step(@Nullable String cursor) {
+    if (stopping || result.isDone()) {
+      result.complete(count());
+      return;
+    }
+    double rate = dryRun ? Double.POSITIVE_INFINITY : ratePerSecond;
+    int limit = (int) Math.max(1, Math.min(STEP_JOBS_MAX, rate / STEPS_PER_SECOND));
+    long startNanos = System.nanoTime();
+    engine
+        .core()
+        .sweep(new Sweep(operation, selection, dryRun), limit, cursor)
+        .thenAccept(page -> {
+          progress.accept(count.addAndGet(page.count()));
+          if (page.cursor() == null) {
+            result.complete(count());
+          } else {
+            long dueNanos = startNanos + (long) (page.count() * 1e9 / rate);
+            engine.after(dueNanos - System.nanoTime(), () -> step(page.cursor()));
+          }
+        })
+        .exceptionally(thrown -> {
+          result.completeExceptionally(partial(TidewaterException.translate(thrown)));
+          return null;
+        });
+  }
+
+  private Throwable partial(Throwable thrown) {
+    return thrown instanceof TidewaterException e && count() > 0 && !dryRun
+        ? new TidewaterException.Unknown(
+            e.code(), e.getMessage() + ", after " + count() + " jobs", null)
+        : thrown;
+  }
+}

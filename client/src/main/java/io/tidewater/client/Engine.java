@@ -1,0 +1,222 @@
+package io.tidewater.client;
+
+import io.netty.channel.EventLoop;
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.protocol.Clock;
+import io.tidewater.transport.Transport;
+import java.security.SecureRandom;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link ClientCore} on one event loop, and lets any thread hand it work. */
+@SuppressWarnings("FutureReturnValueIgnored") // Results are passed on to other futures.
+final class Engine {
+  private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+  private static final SecureRandom SEEDS = new SecureRandom();
+  private static final int TASKS_PER_FLUSH_MAX = 4_096;
+
+  /** Timers fall on a common grid, so that many clients on one thread share their wake-ups. */
+  private static final long GRID_MILLIS = 10;
+
+  private static final Clock CLOCK =
+      new Clock() {
+        @Override
+        public long wallMillis() {
+          return System.currentTimeMillis();
+        }
+
+        @Override
+        public long monotonicNanos() {
+          return System.nanoTime();
+        }
+      };
+
+  private final EventLoop loop;
+  private final Sockets sockets;
+  private final ClientCore core;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final Runnable drain = this::drain;
+  private volatile boolean frozen;
+  private boolean draining;
+  private @Nullable ScheduledFuture<?> timer;
+  private long timerMillis = Long.MAX_VALUE;
+
+  Engine(Tidewater.Builder options, Transport transport, EventLoop loop) {
+    this.loop = loop;
+    sockets = new Sockets(transport, loop, options.tls, options.token, this::run);
+    core =
+        new ClientCore(
+            CLOCK,
+            new SplittableRandom(SEEDS.nextLong()),
+            sockets,
+            options.servers,
+            options.timeoutMillis);
+  }
+
+  /** Only for use inside a task. */
+  ClientCore core() {
+    return core;
+  }
+
+  void run(Runnable task) {
+    tasks.add(task);
+    schedule();
+  }
+
+  <T extends @Nullable Object> CompletableFuture<T> call(
+      Function<ClientCore, CompletableFuture<T>> call) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    run(() -> forward(call.apply(core), result));
+    return result;
+  }
+
+  static <T extends @Nullable Object> void forward(
+      CompletableFuture<T> from, CompletableFuture<T> to) {
+    from.whenComplete((value, thrown) -> {
+      if (thrown == null) {
+        to.complete(value);
+      } else {
+        to.completeExceptionally(TidewaterException.translate(thrown));
+      }
+    });
+  }
+
+  /** The value of a call that this makes, unless the wait for it would block the I/O thread. */
+  <T extends @Nullable Object> T await(Supplier<CompletableFuture<T>> call) {
+    checkMayBlock();
+    try {
+      return call.get().get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new TidewaterException.Unknown("interrupted", "the wait was interrupted", null);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof TidewaterException known) {
+        // Its own stack is the I/O thread's, which says nothing about the call.
+        known.fillInStackTrace();
+        throw known;
+      }
+      throw new CompletionException(e.getCause());
+    }
+  }
+
+  boolean isOwnThread() {
+    return loop.inEventLoop();
+  }
+
+  void checkMayBlock() {
+    if (isOwnThread()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's I/O thread would never end; use the async form");
+    }
+  }
+
+  void after(long nanos, Runnable task) {
+    try {
+      loop.schedule(() -> run(task), nanos, TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      run(task);
+    }
+  }
+
+  void setFrozen(boolean frozen) {
+    this.frozen = frozen;
+    sockets.setReading(!frozen);
+    schedule();
+  }
+
+  /** Completes once the connections are closing and every call has failed. */
+  CompletableFuture<?> abort() {
+    CompletableFuture<?> done =
+        call(core -> {
+          core.close();
+          core.flush();
+          return CompletableFuture.completedFuture(true);
+        });
+    if (frozen) {
+      sockets.closeAll();
+      setFrozen(false);
+    }
+    return done;
+  }
+
+  private void schedule() {
+    if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
+      try {
+        loop.execute(drain);
+      } catch (RejectedExecutionException e) {
+        drainWithoutLoop();
+      }
+    }
+  }
+
+  /** The threads are gone, and callers must still get their failures. */
+  private synchronized void drainWithoutLoop() {
+    scheduled.set(false);
+    core.close();
+    frozen = false;
+    while (!draining && !tasks.isEmpty()) {
+      drain();
+    }
+  }
+
+  private synchronized void drain() {
+    scheduled.set(false);
+    if (frozen) {
+      return;
+    }
+    draining = true;
+    try {
+      Runnable task;
+      for (int i = 0; i < TASKS_PER_FLUSH_MAX && (task = tasks.poll()) != null; i++) {
+        task.run();
+      }
+      core.tick();
+    } catch (RuntimeException e) {
+      LOG.error("The client failed, and is closing", e);
+      core.close();
+      core.flush();
+    } finally {
+      draining = false;
+    }
+    setTimer();
+    if (!tasks.isEmpty()) {
+      schedule();
+    }
+  }
+
+  private void setTimer() {
+    long due = core.nextTickMillis();
+    if (due == Long.MAX_VALUE && timer != null) {
+      timer.cancel(false);
+      timer = null;
+      timerMillis = due;
+    } else if (due < timerMillis - GRID_MILLIS && !loop.isShuttingDown()) {
+      if (timer != null) {
+        timer.cancel(false);
+      }
+      timerMillis = (Math.floorDiv(due, GRID_MILLIS) + 1) * GRID_MILLIS;
+      long nanos = timerMillis * 1_000_000 - CLOCK.monotonicNanos();
+      timer = loop.schedule(this::timerRang, nanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private synchronized void timerRang() {
+    timer = null;
+    timerMillis = Long.MAX_VALUE;
+    drain();
+  }
+}

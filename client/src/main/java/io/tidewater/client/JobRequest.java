@@ -1,0 +1,80 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.Failure;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** A job to enqueue. Each method returns a changed copy, so one can serve as a template. */
+public final class JobRequest {
+  private final NewJob job;
+
+  private JobRequest(NewJob job) {
+    this.job = job;
+  }
+
+  /** The payload is not copied, and must stay as it is until the enqueue has its result. */
+  public static JobRequest of(String type, byte[] payload) {
+    return new JobRequest(
+        new NewJob(
+            "",
+            Tidewater.DEFAULT_QUEUE,
+            Objects.requireNonNull(type, "type"),
+            0,
+            0,
+            Map.of(),
+            Objects.requireNonNull(payload, "payload")));
+  }
+
+  /** The payload is the text in UTF-8. */
+  public static JobRequest of(String type, String payload) {
+    return of(type, payload.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** While a job with this ID is unfinished, enqueuing it again makes no second one. */
+  public JobRequest id(String id) {
+    String problem = Limits.checkId(id);
+    if (problem != null) {
+      throw new TidewaterException.NotDone(Failure.INVALID, problem);
+    }
+    return with(id, job.queue(), job.delayMillis(), job.dueAtMillis(), job.headers());
+  }
+
+  public JobRequest queue(String queue) {
+    Objects.requireNonNull(queue, "queue");
+    return with(job.id(), queue, job.delayMillis(), job.dueAtMillis(), job.headers());
+  }
+
+  /** The job falls due this long after it reaches the cluster. */
+  public JobRequest delay(Duration delay) {
+    return with(job.id(), job.queue(), delay.toMillis(), job.dueAtMillis(), job.headers());
+  }
+
+  /** The job falls due at this time on the cluster's clocks. */
+  public JobRequest dueAt(Instant time) {
+    return with(job.id(), job.queue(), job.delayMillis(), time.toEpochMilli(), job.headers());
+  }
+
+  /** Adds a header, such as {@code traceparent}, that the worker can read. */
+  public JobRequest header(String name, String value) {
+    Map<String, String> headers = new LinkedHashMap<>(job.headers());
+    headers.put(Objects.requireNonNull(name, "name"), Objects.requireNonNull(value, "value"));
+    return with(job.id(), job.queue(), job.delayMillis(), job.dueAtMillis(), headers);
+  }
+
+  /** The form that {@link Tidewater#submit} takes. */
+  public NewJob toNewJob() {
+    return job;
+  }
+
+  private JobRequest with(
+      String id, String queue, long delayMillis, long dueAtMillis, Map<String, String> headers) {
+    return new JobRequest(
+        new NewJob(id, queue, job.type(), delayMillis, dueAtMillis, headers, job.payload()));
+  }
+}

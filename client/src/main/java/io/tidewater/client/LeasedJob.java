@@ -1,0 +1,77 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.Lease;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Map;
+
+/** A job as its handler sees it. */
+public final class LeasedJob {
+  private final Lease lease;
+
+  LeasedJob(Lease lease) {
+    this.lease = lease;
+  }
+
+  public String id() {
+    return job().id();
+  }
+
+  public String queue() {
+    return job().queue();
+  }
+
+  public String type() {
+    return job().type();
+  }
+
+  public byte[] payload() {
+    return job().payload();
+  }
+
+  /** The payload read as UTF-8. */
+  public String text() {
+    return new String(payload(), StandardCharsets.UTF_8);
+  }
+
+  public Map<String, String> headers() {
+    return job().headers();
+  }
+
+  /** Counts from 1. */
+  public int attempt() {
+    return lease.delivery().lease().attempt();
+  }
+
+  /** Unlike the ID, this is never used for another job. */
+  public JobKey key() {
+    return lease.delivery().lease().key();
+  }
+
+  public Instant enqueuedAt() {
+    return Instant.ofEpochMilli(job().enqueuedAtMillis());
+  }
+
+  public Instant dueAt() {
+    return Instant.ofEpochMilli(job().dueAtMillis());
+  }
+
+  /**
+   * Whether a renewal has found the lease ended: the job was cancelled, or may be running
+   * elsewhere. A long handler can check this and give up.
+   */
+  public boolean isLeaseLost() {
+    return lease.isLost();
+  }
+
+  @Override
+  public String toString() {
+    return type() + " " + id() + " (attempt " + attempt() + ")";
+  }
+
+  private Job job() {
+    return lease.delivery().job();
+  }
+}

@@ -1,0 +1,104 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.Demand;
+import io.tidewater.client.core.Failure;
+import io.tidewater.client.core.Poll;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.WorkerReply;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes jobs on request and reports their outcomes, for programs that cannot be a {@link Worker}.
+ * Nothing is renewed for them. No method blocks.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Results are passed on to other futures.
+public final class Leases {
+  /** A wait for jobs. */
+  public final class Request {
+    private final CompletableFuture<List<WorkerReply.Delivery>> jobs = new CompletableFuture<>();
+    private @Nullable Poll poll;
+
+    private Request() {}
+
+    /** The jobs as soon as there is one, or none after the wait. Cancelling it gives them back. */
+    public CompletableFuture<List<WorkerReply.Delivery>> jobs() {
+      return jobs;
+    }
+
+    /** Ends the wait now. Jobs that are already on their way still make up the result. */
+    public void end() {
+      engine.run(() -> Objects.requireNonNull(poll).end());
+    }
+
+    private void start(Demand demand, long waitMillis) {
+      poll = engine.core().poll(demand, waitMillis);
+      poll.jobs().whenComplete(this::conclude);
+      jobs.whenComplete((leased, thrown) -> {
+        if (jobs.isCancelled()) {
+          end();
+        }
+      });
+    }
+
+    private void conclude(List<WorkerReply.Delivery> leased, @Nullable Throwable thrown) {
+      if (thrown != null) {
+        jobs.completeExceptionally(TidewaterException.translate(thrown));
+      } else if (!jobs.complete(leased)) {
+        leased.forEach(
+            job -> engine.core().report(Outcome.of(job.lease(), Outcome.Action.RELEASE)));
+      }
+    }
+  }
+
+  private final Engine engine;
+
+  Leases(Engine engine) {
+    this.engine = engine;
+  }
+
+  /**
+   * Asks for up to {@code max} jobs.
+   *
+   * @param types empty for all
+   * @param leaseMillis 0 for the policy's
+   */
+  public Request lease(
+      String queue, List<String> types, int max, long waitMillis, long leaseMillis) {
+    Demand demand =
+        new Demand(Objects.requireNonNull(queue, "queue"), List.copyOf(types), max, leaseMillis);
+    Request request = new Request();
+    engine.run(() -> request.start(demand, waitMillis));
+    return request;
+  }
+
+  /**
+   * Gives {@code OK}, {@code STALE} or, if the cluster did not answer in time, {@code UNKNOWN} for
+   * each. It fails with a {@link TidewaterException} if the cluster refuses the request.
+   */
+  public CompletableFuture<List<Outcome.Status>> report(List<Outcome> outcomes) {
+    List<Outcome> copy = List.copyOf(outcomes);
+    for (Outcome outcome : copy) {
+      Objects.requireNonNull(outcome.lease().key(), "lease");
+      Objects.requireNonNull(outcome.action(), "action");
+      Objects.requireNonNull(outcome.error(), "error");
+    }
+    return engine.call(core -> {
+      List<CompletableFuture<Outcome.Status>> results =
+          copy.stream().map(each -> core.report(each).exceptionally(Leases::unanswered)).toList();
+      return CompletableFuture.allOf(results.toArray(new CompletableFuture<?>[0]))
+          .thenApply(all -> results.stream().map(CompletableFuture::join).toList());
+    });
+  }
+
+  private static Outcome.Status unanswered(Throwable thrown) {
+    Failure failure = Failure.of(thrown);
+    if (failure != null && (failure.mayBeDone() || failure.code().equals(Failure.UNAVAILABLE))) {
+      return Outcome.Status.UNKNOWN;
+    }
+    throw new CompletionException(thrown);
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidewater.client;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.message.ShardRequest;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+
+/** Ways to say which jobs a bulk operation is for. */
+public final class Selections {
+  private Selections() {}
+
+  public static ShardRequest.Selection all() {
+    return type("", "");
+  }
+
+  public static ShardRequest.Selection queue(String queue) {
+    return type(queue, "");
+  }
+
+  /** An empty queue or type matches all. */
+  public static ShardRequest.Selection type(String queue, String type) {
+    return new ShardRequest.Selection(queue, type, 0, Long.MAX_VALUE, List.of());
+  }
+
+  /** Exactly these jobs. No keys select nothing. */
+  public static ShardRequest.Selection keys(Collection<JobKey> keys) {
+    return new ShardRequest.Selection(
+        "", "", 0, keys.isEmpty() ? 0 : Long.MAX_VALUE, List.copyOf(keys));
+  }
+
+  /**
+   * Those of a selection that died, or if unfinished were enqueued, from one time until another.
+   */
+  public static ShardRequest.Selection between(
+      ShardRequest.Selection selection, Instant from, Instant until) {
+    return new ShardRequest.Selection(
+        selection.queue(),
+        selection.type(),
+        from.toEpochMilli(),
+        until.toEpochMilli(),
+        selection.keys());
+  }
+}

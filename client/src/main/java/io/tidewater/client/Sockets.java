@@ -1,0 +1,85 @@
+package io.tidewater.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Dialer;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.wire.Codec;
+import io.tidewater.transport.Connection;
+import io.tidewater.transport.Handshake;
+import io.tidewater.transport.Receiver;
+import io.tidewater.transport.Settings;
+import io.tidewater.transport.Transport;
+import io.tidewater.transport.TransportException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Dials real connections for a core, and hands their events to its thread. */
+final class Sockets implements Dialer {
+  private static final Settings PLAIN =
+      Settings.of(Codec.ofFamilies(Message.class, ClientCore.FAMILIES));
+
+  private final Transport transport;
+  private final EventLoop loop;
+  private final Settings settings;
+  private final String token;
+  private final Executor core;
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+
+  Sockets(
+      Transport transport, EventLoop loop, @Nullable SslContext tls, String token, Executor core) {
+    this.transport = transport;
+    this.loop = loop;
+    this.token = token;
+    this.core = core;
+    settings = PLAIN.withTls(tls);
+  }
+
+  @Override
+  public Link dial(String address, long clusterId, int node, Listener listener) {
+    Handshake.Hello hello = Handshake.Hello.ofClient(clusterId, node, token);
+    Connection connection = transport.connect(loop, address, hello, settings, receiverOf(listener));
+    connections.add(connection);
+    return connection;
+  }
+
+  void setReading(boolean reading) {
+    connections.forEach(connection -> connection.setReading(reading));
+  }
+
+  void closeAll() {
+    connections.forEach(Connection::close);
+  }
+
+  private Receiver receiverOf(Listener listener) {
+    return new Receiver() {
+      @Override
+      public void opened(Connection connection) {
+        core.execute(listener::opened);
+      }
+
+      @Override
+      public void received(Connection connection, List<Message> messages, int bytes) {
+        core.execute(() -> messages.forEach(listener::received));
+      }
+
+      @Override
+      public void closed(Connection connection, TransportException cause) {
+        connections.remove(connection);
+        String reason = String.valueOf(cause.getMessage());
+        if (cause.kind() == TransportException.Kind.UNAUTHORIZED) {
+          core.execute(() -> listener.denied("unauthorized", reason));
+        } else if (cause.isMisconfiguration()) {
+          core.execute(() -> listener.denied("misconfigured", reason));
+        } else {
+          core.execute(() -> listener.closed(reason));
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,265 @@
+package io.tidewater.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Topology;
+import io.tidewater.transport.Addresses;
+import io.tidewater.transport.Transport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one cluster. It is thread-safe, and one is enough for a process.
+ *
+ * <pre>{@code
+ * try (Tidewater tidewater = Tidewater.connect("127.0.0.1:7400")) {
+ *   tidewater.enqueue("greet", "world");
+ *   tidewater.worker().on("greet", job -> System.out.println("Hello, " + job.text())).start().join();
+ * }
+ * }</pre>
+ *
+ * <p>Futures complete on the client's I/O thread, so what is chained to them must not block.
+ */
+public final class Tidewater implements AutoCloseable {
+  public static final String DEFAULT_QUEUE = "default";
+
+  private final @Nullable Transport ownTransport;
+  private final Engine engine;
+  private final Producer producer;
+  private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
+
+  private Tidewater(Builder options) {
+    Transport transport = options.transport != null ? options.transport : new Transport(1);
+    ownTransport = options.transport == null ? transport : null;
+    EventLoop loop = options.loop != null ? options.loop : transport.group().next();
+    engine = new Engine(options, transport, loop);
+    producer = new Producer(engine, options.bufferBytes);
+  }
+
+  /** Connects with the default options. See {@link #builder} and {@link Builder#connect}. */
+  public static Tidewater connect(String servers) {
+    return builder(servers).connect();
+  }
+
+  /** Begins a client of some of a cluster's nodes: {@code host:port}, separated by commas. */
+  public static Builder builder(String servers) {
+    return builder(Arrays.stream(servers.split(",", -1)).map(String::strip).toList());
+  }
+
+  public static Builder builder(List<String> servers) {
+    return new Builder(servers);
+  }
+
+  /** Saves a job with a generated ID in the default queue. See {@link #enqueue(JobRequest)}. */
+  public Receipt enqueue(String type, String payload) {
+    return enqueue(JobRequest.of(type, payload));
+  }
+
+  /** Saves a job with a generated ID in the default queue. See {@link #enqueue(JobRequest)}. */
+  public Receipt enqueue(String type, byte[] payload) {
+    return enqueue(JobRequest.of(type, payload));
+  }
+
+  /**
+   * Returns once the job is saved. Calls from many threads share batches.
+   *
+   * @throws TidewaterException if it is not saved, or not known to be
+   */
+  public Receipt enqueue(JobRequest job) {
+    return engine.await(() -> producer.submitWithinBound(job.toNewJob())).orThrow();
+  }
+
+  /**
+   * Like {@link #enqueue(JobRequest)}, but waits only for room in {@link Builder#bufferBytes}. The
+   * future fails with a {@link TidewaterException}.
+   */
+  public CompletableFuture<Receipt> enqueueAsync(JobRequest job) {
+    return producer.submitWithinBound(job.toNewJob()).thenApply(Receipt::orThrow);
+  }
+
+  /**
+   * Enqueues without ever blocking, for callers that bound their own memory. The future never
+   * fails: the receipt says what happened. An empty ID is generated.
+   */
+  public CompletableFuture<Receipt> submit(NewJob job) {
+    return producer.submit(job);
+  }
+
+  /** Like {@link #submit}, for jobs that apply in order. Each has its own receipt. */
+  public CompletableFuture<List<Receipt>> submitAll(List<NewJob> jobs) {
+    return producer.submitAll(jobs);
+  }
+
+  /** Waits until every enqueue so far has its result. */
+  public void flush() {
+    engine.await(() -> engine.call(core -> core.drained().thenApply(done -> true)));
+  }
+
+  /** Begins a worker for the default queue. */
+  public Worker.Builder worker() {
+    return worker(DEFAULT_QUEUE);
+  }
+
+  public Worker.Builder worker(String queue) {
+    return new Worker.Builder(engine, queue, workers);
+  }
+
+  /** Leases and outcomes by hand, for when a {@link Worker} does not fit. */
+  public Leases leases() {
+    return new Leases(engine);
+  }
+
+  public Admin admin() {
+    return new Admin(engine);
+  }
+
+  /** Completes once the cluster has been reached, and fails as soon as every server has. */
+  public CompletableFuture<Topology> connected() {
+    return engine.call(ClientCore::topology);
+  }
+
+  /** Stops the workers gracefully, waits for the results of enqueues, and disconnects. */
+  @Override
+  public void close() {
+    engine.checkMayBlock();
+    try {
+      engine.setFrozen(false);
+      List<Worker> running = List.copyOf(workers);
+      running.forEach(Worker::beginStop);
+      running.forEach(Worker::close);
+      flush();
+    } finally {
+      engine.abort().join();
+      if (ownTransport != null) {
+        ownTransport.close();
+      }
+    }
+  }
+
+  /**
+   * Acts as a crash would, without blocking: connections close, and nothing more is reported or
+   * renewed. {@link #close} still has to free a thread that the client owns.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // It cannot fail.
+  public void abort() {
+    engine.abort();
+  }
+
+  /**
+   * For tests: acts as a stalled process would until {@link #thaw}. Connections stay open, but no
+   * message is read or sent.
+   */
+  public void freeze() {
+    engine.setFrozen(true);
+  }
+
+  public void thaw() {
+    engine.setFrozen(false);
+  }
+
+  /** A client's options. */
+  public static final class Builder {
+    final List<String> servers;
+    String token = "";
+    @Nullable SslContext tls;
+    long timeoutMillis = ClientCore.TIMEOUT_MILLIS_MAX;
+    private int bufferBytes = 64 << 20;
+    private @Nullable Transport transport;
+    private @Nullable EventLoop loop;
+
+    private Builder(List<String> servers) {
+      this.servers = List.copyOf(servers);
+      servers.forEach(Addresses::parse);
+    }
+
+    /** The secret of an access token. By default there is none. */
+    public Builder token(String secret) {
+      token = Objects.requireNonNull(secret, "secret");
+      return this;
+    }
+
+    /** Uses TLS, trusting the authority in this PEM file and checking each node's host name. */
+    public Builder tls(Path authorityFile) {
+      try {
+        return tls(
+            SslContextBuilder.forClient()
+                .trustManager(authorityFile.toFile())
+                .endpointIdentificationAlgorithm("HTTPS")
+                .build());
+      } catch (SSLException | IllegalArgumentException e) {
+        throw new IllegalArgumentException("cannot read a certificate from " + authorityFile, e);
+      }
+    }
+
+    /** Uses TLS as this client context says, or none if it is null. */
+    public Builder tls(@Nullable SslContext context) {
+      tls = context;
+      return this;
+    }
+
+    /** How long a call is tried before it fails. The default, a minute, is also the most. */
+    public Builder timeout(Duration timeout) {
+      timeoutMillis = timeout.toMillis();
+      return this;
+    }
+
+    /**
+     * How many bytes of jobs may await an answer before enqueuing blocks. The default is 64 MiB.
+     */
+    public Builder bufferBytes(int bytes) {
+      if (bytes < 1) {
+        throw new IllegalArgumentException("bufferBytes must be at least 1, got " + bytes);
+      }
+      bufferBytes = bytes;
+      return this;
+    }
+
+    /** Runs on one of these threads, which the caller closes. By default a client has its own. */
+    public Builder transport(Transport shared) {
+      transport = shared;
+      loop = null;
+      return this;
+    }
+
+    /** Runs on this thread of {@link Transport#group}. */
+    public Builder transport(Transport shared, EventLoop thread) {
+      transport = shared;
+      loop = thread;
+      return this;
+    }
+
+    /**
+     * Returns at once. The client connects when first used, and waits for a cluster that is down.
+     */
+    public Tidewater build() {
+      return new Tidewater(this);
+    }
+
+    /**
+     * Returns once a node has answered.
+     *
+     * @throws TidewaterException.NotDone naming the cause, if none of the servers can be used
+     */
+    public Tidewater connect() {
+      Tidewater client = build();
+      try {
+        client.engine.await(client::connected);
+        return client;
+      } catch (TidewaterException e) {
+        client.close();
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.Demand;
+import io.tidewater.client.core.Failure;
+import io.tidewater.client.core.Subscription;
+import io.tidewater.protocol.Outcome;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the jobs of one queue. It renews their leases, reports their outcomes and follows the queue
+ * through failovers by itself. Its threads are daemons: {@link #join} keeps a process alive.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures reach the caller through the futures.
+public final class Worker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  /** How long interrupted handlers get to end and to have that reported. */
+  private static final Duration LAST_CHANCE = Duration.ofSeconds(2);
+
+  /** Hears of outcomes on the client's I/O thread, and so must not block. */
+  @FunctionalInterface
+  public interface Listener {
+    /**
+     * The cluster has answered, also for a job that was given back unstarted.
+     *
+     * @param status {@code OK}: it is durable; {@code STALE}: the lease had ended
+     */
+    void confirmed(LeasedJob job, Outcome.Action action, Outcome.Status status);
+  }
+
+  private final Engine engine;
+  private final Runs runs;
+  private final Duration grace;
+  private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
+
+  private Worker(Engine engine, Runs runs, Duration grace) {
+    this.engine = engine;
+    this.runs = runs;
+    this.grace = grace;
+  }
+
+  /** Completes once a dispatcher knows of this worker, and fails if it is turned away. */
+  public CompletableFuture<@Nullable Void> ready() {
+    return ready.copy();
+  }
+
+  /**
+   * Takes no more jobs and gives back those not started. The future completes once the running ones
+   * have ended and their outcomes are confirmed.
+   */
+  public CompletableFuture<@Nullable Void> stop() {
+    beginStop();
+    return stopped.copy();
+  }
+
+  /**
+   * Waits until the worker has stopped.
+   *
+   * @throws TidewaterException if the cluster turned it away, or it had to abandon jobs
+   */
+  public void join() {
+    engine.await(() -> stopped);
+  }
+
+  /**
+   * Stops, and waits for running jobs. After {@link Builder#grace} their threads are interrupted,
+   * and the leases of any that still run are left to expire.
+   */
+  @Override
+  public void close() {
+    engine.checkMayBlock();
+    beginStop();
+    if (!awaitStop(grace)) {
+      runs.interruptAll();
+      if (!awaitStop(LAST_CHANCE)) {
+        engine.run(() ->
+            runs.subscription().abandon(Failure.CLOSED, "the worker closed with jobs unconfirmed"));
+      }
+    }
+  }
+
+  void beginStop() {
+    engine.run(() -> runs.subscription().stop());
+  }
+
+  private boolean awaitStop(Duration limit) {
+    try {
+      stopped.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+      return true;
+    } catch (ExecutionException e) {
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    } catch (TimeoutException e) {
+      return false;
+    }
+  }
+
+  private void start(Demand demand, Set<Worker> registry) {
+    stopped.whenComplete((value, thrown) -> {
+      registry.remove(this);
+      if (thrown instanceof TidewaterException e && !e.code().equals(Failure.CLOSED)) {
+        LOG.error("A worker has stopped: {}", e.getMessage());
+      }
+    });
+    // Subscribing is queued first, so that a stop by the client finds a subscription.
+    engine.run(() -> {
+      Subscription subscription = runs.subscribe(demand);
+      Engine.forward(subscription.ready(), ready);
+      Engine.forward(subscription.stopped(), stopped);
+    });
+    registry.add(this);
+  }
+
+  /** A worker's handlers and options. */
+  public static final class Builder {
+    private final Engine engine;
+    private final String queue;
+    private final Set<Worker> registry;
+    private final Map<String, Runs.Action> byType = new LinkedHashMap<>();
+    private Runs.@Nullable Action fallback;
+    private List<String> fallbackTypes = List.of();
+    private int slots = 16;
+    private long leaseMillis;
+    private Duration grace = Duration.ofSeconds(30);
+    private Executor executor = HandlerThreads::execute;
+    private @Nullable Listener listener;
+
+    Builder(Engine engine, String queue, Set<Worker> registry) {
+      this.engine = engine;
+      this.queue = queue;
+      this.registry = registry;
+    }
+
+    /** Handles one type. The worker is sent only the types that it has a handler for. */
+    public Builder on(String type, Handler handler) {
+      return add(type, new Runs.Blocking(handler));
+    }
+
+    public Builder onAsync(String type, AsyncHandler handler) {
+      return add(type, new Runs.Async(handler));
+    }
+
+    /** Handles every type that has no handler of its own. See also {@link #types}. */
+    public Builder onAny(Handler handler) {
+      fallback = new Runs.Blocking(handler);
+      return this;
+    }
+
+    public Builder onAnyAsync(AsyncHandler handler) {
+      fallback = new Runs.Async(handler);
+      return this;
+    }
+
+    /** Narrows {@link #onAny} or {@link #onAnyAsync} to these types. Empty means all. */
+    public Builder types(Collection<String> types) {
+      fallbackTypes = List.copyOf(types);
+      return this;
+    }
+
+    /** How many jobs may run at once. The default is 16. */
+    public Builder slots(int count) {
+      if (count < 1) {
+        throw new IllegalArgumentException("slots must be at least 1, got " + count);
+      }
+      slots = count;
+      return this;
+    }
+
+    /** How long a job stays with this worker if it goes silent. The default is the policy's. */
+    public Builder lease(Duration length) {
+      if (length.toMillis() < 1) {
+        throw new IllegalArgumentException("lease must be at least 1 ms, got " + length);
+      }
+      leaseMillis = length.toMillis();
+      return this;
+    }
+
+    /** How long {@link Worker#close} lets running jobs go on. The default is 30 seconds. */
+    public Builder grace(Duration length) {
+      grace = length;
+      return this;
+    }
+
+    /** Where blocking handlers run. The default is a virtual thread each, from Java 21 on. */
+    public Builder executor(Executor threads) {
+      executor = threads;
+      return this;
+    }
+
+    public Builder onConfirmed(Listener confirmations) {
+      listener = confirmations;
+      return this;
+    }
+
+    /** Returns at once; see {@link Worker#ready}. */
+    public Worker start() {
+      Runs.Action other = fallback;
+      if (other == null && (byType.isEmpty() || !fallbackTypes.isEmpty())) {
+        throw new IllegalStateException("a worker needs a handler for each type: call on or onAny");
+      }
+      Demand demand = new Demand(queue, subscribedTypes(), slots, leaseMillis);
+      String problem = demand.check();
+      if (problem != null) {
+        throw new IllegalArgumentException(problem);
+      }
+      Map<String, Runs.Action> own = Map.copyOf(byType);
+      Runs runs =
+          new Runs(
+              engine, type -> own.containsKey(type) ? own.get(type) : other, executor, listener);
+      Worker worker = new Worker(engine, runs, grace);
+      worker.start(demand, registry);
+      return worker;
+    }
+
+    private List<String> subscribedTypes() {
+      if (fallback != null && (fallbackTypes.isEmpty() || byType.isEmpty())) {
+        return fallbackTypes;
+      }
+      return Stream.concat(byType.keySet().stream(), fallbackTypes.stream()).distinct().toList();
+    }
+
+    private Builder add(String type, Runs.Action action) {
+      if (byType.putIfAbsent(type, action) != null) {
+        throw new IllegalArgumentException("type " + type + " has a handler already");
+      }
+      return this;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A message on a channel that awaits its answer. */
+abstract class Call {
+  /** How an answer is to be expected. */
+  enum Kind {
+    /** At once, so that a wait casts doubt on the node. */
+    PROMPT,
+    /** Prompt too, but on the connection that the node may stop reading. */
+    BULK,
+    /** Whenever the node has something to say. */
+    PATIENT,
+    /** Any number of times, until the call is forgotten. */
+    STREAM
+  }
+
+  final Kind kind;
+  private @Nullable Channel channel;
+  private long id;
+
+  Call(Kind kind) {
+    this.kind = kind;
+  }
+
+  abstract Message request(long requestId);
+
+  abstract void answered(Reply reply);
+
+  /** The channel ended first. */
+  abstract void lost(boolean mayHaveArrived);
+
+  final boolean expectsPromptAnswer() {
+    return kind == Kind.PROMPT || kind == Kind.BULK;
+  }
+
+  final long id() {
+    return id;
+  }
+
+  final void sentOn(Channel carrier, long requestId) {
+    channel = carrier;
+    id = requestId;
+  }
+
+  /** Sends more about this call on the same connection. */
+  final void followUp(Message message) {
+    Objects.requireNonNull(channel).send(message);
+  }
+
+  /** Stops waiting for the answer. The node may still carry the request out. */
+  final void forget() {
+    Objects.requireNonNull(channel).forget(id);
+  }
+}

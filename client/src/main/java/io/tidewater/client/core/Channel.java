@@ -1,0 +1,115 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One link to a node, and the calls that are open on it. */
+final class Channel implements Dialer.Listener {
+  private final Peer peer;
+  private final Cluster cluster;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private @Nullable Link link;
+  private boolean opened;
+  private boolean ended;
+  private int promptCalls;
+
+  Channel(Peer peer, Cluster cluster) {
+    this.peer = peer;
+    this.cluster = cluster;
+  }
+
+  void start(Call call) {
+    long requestId = cluster.nextRequestId();
+    call.sentOn(this, requestId);
+    calls.put(requestId, call);
+    promptCalls += call.expectsPromptAnswer() ? 1 : 0;
+    send(call.request(requestId));
+  }
+
+  void send(Message message) {
+    if (ended || cluster.isClosed()) {
+      return;
+    }
+    if (link == null) {
+      link = cluster.dial(peer, this);
+    }
+    link.send(message);
+  }
+
+  void forget(long requestId) {
+    Call call = calls.remove(requestId);
+    promptCalls -= call != null && call.expectsPromptAnswer() ? 1 : 0;
+  }
+
+  boolean awaitsPromptAnswer() {
+    return promptCalls > 0;
+  }
+
+  boolean isIdle() {
+    return calls.isEmpty();
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Ends it from this side, when the link may be opening at this very moment. */
+  void close() {
+    if (link != null && !ended) {
+      link.close();
+    }
+    end(link != null);
+  }
+
+  @Override
+  public void opened() {
+    opened = true;
+  }
+
+  @Override
+  public void received(Message message) {
+    if (ended || !(message instanceof Reply reply)) {
+      return;
+    }
+    peer.heard();
+    Call call = calls.get(reply.requestId());
+    if (call == null) {
+      cluster.unclaimed(reply);
+      return;
+    }
+    if (call.kind != Call.Kind.STREAM) {
+      forget(reply.requestId());
+    }
+    call.answered(reply);
+  }
+
+  @Override
+  public void closed(String reason) {
+    broke(null, reason);
+  }
+
+  @Override
+  public void denied(String code, String reason) {
+    broke(code, reason);
+  }
+
+  private void broke(@Nullable String denial, String reason) {
+    if (!ended) {
+      end(opened);
+      peer.broke(denial, reason);
+    }
+  }
+
+  private void end(boolean mayHaveArrived) {
+    ended = true;
+    List<Call> open = List.copyOf(calls.values());
+    calls.clear();
+    promptCalls = 0;
+    open.forEach(call -> call.lost(mayHaveArrived));
+  }
+}

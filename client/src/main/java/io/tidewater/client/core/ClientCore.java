@@ -1,0 +1,218 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole client on one thread. Its driver makes calls and hands over what links deliver, then
+ * calls {@link #flush}; and calls {@link #tick} by {@link #nextTickMillis}, or simply every few
+ * milliseconds. Callbacks run and futures complete inside those two, and may call the core again. A
+ * future fails with a {@link Failure}.
+ */
+public final class ClientCore {
+  /** Every message that a client sends or receives. */
+  public static final List<Class<? extends Message>> FAMILIES =
+      List.of(
+          Refusal.class,
+          ShardRequest.class,
+          ShardReply.class,
+          WorkerRequest.class,
+          WorkerReply.class,
+          ControlRequest.class,
+          ControlReply.class);
+
+  /** A shard knows a resend for a minute, so no call goes on for longer. */
+  public static final long TIMEOUT_MILLIS_MAX = 60_000;
+
+  /** Hears the result of one enqueue, once. */
+  public interface EnqueueListener {
+    /** The result is {@code SAVED} or {@code DUPLICATE}. */
+    void saved(String id, EnqueueResult result);
+
+    void failed(String id, Failure failure);
+  }
+
+  private final Scheduler scheduler;
+  private final Cluster cluster;
+  private final Enqueues enqueues;
+  private final Settlements workerOutcomes;
+  private final Settlements timedOutcomes;
+  private final ShardCalls shardCalls;
+  private final ControlCalls controlCalls;
+  private final MapWatch mapWatch;
+  private final Polls polls;
+  private final Sweeps sweeps;
+
+  /** Those that give rise to outcomes come before those that send them. */
+  private final List<Part> parts = new ArrayList<>();
+
+  /**
+   * @param seeds the addresses of some nodes
+   * @param timeoutMillis how long a call is tried; a worker's outcomes are tried for ever
+   */
+  public ClientCore(
+      Clock clock, RandomGenerator random, Dialer dialer, List<String> seeds, long timeoutMillis) {
+    if (seeds.isEmpty() || timeoutMillis < 1 || timeoutMillis > TIMEOUT_MILLIS_MAX) {
+      throw new IllegalArgumentException(
+          seeds.isEmpty()
+              ? "servers must name at least one node"
+              : "timeout must be from 1 to " + TIMEOUT_MILLIS_MAX + " ms, got " + timeoutMillis);
+    }
+    scheduler = new Scheduler(clock);
+    cluster = new Cluster(scheduler, random, dialer, seeds, this::unclaimed);
+    enqueues = new Enqueues(cluster, timeoutMillis);
+    workerOutcomes = new Settlements(cluster, Scheduler.NEVER);
+    timedOutcomes = new Settlements(cluster, timeoutMillis);
+    shardCalls = new ShardCalls(cluster, timeoutMillis);
+    controlCalls = new ControlCalls(cluster, timeoutMillis);
+    mapWatch = new MapWatch(cluster, timeoutMillis);
+    polls = new Polls(cluster, timedOutcomes);
+    sweeps = new Sweeps(shardCalls, controlCalls);
+    parts.addAll(
+        List.of(
+            polls, enqueues, workerOutcomes, timedOutcomes, shardCalls, controlCalls, mapWatch));
+  }
+
+  /** What a job counts for in batches and buffers: no less than its size on the wire. */
+  public static int bytesOf(NewJob job) {
+    int chars = job.id().length() + job.queue().length() + job.type().length();
+    for (Map.Entry<String, String> header : job.headers().entrySet()) {
+      chars += 4 + header.getKey().length() + header.getValue().length();
+    }
+    return 128 + 3 * chars + job.payload().length;
+  }
+
+  /** Saves a job. An empty ID is replaced by a generated one. */
+  public void enqueue(NewJob job, EnqueueListener listener) {
+    enqueues.enqueue(job, listener);
+  }
+
+  /** Completes once every enqueue and {@link #report} so far has its result. */
+  public CompletableFuture<?> drained() {
+    return CompletableFuture.allOf(enqueues.ledger.drained(), timedOutcomes.ledger.drained());
+  }
+
+  /** Starts a worker. The demand must pass its own check. */
+  public Subscription subscribe(Demand demand, Subscription.Listener listener) {
+    Subscription subscription = new Subscription(cluster, workerOutcomes, demand, listener);
+    parts.removeIf(part -> part instanceof Subscription old && old.hasEnded());
+    parts.add(0, subscription);
+    mapWatch.keepFresh();
+    subscription.reconsider();
+    return subscription;
+  }
+
+  public Poll poll(Demand demand, long waitMillis) {
+    mapWatch.keepFresh();
+    return polls.start(demand, waitMillis);
+  }
+
+  /** Reports the outcome of a polled job. The result is {@code OK} or {@code STALE}. */
+  public CompletableFuture<Outcome.Status> report(Outcome outcome) {
+    return timedOutcomes.report(outcome);
+  }
+
+  public CompletableFuture<Optional<JobView>> lookUp(String id) {
+    return shardCalls.lookUp(id);
+  }
+
+  /** Gives the job that was removed, or nothing if no unfinished job has the ID. */
+  public CompletableFuture<Optional<JobView>> cancel(String id) {
+    return shardCalls.cancel(id);
+  }
+
+  /** Takes one step, of at most {@code limit} jobs. The first has no cursor. */
+  public CompletableFuture<Sweep.Page> sweep(Sweep sweep, int limit, @Nullable String cursor) {
+    return sweeps.step(sweep, limit, cursor);
+  }
+
+  /** Sends any node the request that the function makes from a request ID. */
+  public CompletableFuture<ControlReply> control(LongFunction<ControlRequest> request) {
+    return controlCalls.ask(request);
+  }
+
+  /** The cached map, once there is one. Fails as soon as every seed has. */
+  public CompletableFuture<Topology> topology() {
+    return mapWatch.first();
+  }
+
+  /** The map as some node has it now. */
+  public CompletableFuture<Topology> refreshTopology() {
+    return controlCalls.refreshMap();
+  }
+
+  /** Makes the cached map follow changes within a second or so, as it does for a worker. */
+  public void watchTopology() {
+    mapWatch.keepFresh();
+  }
+
+  /** Drops every connection and fails every call, now and later. Follow it with a flush. */
+  public void close() {
+    cluster.close();
+  }
+
+  /** The monotonic time at which {@link #tick} next has work, or {@link Long#MAX_VALUE}. */
+  public long nextTickMillis() {
+    return cluster.isClosed() ? Scheduler.NEVER : scheduler.nextDueMillis();
+  }
+
+  /** Acts on the passing of time, and flushes. */
+  public void tick() {
+    if (!cluster.isClosed()) {
+      scheduler.ringDueAlarms();
+    }
+    flush();
+  }
+
+  /** Runs callbacks, and sends together what the calls and events since the last flush need. */
+  public void flush() {
+    do {
+      scheduler.runDeferred();
+      if (cluster.isClosed()) {
+        parts.forEach(part -> part.abandon(Failure.CLOSED, "the client is closed"));
+        continue;
+      }
+      if (cluster.takeChange()) {
+        reconsider();
+      }
+      for (int i = 0; i < parts.size(); i++) {
+        parts.get(i).flush();
+      }
+    } while (scheduler.hasDeferred());
+  }
+
+  private void reconsider() {
+    parts.forEach(Part::reconsider);
+    Failure failure = cluster.seedFailure();
+    if (failure != null && !failure.code().equals(Failure.UNAVAILABLE)) {
+      parts.forEach(part -> part.abandon(failure.code(), failure.reason()));
+    }
+  }
+
+  private void unclaimed(Reply reply) {
+    if (reply instanceof WorkerReply.Deliveries deliveries) {
+      timedOutcomes.release(deliveries.jobs());
+    }
+  }
+}

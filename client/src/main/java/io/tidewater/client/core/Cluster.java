@@ -1,0 +1,218 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Reply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What the client knows of the cluster: its map, and its nodes as peers. */
+final class Cluster {
+  private static final long SEED_PATIENCE_MILLIS = 100;
+  private static final int RANKINGS_MAX = 4_096;
+
+  private record Place(String queue, int spread) {}
+
+  final Scheduler scheduler;
+  final RandomGenerator random;
+  final Leaders leaders;
+  private final Dialer dialer;
+  private final Consumer<Reply> unclaimed;
+  private final List<Peer> seeds = new ArrayList<>();
+  private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+  private final Map<Place, List<Integer>> rankings = new HashMap<>();
+  private final Scheduler.Alarm nextSeed;
+  private Topology topology = new Topology(ClusterMap.NONE);
+  private long requestCount;
+  private int turn;
+  private boolean changed;
+  private boolean closed;
+
+  Cluster(
+      Scheduler scheduler,
+      RandomGenerator random,
+      Dialer dialer,
+      List<String> addresses,
+      Consumer<Reply> unclaimed) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.dialer = dialer;
+    this.unclaimed = unclaimed;
+    nextSeed = scheduler.alarm(this::changed);
+    turn = random.nextInt(1 << 20);
+    leaders = new Leaders(this);
+    addresses.forEach(address -> seeds.add(new Peer(0, address, this)));
+  }
+
+  Topology topology() {
+    return topology;
+  }
+
+  boolean hasMap() {
+    return topology.map().version() > 0;
+  }
+
+  /** Null if the map has no such member. */
+  @Nullable Peer peer(int node) {
+    Peer peer = peers.get(node);
+    ClusterMap.Member member = peer == null ? topology.member(node) : null;
+    if (member != null) {
+      peer = new Peer(node, member.address(), this);
+      peers.put(node, peer);
+    }
+    return peer;
+  }
+
+  /** A node that is up as far as is known, by preference one that is in use already. */
+  @Nullable Peer anyPeer() {
+    for (Peer peer : peers.values()) {
+      if (peer.health() == Peer.Health.UP) {
+        return peer;
+      }
+    }
+    return anotherPeer();
+  }
+
+  /** The next node in turn that is up as far as is known. The seeds are the last resort. */
+  @Nullable Peer anotherPeer() {
+    turn++;
+    List<ClusterMap.Member> members = topology.map().members();
+    for (int i = 0; i < members.size(); i++) {
+      Peer peer = peer(members.get(Math.floorMod(turn + i, members.size())).id());
+      if (peer != null && peer.isUsable()) {
+        return peer;
+      }
+    }
+    for (int i = 0; i < seeds.size(); i++) {
+      Peer seed = seeds.get(Math.floorMod(turn + i, seeds.size()));
+      if (seed.isUsable()) {
+        return seed;
+      }
+    }
+    return null;
+  }
+
+  /** Asks some node for a later map. A change is announced soon, whether or not one comes. */
+  void seekMap() {
+    if (!nextSeed.isSet()) {
+      nextSeed.ringWithin(SEED_PATIENCE_MILLIS);
+      Peer peer = anotherPeer();
+      if (peer != null) {
+        peer.probe();
+      }
+    }
+  }
+
+  /** The queue's dispatchers in the order in which to try them. */
+  List<Integer> dispatchersOf(String queue, int spread) {
+    if (rankings.size() > RANKINGS_MAX) {
+      rankings.clear();
+    }
+    return rankings.computeIfAbsent(
+        new Place(queue, Math.floorMod(spread, topology.widthOf(queue))),
+        place -> topology.dispatchersOf(queue, spread));
+  }
+
+  /** The first two of {@link #dispatchersOf} that are up. */
+  List<Peer> liveDispatchersOf(String queue, int spread) {
+    List<Peer> live = new ArrayList<>(2);
+    for (int node : dispatchersOf(queue, spread)) {
+      Peer peer = peer(node);
+      if (peer != null && peer.isUsable() && live.add(peer) && live.size() == 2) {
+        break;
+      }
+    }
+    if (live.isEmpty()) {
+      seekMap();
+    }
+    return live;
+  }
+
+  void learn(Reply reply) {
+    if (!(reply instanceof ControlReply.MapUpdate update)) {
+      return;
+    }
+    ClusterMap map = update.applyTo(topology.map());
+    if (map.version() > topology.map().version()) {
+      topology = new Topology(map);
+      rankings.clear();
+      for (Peer peer : List.copyOf(peers.values())) {
+        ClusterMap.Member member = topology.member(peer.id);
+        if (member == null || !member.address().equals(peer.address)) {
+          peers.remove(peer.id);
+          peer.close();
+        }
+      }
+      changed();
+    }
+    leaders.learn(update.node(), update.leaders());
+    seeds.forEach(Peer::closeIdleChannels);
+  }
+
+  /** Why nothing can be reached, if there is no map yet and every seed has failed. */
+  @Nullable Failure seedFailure() {
+    if (hasMap() || seeds.stream().anyMatch(seed -> seed.health() != Peer.Health.DOWN)) {
+      return null;
+    }
+    boolean allDeny = seeds.stream().allMatch(seed -> seed.denial() != null);
+    String code = allDeny ? Objects.requireNonNull(seeds.get(0).denial()) : Failure.UNAVAILABLE;
+    return new Failure(code, "cannot connect" + problems(), false);
+  }
+
+  /** What is known to be wrong, to end an error message with. */
+  String problems() {
+    String known =
+        (hasMap() ? peers.values() : seeds)
+            .stream()
+                .map(Peer::problem)
+                .filter(problem -> !problem.isEmpty())
+                .limit(5)
+                .collect(Collectors.joining("; "));
+    if (known.isEmpty()) {
+      return topology.map().shards().isEmpty() ? " (the cluster has not been founded yet)" : "";
+    }
+    return " (" + known + ")";
+  }
+
+  long nextRequestId() {
+    return ++requestCount;
+  }
+
+  Link dial(Peer peer, Dialer.Listener listener) {
+    return dialer.dial(peer.address, topology.map().clusterId(), peer.id, listener);
+  }
+
+  void unclaimed(Reply reply) {
+    unclaimed.accept(reply);
+  }
+
+  void changed() {
+    changed = true;
+  }
+
+  boolean takeChange() {
+    boolean was = changed;
+    changed = false;
+    return was;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    seeds.forEach(Peer::close);
+    List.copyOf(peers.values()).forEach(Peer::close);
+  }
+}

@@ -1,0 +1,151 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** Requests that any node takes. One that gets no answer moves on to the next node. */
+final class ControlCalls implements Part {
+  private static final long RETRY_MILLIS = 100;
+
+  private final class Pending extends Errand {
+    private final LongFunction<ControlRequest> question;
+    private final CompletableFuture<ControlReply> result = new CompletableFuture<>();
+    private int tries;
+
+    Pending(LongFunction<ControlRequest> question) {
+      this.question = question;
+    }
+
+    @Override
+    void failed(Failure failure) {
+      cluster.scheduler.fail(result, failure);
+    }
+  }
+
+  private final Cluster cluster;
+  private final Ledger<Pending> ledger;
+  private final Scheduler.Alarm pause;
+  private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
+  private final Set<Try> tries = new LinkedHashSet<>();
+
+  ControlCalls(Cluster cluster, long timeoutMillis) {
+    this.cluster = cluster;
+    ledger = new Ledger<>(cluster, timeoutMillis);
+    // Ringing is enough, since a flush follows.
+    pause = cluster.scheduler.alarm(() -> {});
+  }
+
+  CompletableFuture<ControlReply> ask(LongFunction<ControlRequest> question) {
+    Pending pending = new Pending(question);
+    ledger.add(pending);
+    waiting.add(pending);
+    return pending.result;
+  }
+
+  /** The map as some node has it now, or this client's if that is later. */
+  CompletableFuture<Topology> refreshMap() {
+    return ask(id -> new ControlRequest.FetchMap(id, cluster.topology().map().version(), 0))
+        .thenApply(update -> cluster.topology());
+  }
+
+  @Override
+  public void reconsider() {
+    for (Try open : List.copyOf(tries)) {
+      if (open.pending.done
+          || (open.peer.health() == Peer.Health.SILENT
+              && open.repeatable
+              && cluster.anyPeer() != null)) {
+        open.forget();
+        open.lost(true);
+      }
+    }
+  }
+
+  @Override
+  public void flush() {
+    while (!waiting.isEmpty() && !pause.isSet()) {
+      Pending next = waiting.element();
+      if (!next.done) {
+        Peer peer = next.tries == 0 ? cluster.anyPeer() : cluster.anotherPeer();
+        if (peer == null) {
+          return;
+        }
+        next.tries++;
+        Try attempt = new Try(next, peer);
+        tries.add(attempt);
+        peer.start(attempt);
+      }
+      waiting.remove();
+    }
+  }
+
+  @Override
+  public void abandon(String code, String reason) {
+    ledger.abandon(code, reason);
+    waiting.clear();
+  }
+
+  private final class Try extends Call {
+    private final Pending pending;
+    private final Peer peer;
+    private final boolean landedBefore;
+    private boolean repeatable = true;
+
+    Try(Pending pending, Peer peer) {
+      super(Kind.PROMPT);
+      this.pending = pending;
+      this.peer = peer;
+      landedBefore = pending.mayHaveLanded;
+    }
+
+    @Override
+    Message request(long requestId) {
+      ControlRequest request = pending.question.apply(requestId);
+      repeatable = !(request instanceof ControlRequest.Init);
+      pending.mayHaveLanded = true;
+      return request;
+    }
+
+    @Override
+    void answered(Reply reply) {
+      cluster.learn(reply);
+      if (reply instanceof Refusal.Rejected rejected) {
+        pending.mayHaveLanded = landedBefore;
+        ledger.fail(pending, rejected.code(), rejected.message());
+      } else if (reply instanceof ControlReply answer) {
+        if (ledger.finish(pending)) {
+          cluster.scheduler.complete(pending.result, answer);
+        }
+      } else {
+        pause.ringWithin(RETRY_MILLIS);
+      }
+      end();
+    }
+
+    @Override
+    void lost(boolean mayHaveArrived) {
+      pending.mayHaveLanded = landedBefore || mayHaveArrived;
+      end();
+    }
+
+    private void end() {
+      tries.remove(this);
+      if (!repeatable && pending.mayHaveLanded) {
+        ledger.fail(pending, Failure.UNAVAILABLE, peer.address + " gave no definite answer");
+      }
+      if (!pending.done) {
+        waiting.add(pending);
+      }
+    }
+  }
+}

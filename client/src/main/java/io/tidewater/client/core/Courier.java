@@ -1,0 +1,260 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes errands to the leaders of their shards in batches, and again until each has an answer.
+ *
+ * <p>A batch goes out as soon as the shard's window allows, so batches grow only with load. It is
+ * never repeated to a leader that still has it: only a refusal, a broken link or a new leader sends
+ * it again.
+ */
+abstract class Courier<T extends Errand> implements Part {
+  static final int BATCH_BYTES = 1 << 20;
+  private static final int BATCH_ERRANDS_MAX = 4_096;
+  private static final int WINDOW_BYTES = 8 << 20;
+
+  /** With this many out, a batch that is not full waits for company. */
+  private static final int WINDOW_BATCHES = 16;
+
+  final Cluster cluster;
+  final Ledger<T> ledger;
+  private final Call.Kind kind;
+  private final long searchRoundMillis;
+  private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
+  private final ArrayDeque<Lane> stirred = new ArrayDeque<>();
+  private List<T> unrouted = new ArrayList<>();
+  private Topology routedBy;
+
+  Courier(Cluster cluster, Ledger<T> ledger, Call.Kind kind, long searchRoundMillis) {
+    this.cluster = cluster;
+    this.ledger = ledger;
+    this.kind = kind;
+    this.searchRoundMillis = searchRoundMillis;
+    routedBy = cluster.topology();
+    cluster.leaders.listen(this::stirAll);
+  }
+
+  abstract long hashOf(T errand);
+
+  abstract int bytesOf(T errand);
+
+  /** Whether the next errand may share a request with the first. */
+  abstract boolean mayShare(T first, T next);
+
+  abstract Request pack(long requestId, int shard, List<T> errands);
+
+  /** Finishes those that the reply decides. The others are sent again. */
+  abstract void unpack(Reply reply, List<T> errands);
+
+  /** Called on an errand that is about to be tried again; it may finish it instead. */
+  void beforeResend(T errand) {}
+
+  final void carry(T errand) {
+    ClusterMap.Shard shard = routedBy.shardOf(hashOf(errand));
+    if (shard == null) {
+      unrouted.add(errand);
+    } else {
+      Lane lane = lanes.get(shard.id());
+      if (lane == null) {
+        lane = new Lane(shard.id());
+        lanes.put(shard.id(), lane);
+      }
+      lane.add(errand);
+    }
+  }
+
+  @Override
+  public void reconsider() {
+    unrouted.removeIf(errand -> errand.done);
+    if (!routedBy.equals(cluster.topology())) {
+      routedBy = cluster.topology();
+      List<T> waiting = unrouted;
+      unrouted = new ArrayList<>();
+      for (Lane lane : lanes.values()) {
+        waiting.addAll(lane.queued);
+        lane.queued.clear();
+        lane.queuedBytes = 0;
+      }
+      waiting.forEach(this::carry);
+    }
+    stirAll();
+  }
+
+  @Override
+  public void flush() {
+    if (!unrouted.isEmpty()) {
+      cluster.seekMap();
+    }
+    for (Lane lane = stirred.poll(); lane != null; lane = stirred.poll()) {
+      lane.isStirred = false;
+      lane.send();
+    }
+  }
+
+  @Override
+  public void abandon(String code, String reason) {
+    ledger.abandon(code, reason);
+    unrouted.clear();
+  }
+
+  private void stirAll() {
+    lanes.values().forEach(Lane::stir);
+  }
+
+  private final class Lane {
+    private final int shardId;
+    private final PriorityQueue<T> queued =
+        new PriorityQueue<>((a, b) -> Long.compare(a.serial, b.serial));
+    private final List<Batch> inFlight = new ArrayList<>();
+    private long queuedBytes;
+    private long inFlightBytes;
+    private boolean isStirred;
+
+    Lane(int shardId) {
+      this.shardId = shardId;
+    }
+
+    void add(T errand) {
+      queued.add(errand);
+      queuedBytes += bytesOf(errand);
+      stir();
+    }
+
+    void stir() {
+      if (!isStirred && !(queued.isEmpty() && inFlight.isEmpty())) {
+        isStirred = true;
+        stirred.add(this);
+      }
+    }
+
+    void send() {
+      ClusterMap.Shard shard = routedBy.shard(shardId);
+      Peer leader = shard == null ? null : cluster.leaders.find(shard, searchRoundMillis);
+      if ((shard == null || leader != null) && !inFlight.isEmpty()) {
+        recallAllBut(leader);
+      }
+      while (hasQueued() && shard != null && leader != null && hasRoom(shard)) {
+        Batch batch = new Batch(this, leader);
+        inFlight.add(batch);
+        inFlightBytes += batch.bytes;
+        leader.start(batch);
+      }
+    }
+
+    private void recallAllBut(@Nullable Peer leader) {
+      // Batches go to one node at a time, so the first speaks for all.
+      while (!inFlight.isEmpty() && !inFlight.get(0).peer.equals(leader)) {
+        Batch batch = inFlight.get(0);
+        batch.forget();
+        batch.lost(true);
+      }
+    }
+
+    private boolean hasRoom(ClusterMap.Shard shard) {
+      return inFlight.isEmpty()
+          || (!cluster.leaders.isInDoubt(shard)
+              && inFlightBytes < WINDOW_BYTES
+              && (inFlight.size() < WINDOW_BATCHES || queuedBytes >= BATCH_BYTES / 4));
+    }
+
+    private boolean hasQueued() {
+      while (!queued.isEmpty() && queued.element().done) {
+        take();
+      }
+      return !queued.isEmpty();
+    }
+
+    private T take() {
+      T errand = queued.remove();
+      queuedBytes -= bytesOf(errand);
+      return errand;
+    }
+  }
+
+  private final class Batch extends Call {
+    private final Lane lane;
+    private final Peer peer;
+    private final List<T> errands = new ArrayList<>();
+    private final List<T> firstTries = new ArrayList<>();
+    private int bytes;
+
+    Batch(Lane lane, Peer peer) {
+      super(Courier.this.kind);
+      this.lane = lane;
+      this.peer = peer;
+      do {
+        T errand = lane.take();
+        errands.add(errand);
+        bytes += bytesOf(errand);
+      } while (lane.hasQueued()
+          && errands.size() < BATCH_ERRANDS_MAX
+          && bytes + bytesOf(lane.queued.element()) <= BATCH_BYTES
+          && mayShare(errands.get(0), lane.queued.element()));
+    }
+
+    @Override
+    Message request(long requestId) {
+      Request request = pack(requestId, lane.shardId, errands);
+      for (T errand : errands) {
+        if (!errand.mayHaveLanded) {
+          firstTries.add(errand);
+          errand.mayHaveLanded = true;
+        }
+      }
+      return request;
+    }
+
+    @Override
+    void answered(Reply reply) {
+      if (reply instanceof Refusal.Redirect redirect) {
+        cluster.leaders.turnedAway(lane.shardId, peer.id, redirect.leader());
+        if (redirect.mapVersion() > routedBy.map().version()) {
+          peer.probe();
+        }
+      } else if (reply instanceof Refusal.Rejected rejected) {
+        firstTries.forEach(errand -> errand.mayHaveLanded = false);
+        errands.forEach(errand -> ledger.fail(errand, rejected.code(), rejected.message()));
+      } else {
+        unpack(reply, errands);
+        if (errands.stream().allMatch(errand -> errand.done)) {
+          cluster.leaders.served(lane.shardId);
+        } else {
+          cluster.leaders.turnedAway(lane.shardId, peer.id, peer.id);
+        }
+      }
+      end();
+    }
+
+    @Override
+    void lost(boolean mayHaveArrived) {
+      firstTries.forEach(errand -> errand.mayHaveLanded = false);
+      errands.forEach(errand -> errand.lost(mayHaveArrived));
+      end();
+    }
+
+    private void end() {
+      lane.inFlight.remove(this);
+      lane.inFlightBytes -= bytes;
+      for (T errand : errands) {
+        if (!errand.done) {
+          beforeResend(errand);
+          carry(errand);
+        }
+      }
+      lane.stir();
+    }
+  }
+}

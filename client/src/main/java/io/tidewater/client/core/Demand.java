@@ -1,0 +1,29 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which jobs a worker or a poll wants.
+ *
+ * @param types empty for all
+ * @param count a worker's slots, or the most jobs that a poll takes
+ * @param leaseMillis 0 for the policy's
+ */
+public record Demand(String queue, List<String> types, int count, long leaseMillis) {
+  /** What is wrong with it, naming the field, or null. */
+  public @Nullable String check() {
+    String problem = Limits.checkName("queue", queue);
+    for (int i = 0; problem == null && i < types.size(); i++) {
+      problem = Limits.checkName("type", types.get(i));
+    }
+    if (problem == null && count < 1) {
+      return "the number of jobs must be at least 1, got " + count;
+    }
+    if (problem == null && (leaseMillis < 0 || leaseMillis > Limits.DELAY_MILLIS_MAX)) {
+      return "lease_ms must be at most " + Limits.DELAY_MILLIS_MAX + ", got " + leaseMillis;
+    }
+    return problem;
+  }
+}

@@ -1,0 +1,167 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** Names, checks and saves jobs. A job keeps its serial, by which a shard knows a resend. */
+final class Enqueues extends Courier<Enqueues.Pending> {
+  private static final long SEARCH_ROUND_MILLIS = 50;
+  private static final int ID_DRAWS_MAX = 32;
+
+  /** Generated IDs stay with one shard for this long a run, which evens out a large burst. */
+  private static final int RUN_BYTES = 256 << 10;
+
+  final class Pending extends Errand {
+    private final NewJob job;
+    private final long hash;
+    private final int bytes;
+    private final ClientCore.EnqueueListener listener;
+
+    private Pending(NewJob job, ClientCore.EnqueueListener listener) {
+      this.job = job;
+      this.listener = listener;
+      hash = JobKey.hashOf(job.id());
+      bytes = ClientCore.bytesOf(job);
+    }
+
+    @Override
+    void failed(Failure failure) {
+      cluster.scheduler.defer(() -> listener.failed(job.id(), failure));
+    }
+  }
+
+  private final long sender;
+  private int runShard;
+  private int runBytes;
+
+  Enqueues(Cluster cluster, long timeoutMillis) {
+    super(cluster, new Ledger<>(cluster, timeoutMillis), Call.Kind.BULK, SEARCH_ROUND_MILLIS);
+    sender = cluster.random.nextLong();
+  }
+
+  void enqueue(NewJob given, ClientCore.EnqueueListener listener) {
+    NewJob job = given.id().isEmpty() ? named(given) : given;
+    String problem = Limits.check(job);
+    if (problem != null) {
+      Failure failure = new Failure(Failure.INVALID, problem, false);
+      cluster.scheduler.defer(() -> listener.failed(given.id(), failure));
+      return;
+    }
+    Pending pending = new Pending(job, listener);
+    ledger.add(pending);
+    carry(pending);
+  }
+
+  @Override
+  public void flush() {
+    runShard = 0;
+    super.flush();
+  }
+
+  @Override
+  long hashOf(Pending pending) {
+    return pending.hash;
+  }
+
+  @Override
+  int bytesOf(Pending pending) {
+    return pending.bytes;
+  }
+
+  @Override
+  boolean mayShare(Pending first, Pending next) {
+    return true;
+  }
+
+  @Override
+  Request pack(long requestId, int shard, List<Pending> errands) {
+    long[] serials = new long[errands.size()];
+    List<NewJob> jobs = new ArrayList<>(serials.length);
+    for (int i = 0; i < serials.length; i++) {
+      serials[i] = errands.get(i).serial;
+      jobs.add(errands.get(i).job);
+    }
+    return new ShardRequest.Enqueue(requestId, shard, sender, ledger.floor(), serials, jobs);
+  }
+
+  @Override
+  void unpack(Reply reply, List<Pending> errands) {
+    if (!(reply instanceof ShardReply.Enqueued enqueued)
+        || enqueued.results().size() != errands.size()) {
+      return;
+    }
+    for (int i = 0; i < errands.size(); i++) {
+      Pending pending = errands.get(i);
+      EnqueueResult result = enqueued.results().get(i);
+      if (result.status() != EnqueueResult.Status.UNKNOWN && ledger.finish(pending)) {
+        conclude(pending, result);
+      }
+    }
+  }
+
+  private void conclude(Pending pending, EnqueueResult result) {
+    switch (result.status()) {
+      case INVALID -> pending.failed(new Failure(Failure.INVALID, result.message(), false));
+      // Room may free up before a copy that is still on its way arrives.
+      case QUOTA_EXHAUSTED ->
+          pending.failed(new Failure(Failure.QUOTA_EXHAUSTED, result.message(), pending.astray));
+      default -> cluster.scheduler.defer(() -> pending.listener.saved(pending.job.id(), result));
+    }
+  }
+
+  private NewJob named(NewJob job) {
+    runBytes += ClientCore.bytesOf(job);
+    return new NewJob(
+        pickId(),
+        job.queue(),
+        job.type(),
+        job.delayMillis(),
+        job.dueAtMillis(),
+        job.headers(),
+        job.payload());
+  }
+
+  /** An ID on the shard whose batch is filling, else on any healthy shard, else anywhere. */
+  private String pickId() {
+    Topology topology = cluster.topology();
+    boolean inRun =
+        runShard != 0 && runBytes < RUN_BYTES && topology.map().shards().size() <= ID_DRAWS_MAX;
+    String healthy = null;
+    for (int draw = 1; ; draw++) {
+      String id = drawId();
+      ClusterMap.Shard shard = topology.shardOf(JobKey.hashOf(id));
+      if (shard == null || (inRun && shard.id() == runShard)) {
+        return id;
+      }
+      if (healthy == null && cluster.leaders.seemsHealthy(shard)) {
+        healthy = id;
+        if (!inRun) {
+          runShard = shard.id();
+          runBytes = 0;
+          return id;
+        }
+      }
+      if (draw == ID_DRAWS_MAX) {
+        return healthy != null ? healthy : id;
+      }
+    }
+  }
+
+  /** A version 4 UUID. The sender keeps two clients apart even if their generators overlap. */
+  private String drawId() {
+    long high = ((cluster.random.nextLong() ^ sender) & ~0xF000L) | 0x4000L;
+    long low = (cluster.random.nextLong() >>> 2) | Long.MIN_VALUE;
+    return new UUID(high, low).toString();
+  }
+}

@@ -1,0 +1,46 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.message.WorkerReply;
+
+/** A job that a {@link Subscription} holds, from its delivery until its outcome. */
+public final class Lease {
+  private final WorkerReply.Delivery delivery;
+  final long receivedAtMillis;
+  long renewAtMillis;
+  boolean renewing;
+  boolean overran;
+  private volatile boolean lost;
+
+  Lease(WorkerReply.Delivery delivery, long nowMillis) {
+    this.delivery = delivery;
+    receivedAtMillis = nowMillis;
+    renewAtMillis = nowMillis + renewalMillis();
+  }
+
+  public WorkerReply.Delivery delivery() {
+    return delivery;
+  }
+
+  /** Whether the lease is known to have ended before its outcome. Safe on any thread. */
+  public boolean isLost() {
+    return lost;
+  }
+
+  void lose() {
+    lost = true;
+  }
+
+  int dispatcher() {
+    return delivery.lease().dispatcher();
+  }
+
+  /** A third of the lease, which leaves time for a renewal to survive a failover. */
+  long renewalMillis() {
+    return Math.max(1, delivery.leaseMillis() / 3);
+  }
+
+  long runEndsAtMillis() {
+    return receivedAtMillis + Math.min(delivery.maxRunMillis(), Limits.DELAY_MILLIS_MAX);
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidewater.client.core;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The errands that have no result yet, oldest first. It fails those that run out of time. */
+final class Ledger<T extends Errand> {
+  private record Waiter(long serial, CompletableFuture<@Nullable Void> future) {}
+
+  private final Cluster cluster;
+  private final long timeoutMillis;
+  private final Scheduler.Alarm expiry;
+  private final Set<T> open = new LinkedHashSet<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long lastSerial;
+
+  /** A timeout of {@link Scheduler#NEVER} is none. */
+  Ledger(Cluster cluster, long timeoutMillis) {
+    this.cluster = cluster;
+    this.timeoutMillis = timeoutMillis;
+    expiry = cluster.scheduler.alarm(this::expire);
+  }
+
+  void add(T errand) {
+    errand.serial = ++lastSerial;
+    open.add(errand);
+    if (timeoutMillis != Scheduler.NEVER) {
+      errand.deadlineMillis = cluster.scheduler.now() + timeoutMillis;
+      expiry.ringBy(errand.deadlineMillis);
+    }
+  }
+
+  /** Returns whether it was still open, in which case the caller must give its result. */
+  boolean finish(T errand) {
+    if (errand.done) {
+      return false;
+    }
+    errand.done = true;
+    open.remove(errand);
+    while (!waiters.isEmpty() && waiters.element().serial < floor()) {
+      CompletableFuture<@Nullable Void> future = waiters.remove().future;
+      cluster.scheduler.defer(() -> future.complete(null));
+    }
+    return true;
+  }
+
+  void fail(T errand, String code, String reason) {
+    if (finish(errand)) {
+      errand.failed(new Failure(code, reason, errand.mayHaveLanded));
+    }
+  }
+
+  void abandon(String code, String reason) {
+    List.copyOf(open).forEach(errand -> fail(errand, code, reason));
+  }
+
+  /** The lowest serial that has no result. */
+  long floor() {
+    return open.isEmpty() ? lastSerial + 1 : open.iterator().next().serial;
+  }
+
+  /** Completes once every errand added so far has its result. */
+  CompletableFuture<@Nullable Void> drained() {
+    CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
+    if (open.isEmpty()) {
+      future.complete(null);
+    } else {
+      waiters.add(new Waiter(lastSerial, future));
+    }
+    return future;
+  }
+
+  private void expire() {
+    String reason = null;
+    while (!open.isEmpty()) {
+      T oldest = open.iterator().next();
+      if (oldest.deadlineMillis > cluster.scheduler.now()) {
+        expiry.ringBy(oldest.deadlineMillis);
+        return;
+      }
+      if (reason == null) {
+        reason = "no answer within " + timeoutMillis + " ms" + cluster.problems();
+      }
+      fail(oldest, Failure.UNAVAILABLE, reason);
+    }
+  }
+}

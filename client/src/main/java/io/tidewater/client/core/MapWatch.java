@@ -1,0 +1,125 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets the first map, and keeps it fresh for workers. A producer hears of changes by redirect, but
+ * nothing else would tell an idle worker that its queue has moved.
+ */
+final class MapWatch implements Part {
+  private static final long WAIT_MILLIS = 60_000;
+
+  /** A run of changes then costs each client one message a second. */
+  private static final long PAUSE_MILLIS = 1_000;
+
+  private final class Waiter extends Errand {
+    private final CompletableFuture<Topology> result = new CompletableFuture<>();
+
+    @Override
+    void failed(Failure failure) {
+      cluster.scheduler.fail(result, failure);
+    }
+  }
+
+  private final Cluster cluster;
+  private final Ledger<Waiter> ledger;
+  private final Scheduler.Alarm pause;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private boolean watching;
+  private @Nullable Fetch fetch;
+
+  MapWatch(Cluster cluster, long timeoutMillis) {
+    this.cluster = cluster;
+    ledger = new Ledger<>(cluster, timeoutMillis);
+    // Ringing is enough, since a flush follows.
+    pause = cluster.scheduler.alarm(() -> {});
+  }
+
+  void keepFresh() {
+    watching = true;
+  }
+
+  /** Fails as soon as every seed has. */
+  CompletableFuture<Topology> first() {
+    Waiter waiter = new Waiter();
+    ledger.add(waiter);
+    waiters.add(waiter);
+    return waiter.result;
+  }
+
+  @Override
+  public void reconsider() {
+    Failure failure = waiters.isEmpty() ? null : cluster.seedFailure();
+    if (failure != null) {
+      abandon(failure.code(), failure.reason());
+    }
+    waiters.removeIf(waiter -> waiter.done);
+    if (fetch != null && fetch.peer.health() != Peer.Health.UP) {
+      fetch.forget();
+      fetch = null;
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (!cluster.hasMap()) {
+      if (!waiters.isEmpty()) {
+        cluster.seekMap();
+      }
+      return;
+    }
+    for (Waiter waiter : waiters) {
+      if (ledger.finish(waiter)) {
+        cluster.scheduler.complete(waiter.result, cluster.topology());
+      }
+    }
+    waiters.clear();
+    if (watching && fetch == null && !pause.isSet()) {
+      Peer peer = cluster.anyPeer();
+      if (peer != null) {
+        fetch = new Fetch(peer);
+        peer.start(fetch);
+      }
+    }
+  }
+
+  @Override
+  public void abandon(String code, String reason) {
+    ledger.abandon(code, reason);
+    waiters.clear();
+  }
+
+  private final class Fetch extends Call {
+    private final Peer peer;
+
+    Fetch(Peer peer) {
+      super(Kind.PATIENT);
+      this.peer = peer;
+    }
+
+    @Override
+    Message request(long requestId) {
+      return new ControlRequest.FetchMap(
+          requestId, cluster.topology().map().version(), WAIT_MILLIS);
+    }
+
+    @Override
+    void answered(Reply reply) {
+      fetch = null;
+      pause.ringWithin(PAUSE_MILLIS);
+      cluster.learn(reply);
+    }
+
+    @Override
+    void lost(boolean mayHaveArrived) {
+      fetch = null;
+    }
+  }
+}

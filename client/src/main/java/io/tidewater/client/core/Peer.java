@@ -1,0 +1,226 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node as this client sees it: up to two connections, and whether it responds.
+ *
+ * <p>A node that owes an answer and has been quiet is probed with a map fetch, on the connection
+ * that it never stops reading. So a slow or back-pressuring node stays up, and a paused one does
+ * not.
+ */
+final class Peer {
+  /** {@code SILENT} keeps its connections; {@code DOWN} has lost one. */
+  enum Health {
+    UP,
+    SILENT,
+    DOWN
+  }
+
+  private static final long QUIET_MILLIS = 100;
+  private static final long PROBE_PATIENCE_MILLIS = 200;
+  private static final long PROBE_GAP_MILLIS = 40;
+  private static final long REDIAL_MILLIS_MAX = 500;
+  private static final long FAILURES_FORGOTTEN_MILLIS = 10_000;
+  private static final long UPKEEP_MILLIS = 30_000;
+
+  /** A seed's is 0. */
+  final int id;
+
+  final String address;
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+  private final Scheduler.Alarm watch;
+  private final Scheduler.Alarm nextProbe;
+  private final Scheduler.Alarm upkeep;
+  private Channel general;
+  private Channel bulk;
+  private Health health = Health.UP;
+  private String problem = "";
+  private @Nullable String denial;
+  private @Nullable Probe probe;
+  private long quietSinceMillis;
+  private long probeNotBeforeMillis = Long.MIN_VALUE;
+  private long failedAtMillis;
+  private int failures;
+  private long roundTripMillisMin = -1;
+  private boolean used;
+
+  Peer(int id, String address, Cluster cluster) {
+    this.id = id;
+    this.address = address;
+    this.cluster = cluster;
+    scheduler = cluster.scheduler;
+    watch = scheduler.alarm(this::watch);
+    nextProbe = scheduler.alarm(this::probe);
+    upkeep = scheduler.alarm(this::upkeep);
+    general = new Channel(this, cluster);
+    bulk = new Channel(this, cluster);
+    quietSinceMillis = scheduler.now();
+  }
+
+  Health health() {
+    return health;
+  }
+
+  /** Whether it is up. If it is not, asking sets off a probe, whose result is announced. */
+  boolean isUsable() {
+    if (health != Health.UP) {
+      probe();
+    }
+    return health == Health.UP;
+  }
+
+  /** What was last wrong with it; empty while it is up. */
+  String problem() {
+    return health == Health.UP ? "" : address + ": " + problem;
+  }
+
+  /** The code with which it turned this client away, if it did. */
+  @Nullable String denial() {
+    return health == Health.UP ? null : denial;
+  }
+
+  void start(Call call) {
+    if (call.expectsPromptAnswer() && !awaitsPromptAnswer()) {
+      quietSinceMillis = scheduler.now();
+      watch.ringWithin(QUIET_MILLIS);
+    }
+    used = true;
+    if (!upkeep.isSet()) {
+      upkeep.ringWithin(UPKEEP_MILLIS);
+    }
+    general = general.hasEnded() ? new Channel(this, cluster) : general;
+    bulk = bulk.hasEnded() ? new Channel(this, cluster) : bulk;
+    (call.kind == Call.Kind.BULK ? bulk : general).start(call);
+  }
+
+  /** Asks for its map and leaders, as soon as that would not be too often. */
+  void probe() {
+    if (probe != null) {
+      return;
+    }
+    long now = scheduler.now();
+    if (now < probeNotBeforeMillis) {
+      nextProbe.ringBy(probeNotBeforeMillis);
+      return;
+    }
+    probeNotBeforeMillis = now + PROBE_GAP_MILLIS;
+    probe = new Probe(now);
+    start(probe);
+  }
+
+  void probeIfQuiet() {
+    if (scheduler.now() - quietSinceMillis >= QUIET_MILLIS) {
+      probe();
+    }
+  }
+
+  void heard() {
+    quietSinceMillis = scheduler.now();
+    if (health != Health.UP) {
+      health = Health.UP;
+      watch.ringWithin(QUIET_MILLIS);
+      cluster.changed();
+    }
+  }
+
+  void broke(@Nullable String code, String reason) {
+    long now = scheduler.now();
+    failures = now - failedAtMillis > FAILURES_FORGOTTEN_MILLIS ? 0 : Math.min(failures + 1, 10);
+    failedAtMillis = now;
+    long wait = Math.min(10L << failures, REDIAL_MILLIS_MAX);
+    probeNotBeforeMillis = now + wait / 2 + cluster.random.nextLong(wait / 2);
+    health = Health.DOWN;
+    denial = code;
+    problem = reason;
+    cluster.changed();
+  }
+
+  /** Returns whether no connection is left. */
+  boolean closeIdleChannels() {
+    if (bulk.isIdle()) {
+      bulk.close();
+    }
+    if (general.isIdle()) {
+      general.close();
+    }
+    return bulk.hasEnded() && general.hasEnded();
+  }
+
+  void close() {
+    general.close();
+    bulk.close();
+    watch.cancel();
+    nextProbe.cancel();
+    upkeep.cancel();
+  }
+
+  private boolean awaitsPromptAnswer() {
+    return general.awaitsPromptAnswer() || bulk.awaitsPromptAnswer();
+  }
+
+  private void watch() {
+    if (health != Health.UP || !awaitsPromptAnswer()) {
+      return;
+    }
+    probeIfQuiet();
+    long now = scheduler.now();
+    if (probe == null) {
+      watch.ringBy(Math.max(quietSinceMillis + QUIET_MILLIS, now + PROBE_GAP_MILLIS));
+      return;
+    }
+    long patience = PROBE_PATIENCE_MILLIS + 2 * Math.max(roundTripMillisMin, 0);
+    long silentAtMillis = Math.max(probe.sentAtMillis, quietSinceMillis) + patience;
+    if (now < silentAtMillis) {
+      watch.ringBy(Math.min(silentAtMillis, now + QUIET_MILLIS));
+    } else {
+      health = Health.SILENT;
+      denial = null;
+      problem = "it does not answer";
+      cluster.changed();
+    }
+  }
+
+  /** Only a write reveals a connection whose other end has vanished. */
+  private void upkeep() {
+    boolean wasUsed = used;
+    used = false;
+    if (wasUsed || !closeIdleChannels()) {
+      upkeep.ringWithin(UPKEEP_MILLIS);
+      if (!general.isIdle()) {
+        probeIfQuiet();
+      }
+    }
+  }
+
+  private final class Probe extends Call {
+    private final long sentAtMillis;
+
+    Probe(long sentAtMillis) {
+      super(Kind.PROMPT);
+      this.sentAtMillis = sentAtMillis;
+    }
+
+    @Override
+    Message request(long requestId) {
+      return new ControlRequest.FetchMap(requestId, cluster.topology().map().version(), 0);
+    }
+
+    @Override
+    void answered(Reply reply) {
+      probe = null;
+      long took = Math.min(scheduler.now() - sentAtMillis, 1_000);
+      roundTripMillisMin = roundTripMillisMin < 0 ? took : Math.min(roundTripMillisMin, took);
+      cluster.learn(reply);
+    }
+
+    @Override
+    void lost(boolean mayHaveArrived) {
+      probe = null;
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reports outcomes: to the lease's dispatcher, and to the job's shard if the dispatcher is gone,
+ * silent, or no longer holds the lease.
+ */
+final class Settlements extends Courier<Settlements.Pending> {
+  /** Thousands of workers may be searching at once, and no job waits for them. */
+  private static final long SEARCH_ROUND_MILLIS = 150;
+
+  final class Pending extends Errand {
+    private final Outcome outcome;
+    private final CompletableFuture<Outcome.Status> result = new CompletableFuture<>();
+
+    private Pending(Outcome outcome) {
+      this.outcome = outcome;
+    }
+
+    @Override
+    void failed(Failure failure) {
+      cluster.scheduler.fail(result, failure);
+    }
+  }
+
+  private final List<Pending> fresh = new ArrayList<>();
+  private final Set<Report> reports = new LinkedHashSet<>();
+
+  Settlements(Cluster cluster, long timeoutMillis) {
+    super(cluster, new Ledger<>(cluster, timeoutMillis), Call.Kind.PROMPT, SEARCH_ROUND_MILLIS);
+  }
+
+  /** The result is {@code OK} or {@code STALE}. */
+  CompletableFuture<Outcome.Status> report(Outcome outcome) {
+    Pending pending = new Pending(trimmed(outcome));
+    ledger.add(pending);
+    fresh.add(pending);
+    return pending.result;
+  }
+
+  /** Gives back jobs that nobody is going to start. */
+  @SuppressWarnings("FutureReturnValueIgnored") // At worst the lease expires.
+  void release(List<WorkerReply.Delivery> jobs) {
+    jobs.forEach(job -> report(Outcome.of(job.lease(), Outcome.Action.RELEASE)));
+  }
+
+  @Override
+  public void reconsider() {
+    fresh.removeIf(pending -> pending.done);
+    for (Report report : List.copyOf(reports)) {
+      report.detourIfSilent();
+    }
+    super.reconsider();
+  }
+
+  @Override
+  public void flush() {
+    if (!fresh.isEmpty()) {
+      if (cluster.hasMap()) {
+        sendFresh();
+      } else {
+        cluster.seekMap();
+      }
+    }
+    super.flush();
+  }
+
+  @Override
+  public void abandon(String code, String reason) {
+    fresh.clear();
+    super.abandon(code, reason);
+  }
+
+  @Override
+  long hashOf(Pending pending) {
+    return pending.outcome.lease().key().hash();
+  }
+
+  @Override
+  int bytesOf(Pending pending) {
+    return 256 + 3 * pending.outcome.error().length();
+  }
+
+  @Override
+  boolean mayShare(Pending first, Pending next) {
+    return first.mayHaveLanded == next.mayHaveLanded;
+  }
+
+  @Override
+  Request pack(long requestId, int shard, List<Pending> errands) {
+    return new ShardRequest.Settle(
+        requestId, shard, errands.get(0).mayHaveLanded, outcomesOf(errands));
+  }
+
+  @Override
+  void unpack(Reply reply, List<Pending> errands) {
+    if (reply instanceof WorkerReply.Settled settled
+        && settled.results().size() == errands.size()) {
+      for (int i = 0; i < errands.size(); i++) {
+        Pending pending = errands.get(i);
+        Outcome.Status status = settled.results().get(i);
+        if ((status == Outcome.Status.OK || status == Outcome.Status.STALE)
+            && ledger.finish(pending)) {
+          cluster.scheduler.complete(pending.result, status);
+        }
+      }
+    }
+  }
+
+  private void sendFresh() {
+    Map<Integer, Report> filling = new LinkedHashMap<>();
+    for (Pending pending : fresh) {
+      Peer dispatcher = cluster.peer(pending.outcome.lease().dispatcher());
+      // A silent dispatcher is told too, so that it frees the slot if it wakes.
+      if (dispatcher == null
+          || (!dispatcher.isUsable() && dispatcher.health() == Peer.Health.DOWN)) {
+        carry(pending);
+        continue;
+      }
+      Report report = filling.computeIfAbsent(dispatcher.id, id -> new Report(dispatcher));
+      report.errands.add(pending);
+      report.bytes += bytesOf(pending);
+      if (report.bytes >= BATCH_BYTES) {
+        filling.remove(dispatcher.id);
+        report.send();
+      }
+    }
+    fresh.clear();
+    filling.values().forEach(Report::send);
+  }
+
+  private static List<Outcome> outcomesOf(List<Pending> errands) {
+    List<Outcome> outcomes = new ArrayList<>(errands.size());
+    errands.forEach(pending -> outcomes.add(pending.outcome));
+    return outcomes;
+  }
+
+  private static Outcome trimmed(Outcome outcome) {
+    return outcome.error().length() <= Limits.ERROR_CHARS_MAX
+        ? outcome
+        : new Outcome(
+            outcome.lease(),
+            outcome.action(),
+            outcome.error().substring(0, Limits.ERROR_CHARS_MAX),
+            outcome.millis());
+  }
+
+  /** An outcome's first try. */
+  private final class Report extends Call {
+    private final Peer dispatcher;
+    private final List<Pending> errands = new ArrayList<>();
+    private int bytes;
+
+    Report(Peer dispatcher) {
+      super(Kind.PROMPT);
+      this.dispatcher = dispatcher;
+    }
+
+    void send() {
+      errands.forEach(pending -> pending.mayHaveLanded = true);
+      reports.add(this);
+      dispatcher.start(this);
+      detourIfSilent();
+    }
+
+    void detourIfSilent() {
+      if (dispatcher.health() == Peer.Health.SILENT) {
+        forget();
+        lost(true);
+      }
+    }
+
+    @Override
+    Message request(long requestId) {
+      return new WorkerRequest.Report(requestId, outcomesOf(errands));
+    }
+
+    @Override
+    void answered(Reply reply) {
+      if (reply instanceof Refusal.Rejected rejected) {
+        for (Pending pending : errands) {
+          pending.mayHaveLanded = false;
+          ledger.fail(pending, rejected.code(), rejected.message());
+        }
+      } else if (reply instanceof WorkerReply.Settled settled
+          && settled.results().size() == errands.size()) {
+        unpack(reply, errands);
+        for (int i = 0; i < errands.size(); i++) {
+          errands.get(i).mayHaveLanded = settled.results().get(i) != Outcome.Status.ELSEWHERE;
+        }
+      }
+      end();
+    }
+
+    @Override
+    void lost(boolean mayHaveArrived) {
+      errands.forEach(pending -> pending.mayHaveLanded = mayHaveArrived);
+      end();
+    }
+
+    private void end() {
+      reports.remove(this);
+      for (Pending pending : errands) {
+        if (!pending.done) {
+          carry(pending);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Look-ups, cancellations and steps of sweeps, each a request of its own to a shard's leader. */
+final class ShardCalls extends Courier<ShardCalls.Pending> {
+  private static final long SEARCH_ROUND_MILLIS = 50;
+
+  interface Question {
+    ShardRequest ask(long requestId, int shard);
+  }
+
+  final class Pending extends Errand {
+    private final long hash;
+    private final Question question;
+    private final boolean repeatable;
+    private final CompletableFuture<ShardReply.Page> result = new CompletableFuture<>();
+
+    private Pending(long hash, Question question, boolean repeatable) {
+      this.hash = hash;
+      this.question = question;
+      this.repeatable = repeatable;
+    }
+
+    @Override
+    void failed(Failure failure) {
+      cluster.scheduler.fail(result, failure);
+    }
+  }
+
+  ShardCalls(Cluster cluster, long timeoutMillis) {
+    super(cluster, new Ledger<>(cluster, timeoutMillis), Call.Kind.PROMPT, SEARCH_ROUND_MILLIS);
+  }
+
+  /** Asks the shard that owns the hash, as often as it takes. */
+  CompletableFuture<ShardReply.Page> ask(long hash, Question question) {
+    return start(new Pending(hash, question, true));
+  }
+
+  CompletableFuture<Optional<JobView>> lookUp(String id) {
+    String problem = Limits.checkId(id);
+    return problem != null
+        ? CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false))
+        : ask(JobKey.hashOf(id), (request, shard) -> new ShardRequest.Lookup(request, shard, id))
+            .thenApply(ShardCalls::firstJob);
+  }
+
+  /**
+   * A blind repeat could remove a later job of the same ID, or deny that the first try worked. So
+   * each try follows a look-up that finds the same job.
+   */
+  CompletableFuture<Optional<JobView>> cancel(String id) {
+    return lookUp(id)
+        .thenCompose(found ->
+            found
+                .filter(ShardCalls::isUnfinished)
+                .map(job -> cancel(id, job.key()))
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+  }
+
+  private CompletableFuture<Optional<JobView>> cancel(String id, JobKey key) {
+    Question question = (request, shard) -> new ShardRequest.Cancel(request, shard, id);
+    return start(new Pending(key.hash(), question, false))
+        .thenApply(ShardCalls::firstJob)
+        .exceptionallyCompose(thrown -> {
+          Failure failure = Failure.of(thrown);
+          return failure == null || !failure.mayBeDone()
+              ? CompletableFuture.failedFuture(thrown)
+              : lookUp(id)
+                  .exceptionally(unanswered -> Optional.empty())
+                  .thenCompose(found ->
+                      found.filter(job -> job.key().equals(key) && isUnfinished(job)).isPresent()
+                          ? cancel(id, key)
+                          : CompletableFuture.failedFuture(failure));
+        });
+  }
+
+  @Override
+  long hashOf(Pending pending) {
+    return pending.hash;
+  }
+
+  /** An allowance for the answer, which keeps the window to about a hundred requests. */
+  @Override
+  int bytesOf(Pending pending) {
+    return BATCH_BYTES / 16;
+  }
+
+  @Override
+  boolean mayShare(Pending first, Pending next) {
+    return false;
+  }
+
+  @Override
+  Request pack(long requestId, int shard, List<Pending> errands) {
+    return errands.get(0).question.ask(requestId, shard);
+  }
+
+  @Override
+  void unpack(Reply reply, List<Pending> errands) {
+    if (reply instanceof ShardReply.Page page && ledger.finish(errands.get(0))) {
+      cluster.scheduler.complete(errands.get(0).result, page);
+    }
+  }
+
+  @Override
+  void beforeResend(Pending pending) {
+    if (!pending.repeatable && pending.mayHaveLanded) {
+      ledger.fail(pending, Failure.UNAVAILABLE, "the shard's leader was lost before it answered");
+    }
+  }
+
+  private CompletableFuture<ShardReply.Page> start(Pending pending) {
+    ledger.add(pending);
+    carry(pending);
+    return pending.result;
+  }
+
+  private static Optional<JobView> firstJob(ShardReply.Page page) {
+    return page.jobs().stream().findFirst();
+  }
+
+  private static boolean isUnfinished(JobView job) {
+    return job.state() != JobView.State.DEAD && job.state() != JobView.State.REMEMBERED;
+  }
+}

@@ -1,0 +1,244 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.WorkerReply;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's slots: it starts delivered jobs, renews their leases and reports their outcomes. */
+@SuppressWarnings("FutureReturnValueIgnored") // The callbacks handle failure themselves.
+public final class Subscription implements Part {
+  /** Two dispatchers may each fill the slots. What cannot start within this goes back. */
+  private static final long EXCESS_MILLIS = 100;
+
+  /** Runs the jobs. It may call the core from its methods. */
+  public interface Listener {
+    /** A slot is taken until {@link Subscription#finish}. */
+    void start(Lease lease);
+
+    /** The policy's longest run is over, and the lease is no longer renewed. */
+    default void overran(Lease lease) {}
+
+    /** The outcome is durable ({@code OK}), or came too late ({@code STALE}). */
+    default void confirmed(Lease lease, Outcome outcome, Outcome.Status status) {}
+  }
+
+  private final Scheduler scheduler;
+  private final Settlements settlements;
+  private final int slots;
+  private final Listener listener;
+  private final Feeds feeds;
+  private final Scheduler.Alarm upkeep;
+  private final Set<Lease> running = new LinkedHashSet<>();
+  private final ArrayDeque<Lease> excess = new ArrayDeque<>();
+  private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
+  private int unconfirmed;
+  private boolean stopping;
+  private boolean ended;
+
+  Subscription(Cluster cluster, Settlements settlements, Demand demand, Listener listener) {
+    this.settlements = settlements;
+    this.listener = listener;
+    scheduler = cluster.scheduler;
+    slots = demand.count();
+    upkeep = scheduler.alarm(this::upkeep);
+    feeds = new Feeds(cluster, demand, new Intake());
+  }
+
+  /** Completes once a dispatcher has taken the subscription in. */
+  public CompletableFuture<@Nullable Void> ready() {
+    return ready;
+  }
+
+  /** Completes after {@link #stop}, or fails if the cluster turns the worker away. */
+  public CompletableFuture<@Nullable Void> stopped() {
+    return stopped;
+  }
+
+  /** Frees the slot and reports the outcome, as often as it takes. Repeats are ignored. */
+  public void finish(Lease lease, Outcome.Action action, String error, long millis) {
+    if (running.remove(lease)) {
+      settle(lease, new Outcome(lease.delivery().lease(), action, error, millis));
+      startExcess();
+      feeds.slotFreed();
+    }
+  }
+
+  /** Takes no more jobs, gives back those not started, and sees the others through. */
+  public void stop() {
+    if (!stopping) {
+      stopping = true;
+      feeds.stop();
+      while (!excess.isEmpty()) {
+        release(excess.remove());
+      }
+    }
+  }
+
+  /** Stops renewing and waiting. The leases of running jobs expire. */
+  @Override
+  public void abandon(String code, String reason) {
+    if (!ended) {
+      stop();
+      running.forEach(Lease::lose);
+      running.clear();
+      end(new Failure(code, reason, false));
+    }
+  }
+
+  @Override
+  public void reconsider() {
+    if (!ended) {
+      feeds.reconcile();
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (stopping && !ended && running.isEmpty() && unconfirmed == 0 && feeds.haveEnded()) {
+      end(null);
+    }
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  private void end(@Nullable Failure failure) {
+    ended = true;
+    feeds.forget();
+    upkeep.cancel();
+    if (failure == null) {
+      scheduler.fail(ready, new Failure(Failure.CLOSED, "the worker has stopped", false));
+      scheduler.defer(() -> stopped.complete(null));
+    } else {
+      scheduler.fail(ready, failure);
+      scheduler.fail(stopped, failure);
+    }
+  }
+
+  private void startExcess() {
+    while (running.size() < slots && !excess.isEmpty()) {
+      Lease lease = excess.remove();
+      running.add(lease);
+      upkeep.ringBy(Math.min(lease.renewAtMillis, lease.runEndsAtMillis()));
+      scheduler.defer(() -> listener.start(lease));
+    }
+    if (!excess.isEmpty()) {
+      upkeep.ringBy(excess.element().receivedAtMillis + EXCESS_MILLIS);
+    }
+  }
+
+  private void release(Lease lease) {
+    settle(lease, Outcome.of(lease.delivery().lease(), Outcome.Action.RELEASE));
+  }
+
+  private void settle(Lease lease, Outcome outcome) {
+    unconfirmed++;
+    settlements
+        .report(outcome)
+        .whenComplete((status, failure) -> {
+          unconfirmed--;
+          if (failure == null) {
+            listener.confirmed(lease, outcome, status);
+          }
+        });
+  }
+
+  private void upkeep() {
+    long now = scheduler.now();
+    boolean overfed = false;
+    while (!excess.isEmpty() && excess.element().receivedAtMillis + EXCESS_MILLIS <= now) {
+      feeds.ration(excess.element().dispatcher());
+      release(excess.remove());
+      overfed = true;
+    }
+    if (overfed) {
+      feeds.reconcile();
+    }
+    startExcess();
+    running.forEach(lease -> keepAlive(lease, now));
+  }
+
+  private void keepAlive(Lease lease, long now) {
+    if (lease.overran) {
+      return;
+    }
+    if (now >= lease.runEndsAtMillis()) {
+      lease.overran = true;
+      scheduler.defer(() -> listener.overran(lease));
+      return;
+    }
+    upkeep.ringBy(lease.runEndsAtMillis());
+    if (lease.renewing || lease.isLost()) {
+      return;
+    }
+    // Renewing a little early lets many leases share one wake-up and one message.
+    if (lease.renewAtMillis - lease.renewalMillis() / 4 > now) {
+      upkeep.ringBy(lease.renewAtMillis);
+      return;
+    }
+    long millis = Math.min(lease.delivery().leaseMillis(), lease.runEndsAtMillis() - now);
+    lease.renewing = true;
+    lease.renewAtMillis = now + lease.renewalMillis();
+    settlements
+        .report(new Outcome(lease.delivery().lease(), Outcome.Action.EXTEND, "", millis))
+        .whenComplete((status, failure) -> {
+          lease.renewing = false;
+          if (status == Outcome.Status.STALE) {
+            lease.lose();
+          } else if (running.contains(lease)) {
+            upkeep.ringBy(lease.renewAtMillis);
+          }
+        });
+  }
+
+  private final class Intake implements Feeds.Owner {
+    @Override
+    public void delivered(List<WorkerReply.Delivery> jobs) {
+      long now = scheduler.now();
+      for (WorkerReply.Delivery job : jobs) {
+        if (stopping) {
+          release(new Lease(job, now));
+        } else {
+          excess.add(new Lease(job, now));
+        }
+      }
+      startExcess();
+    }
+
+    @Override
+    public void accepted() {
+      scheduler.defer(() -> ready.complete(null));
+    }
+
+    @Override
+    public void rejected(Failure failure) {
+      abandon(failure.code(), failure.reason());
+    }
+
+    @Override
+    public List<LeaseToken> busyAt(int dispatcher) {
+      return Stream.concat(running.stream(), excess.stream())
+          .filter(lease -> isKnownTo(dispatcher, lease))
+          .map(lease -> lease.delivery().lease())
+          .toList();
+    }
+
+    @Override
+    public int busyUnknownTo(int dispatcher) {
+      return (int) running.stream().filter(lease -> !isKnownTo(dispatcher, lease)).count();
+    }
+
+    private boolean isKnownTo(int dispatcher, Lease lease) {
+      return lease.dispatcher() == dispatcher && !lease.isLost() && !lease.overran;
+    }
+  }
+}

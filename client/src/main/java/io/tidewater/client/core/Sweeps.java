@@ -1,0 +1,103 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a {@link Sweep} one bounded step further, across as many shards as that needs. */
+final class Sweeps {
+  private static final Codec<Position> POSITIONS = Codec.of(Position.class);
+  private static final byte[] START = {};
+  private static final int REQUESTS_PER_STEP_MAX = 256;
+  private static final long BYTES_PER_STEP_MAX = 4 << 20;
+
+  /** {@code hash} is the first of a shard, and {@code cursor} that shard's own. */
+  private record Position(long hash, byte[] cursor) {}
+
+  private final ShardCalls shards;
+  private final ControlCalls control;
+
+  Sweeps(ShardCalls shards, ControlCalls control) {
+    this.shards = shards;
+    this.control = control;
+  }
+
+  CompletableFuture<Sweep.Page> step(Sweep sweep, int limit, @Nullable String cursor) {
+    Position position = cursor == null || cursor.isEmpty() ? new Position(0, START) : parse(cursor);
+    if (position == null || limit < 1) {
+      String problem =
+          limit < 1
+              ? "limit must be at least 1, got " + limit
+              : "cursor is not from an earlier page";
+      return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
+    }
+    return new Step(sweep, limit).from(position);
+  }
+
+  private static @Nullable Position parse(String cursor) {
+    try {
+      Position position = POSITIONS.decode(Base64.getUrlDecoder().decode(cursor));
+      return position.hash < 0 ? null : position;
+    } catch (MalformedException | IllegalArgumentException e) {
+      return null;
+    }
+  }
+
+  private final class Step {
+    private final Sweep sweep;
+    private final int limit;
+    private final List<JobView> jobs = new ArrayList<>();
+    private int count;
+    private long bytes;
+    private int requests;
+
+    Step(Sweep sweep, int limit) {
+      this.sweep = sweep;
+      this.limit = limit;
+    }
+
+    CompletableFuture<Sweep.Page> from(Position position) {
+      if (count >= limit || bytes >= BYTES_PER_STEP_MAX || requests++ >= REQUESTS_PER_STEP_MAX) {
+        return page(
+            Base64.getUrlEncoder().withoutPadding().encodeToString(POSITIONS.encode(position)));
+      }
+      return shards
+          .ask(position.hash, (requestId, shard) -> request(requestId, shard, position))
+          .thenCompose(page -> after(position, page));
+    }
+
+    private ShardRequest request(long requestId, int shard, Position position) {
+      ShardRequest.Selection all = sweep.selection();
+      return new ShardRequest.Sweep(
+          requestId, shard, sweep.operation(), all, sweep.dryRun(), limit - count, position.cursor);
+    }
+
+    private CompletableFuture<Sweep.Page> after(Position position, ShardReply.Page page) {
+      count += page.count();
+      jobs.addAll(page.jobs());
+      page.jobs().forEach(view -> bytes += view.job().weightBytes());
+      if (page.cursor().length > 0) {
+        return from(new Position(position.hash, page.cursor()));
+      }
+      // A stale map would pass over a shard that has just been split off.
+      return control
+          .refreshMap()
+          .thenCompose(topology -> {
+            long last = Objects.requireNonNull(topology.shardOf(position.hash)).lastHash();
+            return last == Long.MAX_VALUE ? page(null) : from(new Position(last + 1, START));
+          });
+    }
+
+    private CompletableFuture<Sweep.Page> page(@Nullable String cursor) {
+      return CompletableFuture.completedFuture(new Sweep.Page(count, jobs, cursor));
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The Java client. Start at {@link io.tidewater.client.Tidewater}. */
+@NullMarked
+package io.tidewater.client;
+
+import org.jspecify.annotations.NullMarked;
