@@ -52,6 +52,7 @@ final class Catalog {
     JobQueue queue = queues.get(name);
     if (queue == null && tryRecord(JobQueue.BYTES)) {
       queue = new JobQueue(name);
+      queue.peers = topology == null ? Peers.UNKNOWN : Peers.of(topology, name);
       queues.put(name, queue);
     }
     return queue;
@@ -65,7 +66,7 @@ final class Catalog {
     if (type != null && bytes <= type.recordBytes) {
       return type;
     }
-    PolicyInForce policy = policyOf(queue, name);
+    PolicyInForce policy = policyOf(queue.name, name);
     boolean served = !policy.paused() && queue.isHandled(name);
     if ((!served && memory.isShortOfRecords())
         || !tryRecord(bytes - (type == null ? 0 : type.recordBytes))) {
@@ -101,21 +102,27 @@ final class Catalog {
     return bytes <= memory.recordRoomBytes() && memory.tryTake(Use.RECORDS, bytes);
   }
 
+  /** Calls {@code changed} for each type whose policy or limits change. */
   void topologyChanged(Topology next, Consumer<JobType> changed) {
-    Topology last = topology;
+    boolean samePolicies =
+        topology != null && topology.map().policies().equals(next.map().policies());
     topology = next;
-    if (last != null && last.map().policies().equals(next.map().policies())) {
-      return;
-    }
-    queues.values().forEach(JobQueue::lookAgainForMissedTypes);
-    forEachType(type -> {
-      PolicyInForce policy = policyOf(type.queue, type.name);
-      if (!policy.equals(type.policy)) {
-        type.policy = policy;
-        applyLimits(type);
-        changed.accept(type);
+    for (JobQueue queue : queues.values()) {
+      boolean wasWide = queue.peers.wide();
+      queue.peers = Peers.of(next, queue.name);
+      if (samePolicies && wasWide == queue.peers.wide()) {
+        continue;
       }
-    });
+      queue.lookAgainForMissedTypes();
+      for (JobType type : queue.types.values()) {
+        PolicyInForce policy = policyOf(queue.name, type.name);
+        if (type.isLimited() || !policy.equals(type.policy)) {
+          type.policy = policy;
+          applyLimits(type);
+          changed.accept(type);
+        }
+      }
+    }
   }
 
   /** Calls {@code changed} for each type that loses a pool. */
@@ -156,6 +163,7 @@ final class Catalog {
   private void forget(JobType type) {
     type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
     type.queue.types.remove(type.name);
+    type.queue.sharedLimits.remove(type);
     memory.free(Use.RECORDS, type.recordBytes);
   }
 
@@ -165,14 +173,17 @@ final class Catalog {
     }
   }
 
-  private PolicyInForce policyOf(JobQueue queue, String type) {
-    return topology == null ? UNKNOWN_POLICY : topology.policyOf(queue.name, type);
+  PolicyInForce policyOf(String queue, String type) {
+    return topology == null ? UNKNOWN_POLICY : topology.policyOf(queue, type);
   }
 
   private static void applyLimits(JobType type) {
-    PolicyInForce policy = type.policy;
-    type.throttle.limit(
-        policy.concurrency() > 0 ? policy.concurrency() : Integer.MAX_VALUE,
-        policy.ratePerSecond() > 0 ? policy.ratePerSecond() : Double.POSITIVE_INFINITY);
+    boolean shared = type.isLimited() && type.queue.peers.wide();
+    type.throttle.limit(type.policy, shared);
+    if (shared) {
+      type.queue.sharedLimits.add(type);
+    } else {
+      type.queue.sharedLimits.remove(type);
+    }
   }
 }

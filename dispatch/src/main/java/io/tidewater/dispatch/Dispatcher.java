@@ -5,6 +5,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.DispatchMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -33,6 +34,9 @@ public final class Dispatcher implements Component {
   private final Intake intake;
   private final Sessions sessions;
   private final Workers workers;
+  private final Balancer balancer;
+  private final Permits permits;
+  private final PermitIssuer issuer;
   private long tickedAt;
   private long tidiedAt;
 
@@ -51,6 +55,9 @@ public final class Dispatcher implements Component {
     intake = new Intake(clock, memory, catalog, agenda, leases, prefetcher);
     sessions = new Sessions(platform.network(), memory, catalog, intake);
     workers = new Workers(memory, catalog, agenda, leases, strays, prefetcher);
+    balancer = new Balancer(platform.self(), platform.network(), catalog, workers);
+    permits = new Permits(platform.network(), catalog, agenda, firstLeaseId);
+    issuer = new PermitIssuer(platform.self(), platform.network(), memory, catalog);
   }
 
   public void topologyChanged(Topology topology) {
@@ -60,6 +67,14 @@ public final class Dispatcher implements Component {
 
   public void receive(int from, RelayMessage.ToDispatcher message) {
     sessions.receive(from, message, now());
+  }
+
+  public void receive(int from, DispatchMessage message) {
+    switch (message) {
+      case DispatchMessage.Hunger hunger -> balancer.receive(from, hunger, now());
+      case DispatchMessage.PermitsWanted wanted -> issuer.receive(from, wanted, now());
+      case DispatchMessage.PermitsGranted granted -> permits.receive(granted);
+    }
   }
 
   public void receive(Link worker, WorkerRequest request) {
@@ -79,6 +94,8 @@ public final class Dispatcher implements Component {
     leases.tick(now);
     workers.tick(now);
     scheduler.tick();
+    balancer.tick(now);
+    permits.tick(now);
     outbox.closeStuckLinks(now);
     if (now - tidiedAt >= Nanos.SECOND) {
       for (JobQueue queue : catalog.queues()) {
@@ -86,6 +103,7 @@ public final class Dispatcher implements Component {
         queue.starts = 0;
       }
       tidiedAt = now;
+      issuer.forgetSilent(now);
       catalog.forgetIdle(now, type -> typeChanged(type, now));
     }
   }

@@ -2,9 +2,11 @@ package io.tidewater.dispatch;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What this dispatcher knows of one queue: its types, its pools of workers and its shards. */
@@ -16,6 +18,15 @@ final class JobQueue {
   final Map<Pool.Key, Pool> pools = new LinkedHashMap<>();
   final Map<Integer, Session> sessions = new LinkedHashMap<>();
   private final List<@Nullable Session> sessionsByIndex = new ArrayList<>();
+
+  /** Its types whose limits are shared with other dispatchers. */
+  final Set<JobType> sharedLimits = new LinkedHashSet<>();
+
+  Peers peers = Peers.UNKNOWN;
+  long permitsAskedAt = Nanos.NEVER;
+
+  /** The number of the request for permits that is unanswered; 0 if there is none. */
+  long permitsAwaited;
 
   int openPulls;
   long starts;

@@ -47,6 +47,20 @@ final class JobType {
     return !claims.isEmpty() && !policy.paused();
   }
 
+  /** Whether a worker here could run it. A poller counts while it runs a job too. */
+  boolean hasTakers() {
+    for (Claim claim : claims) {
+      if (claim.pool.key.polled() ? !claim.pool.isUnused() : !claim.pool.takers.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isLimited() {
+    return policy.concurrency() > 0 || policy.ratePerSecond() > 0;
+  }
+
   boolean canStart(long now) {
     return oldest != null && throttle.allows(running, now);
   }

@@ -217,7 +217,7 @@ final class Leases {
     (lease.timed ? byDeadline : young).remove(lease);
     lease.running = false;
     JobType type = lease.type;
-    if (!type.throttle.allowsConcurrency(type.running--)) {
+    if (type.throttle.isFull(type.running--)) {
       agenda.offer(type);
     }
     type.activeAt = now;

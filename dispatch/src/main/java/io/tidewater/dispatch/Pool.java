@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +26,9 @@ final class Pool {
   final Lanes lanes = new Lanes(this);
   final Reserve reserve = new Reserve(this);
 
-  int takers;
+  /** In order of arrival. */
+  final SequencedSet<Taker> takers = new LinkedHashSet<>();
+
   int running;
   int freeSlots;
   long usedAt;
@@ -57,12 +60,24 @@ final class Pool {
   }
 
   boolean isUnused() {
-    return takers == 0 && running == 0;
+    return takers.isEmpty() && running == 0;
   }
 
   /** Only while there is a free slot. */
   Taker nextTaker() {
     return ready.isEmpty() ? doubtful.getFirst() : ready.getFirst();
+  }
+
+  /** Those that have been free longest, until their free slots add up to the given number. */
+  List<Taker> freeTakers(int slots) {
+    List<Taker> found = new ArrayList<>();
+    int lacking = slots;
+    for (var next = ready.iterator(); lacking > 0 && next.hasNext(); ) {
+      Taker taker = next.next();
+      found.add(taker);
+      lacking -= taker.slots - taker.busy;
+    }
+    return found;
   }
 
   void list(Taker taker, boolean isDoubtful) {

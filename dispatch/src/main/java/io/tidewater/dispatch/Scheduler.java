@@ -97,7 +97,7 @@ final class Scheduler {
   }
 
   private void noteThrottling(JobType type, long now) {
-    if (type.buffered > 0 && !type.throttle.allowsRate(now)) {
+    if (type.buffered > 0 && type.throttle.isTooSoon(now)) {
       throttled.add(type);
     }
   }

@@ -6,11 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A subscription or a waiting poll: slots that a worker offers to one pool. */
 final class Taker {
-  static final int BYTES = 160;
+  static final int BYTES = 208;
 
   final Worker worker;
   final long id;
   final Pool pool;
+  final long openedAt;
 
   /** Zero leaves it to each type's policy. */
   long leaseMillis;
@@ -33,7 +34,8 @@ final class Taker {
   int outboxBytes;
   private int offeredSlots;
 
-  Taker(Worker worker, long id, Pool pool, long serial) {
+  Taker(Worker worker, long id, Pool pool, long serial, long now) {
+    this.openedAt = now;
     this.worker = worker;
     this.id = id;
     this.pool = pool;

@@ -30,14 +30,12 @@ final class TypeStats {
     if (type.buffered == 0 && type.backlog.isEmpty()) {
       return Cause.NONE;
     }
-    if (type.claims.stream().allMatch(claim -> claim.pool.isUnused())) {
+    if (!type.hasTakers()) {
       return Cause.NO_WORKERS;
     }
-    if (!type.throttle.allowsConcurrency(type.running)) {
-      return Cause.CONCURRENCY_LIMIT;
-    }
-    if (!type.throttle.allowsRate(now)) {
-      return Cause.RATE_LIMIT;
+    if (!type.throttle.allows(type.running, now)) {
+      boolean byRate = type.policy.ratePerSecond() > 0 && !type.throttle.isFull(type.running);
+      return byRate ? Cause.RATE_LIMIT : Cause.CONCURRENCY_LIMIT;
     }
     if (type.claims.stream().allMatch(claim -> claim.pool.lanes.isEmpty())) {
       return Cause.NONE;

@@ -6,6 +6,7 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.Comparator;
@@ -93,16 +94,20 @@ final class Workers {
     taker.ended = true;
     taker.refresh();
     taker.worker.takers.remove(taker.id);
-    taker.pool.takers--;
+    taker.pool.takers.remove(taker);
     taker.pool.usedAt = now;
     polls.remove(taker);
     strays.forget(taker);
     memory.free(Use.RECORDS, Taker.BYTES);
   }
 
-  private void endEmpty(Taker taker, long now) {
+  void dismiss(Taker taker, Reply lastWord, long now) {
     end(taker, now);
-    taker.worker.link.send(new WorkerReply.Deliveries(taker.id, List.of()));
+    taker.worker.link.send(lastWord);
+  }
+
+  private void endEmpty(Taker taker, long now) {
+    dismiss(taker, new WorkerReply.Deliveries(taker.id, List.of()), now);
   }
 
   private void heard(Worker worker, long now) {
@@ -205,9 +210,9 @@ final class Workers {
       worker.heardAt = now;
       byLink.put(link, worker);
     }
-    var taker = new Taker(worker, id, pool, takersMade++);
+    var taker = new Taker(worker, id, pool, takersMade++, now);
     worker.takers.put(id, taker);
-    pool.takers++;
+    pool.takers.add(taker);
     return taker;
   }
 

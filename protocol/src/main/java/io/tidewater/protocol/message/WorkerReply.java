@@ -15,5 +15,12 @@ public sealed interface WorkerReply extends Reply {
   @Tag(41)
   record Settled(long requestId, List<Outcome.Status> results) implements WorkerReply {}
 
+  /**
+   * Ends a subscription to a wide queue, because jobs wait for it at another dispatcher. The worker
+   * is to subscribe there. A poll is told the same by {@link Refusal.Redirect}.
+   */
+  @Tag(42)
+  record Move(long requestId, int node) implements WorkerReply {}
+
   record Delivery(LeaseToken lease, Job job, long leaseMillis, long maxRunMillis) {}
 }

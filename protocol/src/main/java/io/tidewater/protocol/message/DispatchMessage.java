@@ -1,0 +1,35 @@
+package io.tidewater.protocol.message;
+
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+
+/** Between the dispatchers of one queue. Each is repeated while it is true, so any may be lost. */
+public sealed interface DispatchMessage extends Message {
+  String queue();
+
+  /**
+   * The sender has jobs that wait for workers. Long lists are sent in parts.
+   *
+   * @param types those that its own workers are too few for
+   * @param stranded those that none of its workers handles
+   * @param slots about how many more it could fill
+   */
+  @Tag(180)
+  record Hunger(String queue, List<String> types, List<String> stranded, int slots)
+      implements DispatchMessage {}
+
+  /** To the queue's issuer of permits. The sender has given up all its earlier ones. */
+  @Tag(181)
+  record PermitsWanted(String queue, long number, List<Want> wants) implements DispatchMessage {}
+
+  /** Answers the request with that number. The permits last until the next request. */
+  @Tag(182)
+  record PermitsGranted(String queue, long number, List<Permit> permits)
+      implements DispatchMessage {}
+
+  /** A limited type that runs at the sender, or has jobs there. */
+  record Want(String type, int running, boolean hasJobs, int unusedStarts) {}
+
+  /** Allows this many starts, while fewer than {@code runningMax} jobs run at the receiver. */
+  record Permit(String type, int runningMax, int starts) {}
+}
