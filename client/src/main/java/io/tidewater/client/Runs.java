@@ -4,6 +4,8 @@ import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Lease;
 import io.tidewater.client.core.Subscription;
 import io.tidewater.protocol.Outcome;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -133,8 +135,8 @@ final class Runs implements Subscription.Listener {
 
   /** The error is kept with the job rather than logged, since it may quote the payload. */
   private static String describe(Throwable thrown) {
-    java.io.StringWriter text = new java.io.StringWriter();
-    thrown.printStackTrace(new java.io.PrintWriter(text));
+    StringWriter text = new StringWriter();
+    thrown.printStackTrace(new PrintWriter(text));
     return text.toString().strip();
   }
 }

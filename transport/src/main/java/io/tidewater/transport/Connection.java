@@ -31,6 +31,7 @@ public final class Connection implements Link {
   private final Opening opening;
   private final Outbound outbound;
   private final Pulse pulse;
+  private final ReadSizes readSizes = new ReadSizes();
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private final Runnable writeTask = this::write;
   private volatile @Nullable Receiver receiver;
@@ -79,13 +80,22 @@ public final class Connection implements Link {
   public void setReading(boolean reading) {
     if (this.reading != reading) {
       this.reading = reading;
-      onLoop(this::applyReading);
+      if (loop.inEventLoop()) {
+        applyReading();
+      } else {
+        onLoop(this::applyReading);
+      }
     }
   }
 
   /** Replaces {@link Settings#frameBytesMax} here, say to allow a client less than a peer. */
   public void limitFrames(int bytesMax) {
     frameBytesMax = bytesMax;
+  }
+
+  /** Caps the bytes of one read, which are 1 MiB at most by default. */
+  public void limitReads(int bytesMax) {
+    readSizes.limit(bytesMax);
   }
 
   /** Bytes that are encoded and wait for room in the socket. */
@@ -117,6 +127,7 @@ public final class Connection implements Link {
 
   void attach(Channel attached) {
     channel = attached;
+    attached.config().setRecvByteBufAllocator(readSizes);
     attached.pipeline().addLast(new Inbound(this, settings.codec(), pulse));
     pulse.arm();
     if (ended) {
@@ -159,6 +170,12 @@ public final class Connection implements Link {
     Objects.requireNonNull(receiver).received(this, messages, bytes);
   }
 
+  void incomplete(int frameBytes) {
+    if (open && frameBytes > 0) {
+      Objects.requireNonNull(receiver).incomplete(this, frameBytes);
+    }
+  }
+
   void beat() {
     Channel current = Objects.requireNonNull(channel);
     if (outbound.unsentBytes() == 0 && current.isWritable()) {
@@ -174,11 +191,6 @@ public final class Connection implements Link {
       writeHandshake(new Handshake.Denied(cause.kind(), String.valueOf(cause.getMessage())));
       end(cause);
     }
-  }
-
-  void denyInTheClear(TransportException cause) {
-    Objects.requireNonNull(channel).pipeline().remove(SslHandler.class);
-    deny(cause);
   }
 
   void end(TransportException cause) {

@@ -66,6 +66,13 @@ final class Frames {
     return in.skipBytes(HEADER_BYTES).readSlice((int) length);
   }
 
+  /** The size of the frame that {@link #next} found incomplete, or 0 if its header is too. */
+  static int pendingBytes(ByteBuf in) {
+    return in.readableBytes() < HEADER_BYTES
+        ? 0
+        : HEADER_BYTES + in.getInt(in.readerIndex() + LENGTH_OFFSET);
+  }
+
   private static void checkMagic(byte first) throws TransportException {
     if (first == TLS_HANDSHAKE || first == TLS_ALERT) {
       throw new TransportException(Kind.TLS, "the other side uses TLS and this one does not");

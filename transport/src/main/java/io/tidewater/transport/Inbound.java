@@ -3,6 +3,7 @@ package io.tidewater.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.transport.TransportException.Kind;
@@ -36,6 +37,7 @@ final class Inbound extends ByteToMessageDecoder {
         read(body);
       }
       deliver();
+      connection.incomplete(Frames.pendingBytes(in));
     } catch (TransportException | RuntimeException e) {
       deliver();
       connection.deny(TransportException.of(e));
@@ -64,12 +66,15 @@ final class Inbound extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    TransportException reason = TransportException.of(cause);
-    if (cause.getCause() instanceof io.netty.handler.ssl.NotSslRecordException) {
-      connection.denyInTheClear(reason);
-    } else {
-      connection.end(reason);
+    connection.end(TransportException.of(cause));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+      connection.end(TransportException.of(handshake.cause()));
     }
+    super.userEventTriggered(context, event);
   }
 
   private void read(ByteBuf body) throws TransportException {

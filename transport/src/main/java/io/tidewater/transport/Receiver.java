@@ -15,6 +15,12 @@ public interface Receiver {
    */
   void received(Connection connection, List<Message> messages, int bytes);
 
+  /**
+   * A read has ended inside a frame of this size, header included. It follows that read's {@link
+   * #received}, and is repeated for each read until the frame is whole.
+   */
+  default void incomplete(Connection connection, int frameBytes) {}
+
   /** The last call other than {@link #released}; it also reports a dial that failed. */
   void closed(Connection connection, TransportException cause);
 

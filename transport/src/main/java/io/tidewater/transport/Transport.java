@@ -3,9 +3,10 @@ package io.tidewater.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -20,11 +21,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidewater.transport.TransportException.Kind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** I/O threads, and the connections that they carry. Thread-safe. */
 public final class Transport implements AutoCloseable {
@@ -113,6 +118,7 @@ public final class Transport implements AutoCloseable {
   /** Blocks until the socket is bound. Port 0 picks a free one. */
   public Port listen(InetSocketAddress address, Settings settings, Acceptor acceptor)
       throws IOException {
+    AtomicInteger sockets = new AtomicInteger();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
@@ -122,13 +128,8 @@ public final class Transport implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    tune(channel);
-                    SslContext tls = settings.tls();
-                    if (tls != null) {
-                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-                    }
-                    Opening opening = new Opening.Accepting(acceptor);
-                    new Connection(channel.eventLoop(), settings, opening, null).attach(channel);
+                    channel.closeFuture().addListener(closed -> sockets.decrementAndGet());
+                    accept(channel, settings, acceptor, sockets.incrementAndGet());
                   }
                 })
             .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
@@ -148,11 +149,40 @@ public final class Transport implements AutoCloseable {
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  private static void accept(Channel channel, Settings settings, Acceptor acceptor, int sockets) {
+    tune(channel);
+    SslContext tls = settings.tls();
+    Connection connection =
+        new Connection(channel.eventLoop(), settings, new Opening.Accepting(acceptor), null);
+    connection.attach(channel);
+    int socketsMax = acceptor.connectionsMax();
+    if (sockets > socketsMax) {
+      TransportException busy =
+          new TransportException(
+              Kind.BUSY, "this node takes at most " + socketsMax + " connections");
+      // Saying why over TLS would cost a full node a handshake.
+      if (tls == null) {
+        connection.deny(busy);
+      } else {
+        connection.end(busy);
+      }
+    } else if (tls != null) {
+      channel
+          .pipeline()
+          .addFirst(
+              new OptionalSslHandler(tls) {
+                @Override
+                protected @Nullable ChannelHandler newNonSslHandler(ChannelHandlerContext context) {
+                  connection.deny(new TransportException(Kind.TLS, "this port requires TLS"));
+                  return null;
+                }
+              });
+    }
+  }
+
   private static void tune(Channel channel) {
     channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
-    channel
-        .config()
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8 << 10, 16 << 10, 1 << 20));
+
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 20, 2 << 20));
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);

@@ -1,8 +1,12 @@
 package io.tidewater.transport;
 
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.Objects;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Why a connection ended. */
 public final class TransportException extends IOException {
@@ -46,18 +50,18 @@ public final class TransportException extends IOException {
 
   static TransportException of(Throwable thrown) {
     Throwable cause =
-        thrown instanceof io.netty.handler.codec.DecoderException && thrown.getCause() != null
+        thrown instanceof DecoderException && thrown.getCause() != null
             ? thrown.getCause()
             : thrown;
     if (cause instanceof TransportException known) {
       return known;
     }
-    if (cause instanceof io.netty.handler.ssl.NotSslRecordException) {
+    if (cause instanceof NotSslRecordException) {
       // Its own message is a dump of the bytes, which may hold a token.
       return new TransportException(Kind.TLS, "this side uses TLS and the other does not");
     }
-    if (cause instanceof javax.net.ssl.SSLHandshakeException
-        && !(cause instanceof io.netty.handler.ssl.SslHandshakeTimeoutException)) {
+    if (cause instanceof SSLHandshakeException
+        && !(cause instanceof SslHandshakeTimeoutException)) {
       return new TransportException(Kind.TLS, "TLS handshake failed: " + cause.getMessage());
     }
     return new TransportException(

@@ -1,0 +1,45 @@
+package io.tidewater.transport;
+
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+
+/**
+ * Sizes one connection's read buffers by its traffic. Netty's own adaptive sizes cannot be given a
+ * lower limit once reading has begun.
+ */
+final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
+  private static final int BYTES_MIN = 16 << 10;
+
+  private volatile int bytesMax = 1 << 20;
+
+  void limit(int bytes) {
+    bytesMax = bytes;
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // The interface names the old type; the value is the new one.
+  public Handle newHandle() {
+    return new MaxMessageHandle() {
+      private int size = BYTES_MIN;
+
+      @Override
+      public int guess() {
+        return Math.min(size, bytesMax);
+      }
+
+      @Override
+      public void lastBytesRead(int bytes) {
+        if (bytes == attemptedBytesRead()) {
+          size = Math.min(4 * size, bytesMax);
+        }
+        super.lastBytesRead(bytes);
+      }
+
+      @Override
+      public void readComplete() {
+        if (totalBytesRead() < size / 4) {
+          size = Math.max(size / 2, BYTES_MIN);
+        }
+      }
+    };
+  }
+}

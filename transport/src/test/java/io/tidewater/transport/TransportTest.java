@@ -1,0 +1,284 @@
+package io.tidewater.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.wire.Codec;
+import io.tidewater.transport.TransportException.Kind;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class TransportTest {
+  private static final long CLUSTER = 0xABC;
+  private static final int NODE = 7;
+  private static final Settings PLAIN =
+      Settings.of(Codec.ofFamilies(Message.class, List.of(ShardReply.class)))
+          .withSilenceMillis(1_500);
+  private static final Handshake.Hello HELLO = Handshake.Hello.ofClient(CLUSTER, NODE, "good");
+
+  private final Transport transport = new Transport(2);
+  private final Recorder server = new Recorder();
+  private final Recorder client = new Recorder();
+  private int connectionsMax = 100;
+  private int port;
+
+  @AfterEach
+  void close() {
+    transport.close();
+  }
+
+  @Test
+  void messagesOfEverySizeArriveInOrderFromManyThreads() throws Exception {
+    listen(PLAIN);
+    Connection connection = dial(HELLO, PLAIN);
+    int threads = 4;
+    int each = 500;
+    IntStream.range(0, threads)
+        .forEach(thread ->
+            new Thread(() ->
+                IntStream.range(0, each).forEach(i -> connection.send(page(thread, i, sizeOf(i)))))
+                .start());
+    int[] next = new int[threads];
+    for (int i = 0; i < threads * each; i++) {
+      ShardReply.Page page = (ShardReply.Page) server.messages.take();
+      int thread = (int) page.requestId();
+      assertThat(page.count()).isEqualTo(next[thread]++);
+      assertThat(page.cursor())
+          .isEqualTo(page(thread, page.count(), sizeOf(page.count())).cursor());
+    }
+    assertThat(connection.welcome()).isEqualTo(new Handshake.Welcome(CLUSTER, NODE));
+  }
+
+  @Test
+  void aFailedHandshakeNamesItsCause() throws Exception {
+    listen(PLAIN);
+    assertDenied(
+        Handshake.Hello.ofClient(0xDEF, 0, "good"), PLAIN, Kind.WRONG_CLUSTER, "abc, not def");
+    assertDenied(
+        Handshake.Hello.ofClient(0, 8, "good"), PLAIN, Kind.WRONG_NODE, "node 7, not node 8");
+    assertDenied(Handshake.Hello.ofClient(0, 0, "bad"), PLAIN, Kind.UNAUTHORIZED, "no such token");
+    Handshake.Hello newer = new Handshake.Hello(2, 0, 0, 0, Message.Traffic.URGENT, "good");
+    assertDenied(newer, PLAIN, Kind.VERSION, "version 1, not 2");
+    assertThat(server.messages).isEmpty();
+  }
+
+  @Test
+  void anHttpPortIsNamedAsSuch() throws Exception {
+    try (ServerSocket http = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = http.getLocalPort();
+      dial(HELLO, PLAIN);
+      try (Socket socket = http.accept()) {
+        socket.getOutputStream().write("HTTP/1.1 400".getBytes(StandardCharsets.US_ASCII));
+        assertThat(client.closed.get().kind()).isEqualTo(Kind.NOT_TIDEWATER);
+      }
+    }
+  }
+
+  @Test
+  void anOversizedFrameIsRefusedFromItsHeaderAlone() throws Exception {
+    listen(PLAIN.withFrameBytesMax(1_000));
+    try (Socket socket = greet()) {
+      socket.getOutputStream().write(frame(page(1, 1, 5_000)), 0, Frames.HEADER_BYTES);
+      assertThat(server.closed.get()).hasMessageContaining("at most 1000 bytes");
+    }
+  }
+
+  @Test
+  void aFlippedBitEndsTheConnectionAfterTheSoundFrames() throws Exception {
+    listen(PLAIN);
+    byte[] damaged = frame(page(2, 2, 100));
+    damaged[50] ^= 1;
+    try (Socket socket = greet()) {
+      socket.getOutputStream().write(frame(page(1, 1, 100)));
+      socket.getOutputStream().write(damaged);
+      assertThat(server.closed.get()).hasMessageContaining("checksum");
+    }
+    assertThat(server.messages).hasSize(1);
+  }
+
+  @Test
+  void aSenderThatStallsInsideAFrameIsCutOff() throws Exception {
+    listen(PLAIN.withFrameMillisMax(500));
+    byte[] frame = frame(page(1, 1, 5_000));
+    try (Socket socket = greet()) {
+      socket.getOutputStream().write(frame, 0, 100);
+      assertThat(server.incomplete.take()).isEqualTo(frame.length);
+      assertThat(server.closed.get()).hasMessageContaining("a frame took over");
+    }
+  }
+
+  @Test
+  void aReaderThatPausesHoldsTheSenderBackAndIsNotTakenForDead() throws Exception {
+    listen(PLAIN);
+    Connection connection = dial(HELLO, PLAIN);
+    Connection accepted = server.opened.get();
+    accepted.setReading(false);
+    // Its thread has applied the pause by the time that it has written this.
+    accepted.send(page(0, 0, 0));
+    client.messages.take();
+    CountDownLatch gone = new CountDownLatch(64);
+    IntStream.range(0, 64).forEach(i -> connection.send(page(1, i, 1 << 20), gone::countDown));
+    assertThat(gone.await(3, TimeUnit.SECONDS)).isFalse();
+    assertThat(server.messages).isEmpty();
+    assertThat(connection.isOpen()).isTrue();
+    assertThat(connection.unsentBytes()).isPositive();
+    accepted.setReading(true);
+    gone.await();
+    assertThat(connection.unsentBytes()).isZero();
+  }
+
+  @Test
+  void aSilentPeerIsNoticedAndEveryMessageIsReleased() throws Exception {
+    try (ServerSocket mute = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = mute.getLocalPort();
+      Connection connection = dial(HELLO, PLAIN);
+      try (Socket socket = mute.accept()) {
+        socket.getOutputStream().write(frame(new Handshake.Welcome(CLUSTER, NODE)));
+        client.opened.get();
+        CountDownLatch gone = new CountDownLatch(33);
+        IntStream.range(0, 32).forEach(i -> connection.send(page(1, i, 1 << 20), gone::countDown));
+        assertThat(client.closed.get().kind()).isEqualTo(Kind.SILENT);
+        connection.send(page(1, 1, 1), gone::countDown);
+        gone.await();
+      }
+    }
+  }
+
+  @Test
+  void aConnectionPastTheLimitIsDenied() throws Exception {
+    connectionsMax = 1;
+    listen(PLAIN);
+    dial(HELLO, PLAIN);
+    client.opened.get();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+          .contains("at most 1 connections");
+    }
+  }
+
+  @Test
+  void tlsCarriesMessagesAndAMismatchIsNamed() throws Exception {
+    X509Bundle own = certificate();
+    listen(PLAIN.withTls(SslContextBuilder.forServer(own.toKeyManagerFactory()).build()));
+    dial(HELLO, trusting(own)).send(page(1, 2, 1 << 20));
+    assertThat(((ShardReply.Page) server.messages.take()).cursor()).hasSize(1 << 20);
+    assertDenied(HELLO, PLAIN, Kind.TLS, "TLS");
+    assertDenied(HELLO, trusting(certificate()), Kind.TLS, "TLS handshake failed");
+    listen(PLAIN);
+    assertDenied(HELLO, trusting(own), Kind.TLS, "this side uses TLS and the other does not");
+  }
+
+  @Test
+  void aPortInUseIsNamed() throws Exception {
+    listen(PLAIN);
+    assertThatThrownBy(() -> listen(PLAIN, port))
+        .hasMessageContaining("cannot listen on 127.0.0.1:" + port);
+  }
+
+  private static X509Bundle certificate() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=test")
+        .addSanIpAddress("127.0.0.1")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private static Settings trusting(X509Bundle authority) throws Exception {
+    return PLAIN.withTls(
+        SslContextBuilder.forClient().trustManager(authority.getCertificate()).build());
+  }
+
+  private void listen(Settings settings) throws IOException {
+    listen(settings, 0);
+  }
+
+  private void listen(Settings settings, int wanted) throws IOException {
+    Acceptor acceptor =
+        new Acceptor() {
+          @Override
+          public Handshake.Welcome identity() {
+            return new Handshake.Welcome(CLUSTER, NODE);
+          }
+
+          @Override
+          public int connectionsMax() {
+            return connectionsMax;
+          }
+
+          @Override
+          public Receiver accept(Connection connection, Handshake.Hello hello)
+              throws TransportException {
+            if (!hello.token().equals("good")) {
+              throw new TransportException(Kind.UNAUTHORIZED, "no such token");
+            }
+            return server;
+          }
+        };
+    port =
+        transport
+            .listen(Addresses.parse("127.0.0.1:" + wanted), settings, acceptor)
+            .address()
+            .getPort();
+  }
+
+  private Connection dial(Handshake.Hello hello, Settings settings) {
+    return transport.connect("127.0.0.1:" + port, hello, settings, client);
+  }
+
+  private void assertDenied(Handshake.Hello hello, Settings settings, Kind kind, String words)
+      throws Exception {
+    Recorder denied = new Recorder();
+    transport.connect("127.0.0.1:" + port, hello, settings, denied).send(page(1, 1, 1));
+    assertThat(denied.closed.get()).hasMessageContaining(words);
+    assertThat(denied.closed.get().kind()).isEqualTo(kind);
+  }
+
+  private Socket greet() throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.getOutputStream().write(frame(HELLO));
+    return socket;
+  }
+
+  private static byte[] frame(Message message) {
+    ByteBuf out = Unpooled.buffer();
+    if (message instanceof Handshake handshake) {
+      Frames.begin(out, Frames.HANDSHAKE);
+      Frames.HANDSHAKES.write(out, handshake);
+    } else {
+      Frames.begin(out, Frames.MESSAGE);
+      PLAIN.codec().write(out, message);
+    }
+    Frames.end(out, 0);
+    return ByteBufUtil.getBytes(out);
+  }
+
+  private static int sizeOf(int number) {
+    return number % 100 == 99 ? 1 << 20 : number * 7;
+  }
+
+  private static ShardReply.Page page(int sender, int number, int bytes) {
+    byte[] filling = new byte[bytes];
+    new SplittableRandom(31L * sender + number).nextBytes(filling);
+    return new ShardReply.Page(sender, number, List.of(), filling);
+  }
+}
