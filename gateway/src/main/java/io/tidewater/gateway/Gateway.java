@@ -1,0 +1,79 @@
+package io.tidewater.gateway;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidewater.gateway.api.Endpoint;
+import io.tidewater.gateway.cluster.Clusters;
+import io.tidewater.gateway.http.HttpServer;
+import io.tidewater.gateway.http.OriginGuard;
+import io.tidewater.gateway.metrics.Metrics;
+import io.tidewater.transport.Transport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A node's HTTP port. It starts without a cluster, and connects when first asked to. */
+public final class Gateway implements AutoCloseable {
+  /** Long enough for any failover; short enough that callers hear "unknown" before they give up. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Transport transport;
+  private final ExecutorService heavyWork;
+  private final Clusters clusters;
+  private final HttpServer server;
+  private final InetSocketAddress address;
+
+  /** Throws {@link java.net.BindException} if the port cannot be had. */
+  public Gateway(GatewaySettings settings) throws IOException {
+    transport = new Transport(settings.threads());
+    heavyWork =
+        Executors.newFixedThreadPool(
+            settings.threads(), new DefaultThreadFactory("tidewater-json", true));
+    clusters =
+        new Clusters(
+            settings.tokens(),
+            secret ->
+                settings
+                    .clients()
+                    .get()
+                    .token(secret)
+                    .transport(transport)
+                    .timeout(CALL_TIMEOUT)
+                    .build());
+    server = new HttpServer(settings.limits(), heavyWork);
+
+    Metrics metrics = new Metrics(settings.localStats(), server.traffic(), heavyWork);
+    List<Endpoint> endpoints = new ArrayList<>(Endpoint.all(heavyWork));
+    endpoints.add(new Endpoint("GET", "/metrics", call -> metrics.scrape(call.cluster().token())));
+    InetSocketAddress resolved =
+        new InetSocketAddress(settings.address().getHostString(), settings.address().getPort());
+    boolean loopback = !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
+    OriginGuard guard = new OriginGuard(!loopback || !settings.tokens().get().isOpen());
+    try {
+      address =
+          server.listen(
+              resolved,
+              transport.group(),
+              settings.tls(),
+              new Router(clusters, guard, endpoints, settings.ready()));
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    clusters.close();
+    heavyWork.shutdown();
+    transport.close();
+  }
+}

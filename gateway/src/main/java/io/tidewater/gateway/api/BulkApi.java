@@ -1,0 +1,123 @@
+package io.tidewater.gateway.api;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tidewater.gateway.cluster.Sweeps;
+import io.tidewater.gateway.http.HttpError;
+import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.JsonInput;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.message.ShardRequest.Operation;
+import io.tidewater.protocol.message.ShardRequest.Selection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations on many jobs. Each runs to its end, for {@code run_ms}, or until its caller hangs
+ * up.
+ */
+enum BulkApi {
+  REDRIVE(Operation.REDRIVE, "redriven", false),
+  RETRY_NOW(Operation.RETRY_NOW, "retried", false),
+  DELETE_DEAD(Operation.DELETE_DEAD, "deleted", true),
+  PURGE(Operation.PURGE, "purged", true);
+
+  private static final int KEYS_MAX = 10_000;
+
+  /** The selection is null if it is an empty list of keys. */
+  private record Order(
+      @Nullable Selection selection,
+      boolean dryRun,
+      double ratePerSecond,
+      long runMillis,
+      String cursor) {}
+
+  private final Operation operation;
+  private final String countField;
+  private final boolean removes;
+
+  BulkApi(Operation operation, String countField, boolean removes) {
+    this.operation = operation;
+    this.countField = countField;
+    this.removes = removes;
+  }
+
+  CompletableFuture<Response> run(Call call) {
+    Order order = call.request().json(this::read);
+    if (order.selection() == null) {
+      return completedFuture(reply(order, new Sweeps.Progress(0, "")));
+    }
+    long startNanos = System.nanoTime();
+    return new Sweeps(
+            call.cluster(), operation, order.selection(), order.dryRun(), order.ratePerSecond())
+        .run(
+            order.cursor(),
+            () ->
+                call.request().isAbandoned()
+                    || (System.nanoTime() - startNanos) / 1_000_000 >= order.runMillis())
+        .thenApply(progress -> reply(order, progress));
+  }
+
+  private Response reply(Order order, Sweeps.Progress progress) {
+    return Response.json(out -> {
+      out.writeNumberProperty(countField, progress.count());
+      if (order.dryRun()) {
+        out.writeBooleanProperty("dry_run", true);
+      }
+      if (!progress.cursor().isEmpty()) {
+        out.writeStringProperty("cursor", progress.cursor());
+      }
+    });
+  }
+
+  private Order read(JsonInput in) {
+    String queue = "";
+    String type = "";
+    List<JobKey> keys = null;
+    boolean all = false;
+    long fromMillis = 0;
+    long toMillis = Long.MAX_VALUE;
+    boolean dryRun = false;
+    double rate = Double.POSITIVE_INFINITY;
+    long runMillis = Long.MAX_VALUE;
+    String cursor = "";
+    for (String field = in.firstField(); field != null; field = in.nextField()) {
+      switch (field) {
+        case "queue" -> queue = in.name();
+        case "type" -> type = in.name();
+        case "keys" -> keys = in.list(KEYS_MAX, BulkApi::readKey);
+        case "all" -> all = in.bool();
+        case "from_ms" -> fromMillis = in.integer(0, Long.MAX_VALUE);
+        case "to_ms" -> toMillis = in.integer(0, Long.MAX_VALUE);
+        case "dry_run" -> dryRun = in.bool();
+        case "rate_per_s" -> rate = in.positiveNumber();
+        case "run_ms" -> runMillis = in.integer(1, Long.MAX_VALUE);
+        case "cursor" -> cursor = in.string();
+        default -> throw in.unknownField();
+      }
+    }
+    boolean named = !queue.isEmpty() || !type.isEmpty();
+    if (keys != null && (named || all || fromMillis > 0 || toMillis < Long.MAX_VALUE)) {
+      throw HttpError.invalid("keys must not be combined with queue, type, all, from_ms or to_ms");
+    }
+    if (keys == null && !all && (removes ? queue.isEmpty() : !named)) {
+      throw HttpError.invalid("queue or keys is required, or \"all\": true for every queue");
+    }
+    Selection selection =
+        keys != null && keys.isEmpty()
+            ? null
+            : new Selection(queue, type, fromMillis, toMillis, requireNonNullElse(keys, List.of()));
+    return new Order(selection, dryRun, rate, runMillis, cursor);
+  }
+
+  private static JobKey readKey(JsonInput in) {
+    String text = in.string();
+    try {
+      return JobKey.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw in.invalid("is not a key: " + e.getMessage());
+    }
+  }
+}

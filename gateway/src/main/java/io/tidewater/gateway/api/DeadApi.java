@@ -1,0 +1,38 @@
+package io.tidewater.gateway.api;
+
+import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.JobForms;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.message.ShardRequest.Selection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists dead letters. */
+final class DeadApi {
+  private DeadApi() {}
+
+  static CompletableFuture<Response> list(Call call) {
+    for (String field : List.of("queue", "type")) {
+      Call.require(call.text(field).isEmpty() ? null : Limits.checkName(field, call.text(field)));
+    }
+    Selection selection =
+        new Selection(
+            call.text("queue"),
+            call.text("type"),
+            call.number("from_ms", 0, Long.MAX_VALUE, 0),
+            call.number("to_ms", 0, Long.MAX_VALUE, Long.MAX_VALUE),
+            List.of());
+    return call.cluster()
+        .admin()
+        .listDead(selection, (int) call.number("limit", 1, 1_000, 100), call.text("cursor"))
+        .thenApply(page ->
+            Response.json(
+                JsonObject.listing("jobs", page.jobs(), JobForms::of)
+                    .and(out -> {
+                      if (page.cursor() != null) {
+                        out.writeStringProperty("cursor", page.cursor());
+                      }
+                    })));
+  }
+}

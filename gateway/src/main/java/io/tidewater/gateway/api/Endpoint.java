@@ -1,0 +1,70 @@
+package io.tidewater.gateway.api;
+
+import io.tidewater.gateway.http.PercentCoding;
+import io.tidewater.gateway.http.Response;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One method on one path.
+ *
+ * @param path as in the OpenAPI file, with a name such as <code>{id}</code> for a whole segment
+ * @param parameters the query parameters that it takes
+ */
+public record Endpoint(String method, String path, Set<String> parameters, Handler handler) {
+  /** Must not block. */
+  public interface Handler {
+    CompletableFuture<Response> answer(Call call);
+  }
+
+  public Endpoint(String method, String path, Handler handler) {
+    this(method, path, Set.of(), handler);
+  }
+
+  /** Every endpoint under {@code /v1}. */
+  public static List<Endpoint> all(Executor heavyWork) {
+    return List.of(
+        new Endpoint("POST", "/v1/jobs", JobsApi::enqueue),
+        new Endpoint("POST", "/v1/leases", LeasesApi::lease),
+        new Endpoint("POST", "/v1/outcomes", OutcomesApi::report),
+        new Endpoint("GET", "/v1/jobs/{id}", JobsApi::get),
+        new Endpoint("DELETE", "/v1/jobs/{id}", JobsApi::cancel),
+        new Endpoint("GET", "/v1/policies", PoliciesApi::list),
+        new Endpoint("GET", "/v1/policies/{queue}/{type}", PoliciesApi::get),
+        new Endpoint("PUT", "/v1/policies/{queue}/{type}", PoliciesApi::merge),
+        new Endpoint("DELETE", "/v1/policies/{queue}/{type}", PoliciesApi::delete),
+        new Endpoint(
+            "GET",
+            "/v1/dead",
+            Set.of("queue", "type", "from_ms", "to_ms", "limit", "cursor"),
+            DeadApi::list),
+        new Endpoint("POST", "/v1/dead/redrive", BulkApi.REDRIVE::run),
+        new Endpoint("POST", "/v1/dead/delete", BulkApi.DELETE_DEAD::run),
+        new Endpoint("POST", "/v1/purge", BulkApi.PURGE::run),
+        new Endpoint("POST", "/v1/retry-now", BulkApi.RETRY_NOW::run),
+        new Endpoint("GET", "/v1/stats", Set.of("types", "partial"), new StatsApi(heavyWork)::get));
+  }
+
+  public boolean enqueues() {
+    return path.equals("/v1/jobs");
+  }
+
+  /** The decoded names in a request's path, or null if it is not this endpoint's. */
+  public @Nullable List<String> match(String requestPath) {
+    int firstName = path.indexOf('{');
+    if (firstName < 0) {
+      return path.equals(requestPath) ? List.of() : null;
+    }
+    if (!requestPath.regionMatches(0, path, 0, firstName)) {
+      return null;
+    }
+    String[] names = requestPath.substring(firstName).split("/", -1);
+    return names.length == path.substring(firstName).split("/", -1).length
+        ? Stream.of(names).map(name -> PercentCoding.decode(name, false)).toList()
+        : null;
+  }
+}

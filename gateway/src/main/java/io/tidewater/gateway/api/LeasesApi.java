@@ -1,0 +1,55 @@
+package io.tidewater.gateway.api;
+
+import io.tidewater.gateway.cluster.Cluster;
+import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.JobForms;
+import io.tidewater.gateway.json.JobReader;
+import io.tidewater.gateway.json.JsonInput;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.Limits;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Long polls. */
+final class LeasesApi {
+  private static final int TYPES_MAX = 10_000;
+
+  /** Asking for more, or for longer, is allowed and gets this much. */
+  private static final int JOBS_MAX = 1_000;
+
+  private static final long WAIT_MILLIS_MAX = 300_000;
+
+  private LeasesApi() {}
+
+  static CompletableFuture<Response> lease(Call call) {
+    return call.cluster()
+        .poll(call.request().json(LeasesApi::read), call.request())
+        .thenApply(jobs ->
+            Response.json(JsonObject.listing("jobs", jobs, JobForms::of))
+                .ifUndelivered(() -> call.cluster().release(jobs)));
+  }
+
+  private static Cluster.Poll read(JsonInput in) {
+    String queue = JobReader.DEFAULT_QUEUE;
+    List<String> types = List.of();
+    long max = 1;
+    long waitMillis = 20_000;
+    long leaseMillis = 0;
+    for (String field = in.firstField(); field != null; field = in.nextField()) {
+      switch (field) {
+        case "queue" -> queue = in.name();
+        case "types" -> types = in.list(TYPES_MAX, JsonInput::name);
+        case "max" -> max = in.integer(1, Integer.MAX_VALUE);
+        case "wait_ms" -> waitMillis = in.integer(0, Integer.MAX_VALUE);
+        case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);
+        default -> throw in.unknownField();
+      }
+    }
+    return new Cluster.Poll(
+        queue,
+        types,
+        (int) Math.min(max, JOBS_MAX),
+        Math.min(waitMillis, WAIT_MILLIS_MAX),
+        leaseMillis);
+  }
+}

@@ -1,0 +1,101 @@
+package io.tidewater.gateway.api;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.gateway.cluster.Batches;
+import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.gateway.http.HttpError;
+import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.JobForms;
+import io.tidewater.gateway.json.JsonInput;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Outcome.Action;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes workers' outcomes. */
+final class OutcomesApi {
+  /** An outcome, or else why the item is not one. */
+  private record Item(@Nullable Outcome outcome, String problem) {}
+
+  private record Result(String status, @Nullable HttpError error) {}
+
+  private OutcomesApi() {}
+
+  static CompletableFuture<Response> report(Call call) {
+    List<Item> items = BatchForms.read(call.request(), "outcomes", OutcomesApi::read);
+    return Batches.<Item, Result>apply(
+            items,
+            item ->
+                item.outcome() == null
+                    ? new Result("invalid", HttpError.invalid(item.problem()))
+                    : null,
+            valid ->
+                call.cluster()
+                    .report(Batches.map(valid, item -> requireNonNull(item.outcome())))
+                    .thenApply(statuses -> Batches.map(statuses, OutcomesApi::resultOf)))
+        .thenApply(
+            results -> BatchForms.reply("outcomes", results, OutcomesApi::formOf, Result::error));
+  }
+
+  private static Result resultOf(Outcome.Status status) {
+    HttpError error = Failures.of(status);
+    return new Result(error == null ? JobForms.wordFor(status) : "unknown", error);
+  }
+
+  private static JsonObject formOf(Result result) {
+    return out -> {
+      out.writeStringProperty("status", result.status());
+      if (result.error() != null) {
+        out.writeStringProperty("message", result.error().message());
+      }
+    };
+  }
+
+  private static Item read(JsonInput in) {
+    String lease = null;
+    String action = "";
+    String error = "";
+    long retryMillis = Outcome.BY_POLICY;
+    long leaseMillis = Outcome.BY_POLICY;
+    boolean permanent = false;
+    for (String field = in.firstField(); field != null; field = in.nextField()) {
+      switch (field) {
+        case "lease" -> lease = in.string();
+        case "action" -> action = in.string();
+        case "error" -> error = shortened(in.string());
+        case "retry_in_ms" -> retryMillis = in.integer(0, Limits.DELAY_MILLIS_MAX);
+        case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);
+        case "permanent" -> permanent = in.bool();
+        default -> throw in.unknownField();
+      }
+    }
+    if (lease == null) {
+      return new Item(null, "lease is required");
+    }
+    try {
+      LeaseToken token = LeaseToken.parse(lease);
+      Outcome outcome =
+          switch (action) {
+            case "complete" -> Outcome.of(token, Action.COMPLETE);
+            case "fail" ->
+                new Outcome(
+                    token, permanent ? Action.FAIL_PERMANENTLY : Action.FAIL, error, retryMillis);
+            case "extend" -> new Outcome(token, Action.EXTEND, "", leaseMillis);
+            case "release" -> Outcome.of(token, Action.RELEASE);
+            default -> null;
+          };
+      return new Item(outcome, "action must be complete, fail, extend or release");
+    } catch (IllegalArgumentException e) {
+      return new Item(null, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String shortened(String error) {
+    return error.substring(0, Math.min(error.length(), Limits.ERROR_CHARS_MAX));
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidewater.gateway.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tidewater.client.AsyncAdmin;
+import io.tidewater.client.Tidewater;
+import io.tidewater.gateway.http.HttpError;
+import io.tidewater.gateway.http.Request;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.WorkerReply.Delivery;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one token sees it. Nodes check rights, as they do for any client.
+ *
+ * @param token null if none is needed
+ */
+public record Cluster(Tidewater client, @Nullable Token token) {
+  /** An election takes about a second, so statistics wait this long for a missing shard. */
+  private static final Duration STATS_WAIT = Duration.ofMillis(2_500);
+
+  private static final long STATS_PAUSE_MILLIS = 250;
+
+  /** {@code leaseMillis} is 0 for the policy's. */
+  public record Poll(
+      String queue, List<String> types, int max, long waitMillis, long leaseMillis) {}
+
+  public AsyncAdmin admin() {
+    return client.admin().async();
+  }
+
+  /** If the caller hangs up, the poll ends with no jobs, and any on their way are given back. */
+  public CompletableFuture<List<Delivery>> poll(Poll poll, Request caller) {
+    CompletableFuture<List<Delivery>> jobs =
+        client
+            .leases()
+            .lease(poll.queue, poll.types, poll.max, poll.waitMillis, poll.leaseMillis)
+            .jobs();
+    CompletableFuture<List<Delivery>> answer =
+        jobs.exceptionallyCompose(failure ->
+            jobs.isCancelled()
+                ? completedFuture(List.of())
+                : CompletableFuture.failedFuture(failure));
+    caller.whenAbandoned(() -> jobs.cancel(false));
+    return answer;
+  }
+
+  public CompletableFuture<List<Outcome.Status>> report(List<Outcome> outcomes) {
+    return client.leases().report(outcomes);
+  }
+
+  /** Gives jobs back uncharged. If that fails, their leases expire. */
+  public void release(List<Delivery> jobs) {
+    var _ = report(Batches.map(jobs, job -> Outcome.of(job.lease(), Outcome.Action.RELEASE)));
+  }
+
+  /** Statistics that cover every shard: a sum that lacks one could pass for an empty queue. */
+  public CompletableFuture<ControlReply.Stats> wholeStats(boolean withTypes) {
+    return wholeStats(withTypes, System.nanoTime() + STATS_WAIT.toNanos());
+  }
+
+  private CompletableFuture<ControlReply.Stats> wholeStats(boolean withTypes, long deadlineNanos) {
+    return admin()
+        .stats(withTypes)
+        .thenCompose(stats -> {
+          if (stats.shardsMissing().isEmpty()) {
+            return completedFuture(stats);
+          }
+          if (System.nanoTime() - deadlineNanos > 0) {
+            throw new HttpError(
+                503,
+                "incomplete",
+                "no leader answers for shards "
+                    + stats.shardsMissing()
+                    + "; /v1/stats?partial=true leaves them out");
+          }
+          Executor later =
+              CompletableFuture.delayedExecutor(
+                  STATS_PAUSE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
+          return completedFuture(stats)
+              .thenComposeAsync(_ -> wholeStats(withTypes, deadlineNanos), later);
+        });
+  }
+}

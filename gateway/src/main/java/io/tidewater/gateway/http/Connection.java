@@ -1,0 +1,256 @@
+package io.tidewater.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import io.tidewater.gateway.http.Watchdog.Phase;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes one connection's requests in order, and sends their replies in the same order. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int OVERLAP_MAX = 128;
+
+  final Watchdog watchdog;
+
+  private final HttpServer server;
+  private final Route.Picker routes;
+  private final Channel channel;
+  private final boolean secure;
+  private final boolean surplus;
+  private final ReplyWriter writer;
+
+  /** Decoded input that must wait. Reading stops while there is any, so it is one read at most. */
+  private final ArrayDeque<HttpObject> held = new ArrayDeque<>();
+
+  private final ArrayDeque<Exchange> running = new ArrayDeque<>();
+  private @Nullable Exchange reading;
+  private boolean ending;
+  private boolean inputEnded;
+  private boolean advancing;
+
+  Connection(HttpServer server, Route.Picker routes, Channel channel, boolean secure) {
+    this.server = server;
+    this.routes = routes;
+    this.channel = channel;
+    this.secure = secure;
+    surplus = server.traffic.connections.incrementAndGet() > server.limits.connections();
+    watchdog = new Watchdog(channel, server.limits, this::timedOut);
+    writer = new ReplyWriter(server, channel, this::advance);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (surplus) {
+      end(
+          new HttpError(
+              503,
+              "too_many_connections",
+              "this node has its limit of " + server.limits.connections() + " HTTP connections"));
+      advance();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (ending) {
+      ReferenceCountUtil.release(message);
+    } else {
+      held.add((HttpObject) message);
+      advance();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    server.traffic.connections.decrementAndGet();
+    stopReading();
+    List.copyOf(running).forEach(exchange -> exchange.request.abandon());
+    advance();
+  }
+
+  /** The peer may still read, so what it has sent is answered, but nothing waits on its behalf. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      List.copyOf(running).forEach(exchange -> exchange.request.abandon());
+      advance();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    // Only the class is logged, since a decoder's message may quote its input.
+    LOG.debug("Closing the HTTP connection from {}: {}", channel.remoteAddress(), cause.getClass());
+    var _ = context.close();
+  }
+
+  private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      do {
+        takeInput();
+      } while (sendReplies());
+    } finally {
+      advancing = false;
+    }
+    if (inputEnded && held.isEmpty() && running.isEmpty() && !writer.isBackedUp()) {
+      var _ = channel.close();
+    }
+    // Reading goes on during a long poll, which is how its caller's departure is noticed.
+    channel.config().setAutoRead(held.isEmpty());
+    if (writer.isBackedUp()) {
+      watchdog.enter(Phase.READER);
+    } else if (reading != null && held.isEmpty()) {
+      watchdog.enter(Phase.BODY);
+    } else {
+      watchdog.enter(running.isEmpty() && held.isEmpty() && !ending ? Phase.REQUEST : Phase.SERVER);
+    }
+  }
+
+  private void takeInput() {
+    while (!held.isEmpty()) {
+      if (held.element() instanceof HttpRequest head && reading == null) {
+        watchdog.enter(Phase.SERVER);
+        reading = new Exchange(server, routes, head, secure);
+      }
+      Exchange exchange = requireNonNull(reading);
+      Throwable fault = held.element().decoderResult().cause();
+      if (fault != null) {
+        end(malformed(fault));
+      } else if (exchange.declaredBytes > HttpLimits.BODY_BYTES_MAX) {
+        end(tooLarge());
+      } else if (!mayTake(exchange)) {
+        return;
+      } else if (held.remove() instanceof HttpContent content) {
+        take(exchange, content);
+      } else {
+        exchange.begun = true;
+        if (exchange.expectsContinue) {
+          writer.sendContinue();
+        }
+      }
+    }
+  }
+
+  private boolean mayTake(Exchange exchange) {
+    if (exchange.begun) {
+      return !(held.element() instanceof HttpContent content && content.content().isReadable())
+          || exchange.claim.mayGrow(() -> channel.eventLoop().execute(this::advance));
+    }
+    return !writer.isBackedUp()
+        && (running.isEmpty()
+            || (running.size() < OVERLAP_MAX
+                && exchange.mayOverlap()
+                && running.getLast().mayOverlap()));
+  }
+
+  private void take(Exchange exchange, HttpContent content) {
+    boolean fits = exchange.append(content.content());
+    content.release();
+    if (!fits) {
+      end(tooLarge());
+    } else if (content instanceof LastHttpContent) {
+      reading = null;
+      running.add(exchange);
+      if (inputEnded) {
+        exchange.request.abandon();
+      }
+      if (!exchange.keepAlive) {
+        stopReading();
+      }
+      var _ = exchange.run(server.heavyWork).thenAccept(response -> answered(exchange, response));
+    }
+  }
+
+  private void answered(Exchange exchange, Response response) {
+    if (channel.eventLoop().inEventLoop()) {
+      exchange.response = response;
+      advance();
+    } else {
+      channel.eventLoop().execute(() -> answered(exchange, response));
+    }
+  }
+
+  /** Returns whether any was sent. */
+  private boolean sendReplies() {
+    boolean sent = false;
+    while (!running.isEmpty() && running.element().response != null) {
+      Exchange exchange = running.remove();
+      writer.send(exchange, requireNonNull(exchange.response));
+      sent = true;
+    }
+    if (sent) {
+      channel.flush();
+    }
+    return sent;
+  }
+
+  /** Answers what is running, then sends the error and closes. */
+  private void end(HttpError error) {
+    Route route = reading == null ? null : reading.route;
+    stopReading();
+    running.add(new Exchange(server, route == null ? error.toResponse() : route.explain(error)));
+  }
+
+  private void stopReading() {
+    ending = true;
+    held.forEach(ReferenceCountUtil::release);
+    held.clear();
+    if (reading != null) {
+      reading.claim.release();
+      reading = null;
+    }
+  }
+
+  private void timedOut(Phase phase) {
+    if (phase == Phase.HEAD || phase == Phase.BODY) {
+      end(
+          new HttpError(
+              408,
+              "too_slow",
+              "a request's head, and each "
+                  + HttpLimits.PROGRESS_BYTES
+                  + " bytes of its body, must arrive within "
+                  + server.limits.patience().toMillis()
+                  + " ms"));
+      advance();
+    } else {
+      var _ = channel.close();
+    }
+  }
+
+  private static HttpError tooLarge() {
+    return new HttpError(
+        413,
+        "too_large",
+        "a request's body must be at most " + HttpLimits.BODY_BYTES_MAX + " bytes");
+  }
+
+  private static HttpError malformed(Throwable fault) {
+    int status =
+        fault instanceof TooLongHttpLineException
+            ? 414
+            : fault instanceof TooLongFrameException ? 431 : 400;
+    return new HttpError(
+        status, status == 400 ? "invalid" : "too_large", "malformed HTTP: " + fault.getMessage());
+  }
+}

@@ -1,0 +1,30 @@
+package io.tidewater.gateway.http;
+
+import java.time.Duration;
+
+/**
+ * What one server allows.
+ *
+ * @param bufferBytes for each of: enqueue bodies, other bodies, and replies that sockets have not
+ *     yet taken
+ * @param patience for a request's head, for each {@link #PROGRESS_BYTES} of its body, and for a
+ *     reader to take any of its reply
+ * @param idle how long a connection may go without a request
+ */
+public record HttpLimits(int connections, long bufferBytes, Duration patience, Duration idle) {
+  public static final int BODY_BYTES_MAX = 16 << 20;
+  public static final int LINE_BYTES_MAX = 8 << 10;
+  public static final int HEADER_BYTES_MAX = 16 << 10;
+  public static final int PROGRESS_BYTES = 16 << 10;
+
+  /** What one read takes from a socket, and so what a waiting connection can hold uncounted. */
+  static final int READ_BYTES_MAX = 64 << 10;
+
+  public static HttpLimits forHeap(long heapBytes) {
+    return new HttpLimits(
+        Math.clamp(heapBytes / READ_BYTES_MAX, 256, 20_000),
+        Math.clamp(heapBytes / 16, 4L << 20, 128L << 20),
+        Duration.ofSeconds(10),
+        Duration.ofMinutes(5));
+  }
+}

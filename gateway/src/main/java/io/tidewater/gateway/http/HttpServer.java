@@ -1,0 +1,107 @@
+package io.tidewater.gateway.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.tidewater.transport.Transport;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts connections, and holds what they share. */
+public final class HttpServer implements AutoCloseable {
+  final HttpLimits limits;
+
+  final Executor heavyWork;
+  final HttpTraffic traffic;
+
+  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+
+  /** {@code heavyWork} takes requests so large that reading them would hold up an event loop. */
+  public HttpServer(HttpLimits limits, Executor heavyWork) {
+    this.limits = limits;
+    this.heavyWork = heavyWork;
+    traffic = new HttpTraffic(limits.bufferBytes());
+  }
+
+  /** Returns the bound address. */
+  public InetSocketAddress listen(
+      InetSocketAddress address,
+      EventLoopGroup loops,
+      @Nullable SslContext tls,
+      Route.Picker routes)
+      throws IOException {
+    var bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(Transport.serverChannelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(512, 8 << 10, HttpLimits.READ_BYTES_MAX))
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    serve(channel, tls, routes);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new BindException(
+          "cannot listen for HTTP on "
+              + NetUtil.toSocketAddressString(address)
+              + ": "
+              + bound.cause().getMessage());
+    }
+    channels.add(bound.channel());
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  public HttpTraffic traffic() {
+    return traffic;
+  }
+
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly();
+  }
+
+  private void serve(Channel channel, @Nullable SslContext tls, Route.Picker routes) {
+    channels.add(channel);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    Connection connection = new Connection(this, routes, channel, tls != null);
+    HttpDecoderConfig config =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(HttpLimits.LINE_BYTES_MAX)
+            .setMaxHeaderSize(HttpLimits.HEADER_BYTES_MAX)
+            .setMaxChunkSize(HttpLimits.READ_BYTES_MAX);
+    channel
+        .pipeline()
+        .addLast(
+            connection.watchdog,
+            new HttpRequestDecoder(config),
+            new HttpResponseEncoder(),
+            connection);
+  }
+}

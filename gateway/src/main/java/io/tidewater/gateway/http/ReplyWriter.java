@@ -1,0 +1,135 @@
+package io.tidewater.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+
+/** Writes one connection's replies, and counts those that its socket has not yet taken. */
+final class ReplyWriter {
+  /** A reply up to this size is sent whatever the server already holds. */
+  private static final int SMALL_BYTES_MAX = 64 << 10;
+
+  /** Closing with unread input resets the connection, which can destroy the last reply. */
+  private static final long LINGER_MILLIS = 2_000;
+
+  private final HttpServer server;
+  private final Channel channel;
+  private final Runnable onWritten;
+  private int unwritten;
+
+  ReplyWriter(HttpServer server, Channel channel, Runnable onWritten) {
+    this.server = server;
+    this.channel = channel;
+    this.onWritten = onWritten;
+  }
+
+  boolean isBackedUp() {
+    return unwritten > 0;
+  }
+
+  void sendContinue() {
+    var _ =
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+  }
+
+  /** The caller flushes. */
+  void send(Exchange exchange, Response response) {
+    if (!channel.isActive()) {
+      undo(response);
+      return;
+    }
+    ByteBuf body = render(response);
+    int bytes = body.readableBytes();
+    HttpRequest head = exchange.request.head();
+    boolean repeatable = response.ifUndelivered() != null || head.method().equals(HttpMethod.GET);
+    if (repeatable
+        && bytes > SMALL_BYTES_MAX
+        && exchange.route != null
+        && server.traffic.unsentBytes.get() > server.limits.bufferBytes()) {
+      body.release();
+      undo(response);
+      send(
+          exchange,
+          exchange.route.explain(
+              new HttpError(
+                  503, "busy", "too many replies are waiting for slow readers; ask again")));
+      return;
+    }
+    if (head.method().equals(HttpMethod.HEAD)) {
+      body.clear();
+    }
+    FullHttpResponse message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), body);
+    HttpHeaders headers = message.headers();
+    headers.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+    headers.addInt(HttpHeaderNames.CONTENT_LENGTH, bytes);
+    headers.add("x-content-type-options", "nosniff");
+    response.headers().forEach(headers::add);
+    if (!exchange.keepAlive || !head.protocolVersion().isKeepAliveDefault()) {
+      headers.add(
+          HttpHeaderNames.CONNECTION,
+          exchange.keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    }
+    server.traffic.countReply(response.status());
+    unwritten++;
+    server.traffic.unsentBytes.addAndGet(bytes);
+    channel
+        .write(message)
+        .addListener(written -> {
+          unwritten--;
+          server.traffic.unsentBytes.addAndGet(-bytes);
+          if (!written.isSuccess()) {
+            undo(response);
+            var _ = channel.close();
+          } else if (!exchange.keepAlive) {
+            closeGently();
+          }
+          onWritten.run();
+        });
+  }
+
+  private ByteBuf render(Response response) {
+    ByteBuf body = channel.alloc().ioBuffer();
+    try {
+      response.body().writeTo(new ByteBufOutputStream(body));
+      return body;
+    } catch (IOException e) {
+      body.release();
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void closeGently() {
+    var _ = ((SocketChannel) channel).shutdownOutput();
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  var _ = channel.close();
+                },
+                LINGER_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  private static void undo(Response response) {
+    if (response.ifUndelivered() != null) {
+      response.ifUndelivered().run();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.tidewater.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.tidewater.gateway.json.JsonInput;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A request with its whole body. */
+public final class Request {
+  private static final byte[] NO_BODY = {};
+
+  private final HttpRequest head;
+  private final boolean secure;
+  private final CompletableFuture<@Nullable Void> abandoned = new CompletableFuture<>();
+  private byte[] body = NO_BODY;
+  private int length;
+
+  Request(HttpRequest head, boolean secure) {
+    this.head = head;
+    this.secure = secure;
+  }
+
+  public HttpRequest head() {
+    return head;
+  }
+
+  public @Nullable String header(String name) {
+    return head.headers().get(name);
+  }
+
+  /** The address by which the caller reached this server, such as {@code http://host:port}. */
+  public String baseUrl() {
+    return (secure ? "https://" : "http://")
+        + head.headers().get(HttpHeaderNames.HOST, "localhost");
+  }
+
+  /** Valid only until {@link Route#answer} returns, like {@link #json}. */
+  public ByteBuffer body() {
+    return ByteBuffer.wrap(body, 0, length);
+  }
+
+  public <T> T json(Function<JsonInput, T> reader) {
+    return JsonInput.read(body, length, reader);
+  }
+
+  /** Runs the action if the caller hangs up before the reply is sent, at once if it has. */
+  public void whenAbandoned(Runnable action) {
+    var _ = abandoned.thenRun(action);
+  }
+
+  public boolean isAbandoned() {
+    return abandoned.isDone();
+  }
+
+  void abandon() {
+    abandoned.complete(null);
+  }
+
+  int length() {
+    return length;
+  }
+
+  /** Returns how much more memory the body now takes. It follows arrivals, not declared sizes. */
+  int append(ByteBuf bytes, long lengthMax) {
+    int needed = length + bytes.readableBytes();
+    int before = body.length;
+    if (needed > before) {
+      body = Arrays.copyOf(body, (int) Math.min(lengthMax, 4L * needed));
+    }
+    bytes.getBytes(bytes.readerIndex(), body, length, bytes.readableBytes());
+    length = needed;
+    return body.length - before;
+  }
+
+  void dropBody() {
+    body = NO_BODY;
+    length = 0;
+  }
+}

@@ -1,0 +1,108 @@
+package io.tidewater.gateway.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.message.WorkerReply.Delivery;
+import java.util.Base64;
+import java.util.Locale;
+import tools.jackson.core.JsonGenerator;
+
+/** Jobs and enqueue results as JSON. */
+public final class JobForms {
+  private JobForms() {}
+
+  public static JsonObject of(Delivery delivery) {
+    return out -> {
+      writeJob(out, delivery.job());
+      out.writeStringProperty("key", delivery.lease().key().toString());
+      out.writeNumberProperty("attempt", delivery.lease().attempt());
+      out.writeStringProperty("lease", delivery.lease().toString());
+      out.writeNumberProperty("lease_ms", delivery.leaseMillis());
+    };
+  }
+
+  public static JsonObject ofCancelled(JobView view) {
+    return out -> {
+      writeJob(out, view.job());
+      out.writeStringProperty("key", view.key().toString());
+      out.writeStringProperty("state", "cancelled");
+      out.writeNumberProperty("attempts", view.attempts());
+    };
+  }
+
+  public static JsonObject of(JobView view) {
+    return out -> {
+      writeJob(out, view.job());
+      out.writeStringProperty("key", view.key().toString());
+      out.writeStringProperty("state", wordFor(view.state()));
+      out.writeNumberProperty("attempts", view.attempts());
+      if (view.atMillis() > 0) {
+        out.writeNumberProperty(timeFieldOf(view.state()), view.atMillis());
+      }
+      if (!view.lastError().isEmpty()) {
+        out.writeStringProperty("error", view.lastError());
+      }
+    };
+  }
+
+  public static JsonObject of(String id, EnqueueResult result) {
+    return out -> {
+      // An invalid job that came with no ID was never given one.
+      out.writeStringProperty("id", id.isEmpty() ? null : id);
+      out.writeStringProperty("status", wordFor(result.status()));
+      if (result.status() == EnqueueResult.Status.DUPLICATE) {
+        out.writeStringProperty("queue", result.queue());
+        out.writeStringProperty("type", result.type());
+      }
+      if (!result.message().isEmpty()) {
+        out.writeStringProperty("message", result.message());
+      }
+    };
+  }
+
+  /** How a constant is spelled in JSON. */
+  public static String wordFor(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  public static boolean isUtf8(byte[] bytes) {
+    // Decoding is vectorised, and marks every fault with U+FFFD; the exact check is far slower.
+    return new String(bytes, UTF_8).indexOf(0xFFFD) < 0
+        || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8);
+  }
+
+  private static String timeFieldOf(JobView.State state) {
+    return switch (state) {
+      case WAITING, DELAYED, DISPATCHED -> "next_attempt_at_ms";
+      case LEASED -> "lease_ends_at_ms";
+      case DEAD -> "died_at_ms";
+      case REMEMBERED -> "forgotten_at_ms";
+    };
+  }
+
+  private static void writeJob(JsonGenerator out, Job job) {
+    out.writeStringProperty("id", job.id());
+    out.writeStringProperty("queue", job.queue());
+    out.writeStringProperty("type", job.type());
+    if (isUtf8(job.payload())) {
+      out.writeName("payload");
+      out.writeUTF8String(job.payload(), 0, job.payload().length);
+    } else {
+      byte[] base64 = Base64.getEncoder().encode(job.payload());
+      out.writeName("payload_base64");
+      out.writeRawUTF8String(base64, 0, base64.length);
+    }
+    if (!job.headers().isEmpty()) {
+      out.writeObjectPropertyStart("headers");
+      job.headers().forEach(out::writeStringProperty);
+      out.writeEndObject();
+    }
+    out.writeNumberProperty("enqueued_at_ms", job.enqueuedAtMillis());
+    out.writeNumberProperty("due_at_ms", job.dueAtMillis());
+  }
+}

@@ -1,0 +1,125 @@
+package io.tidewater.gateway.json;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
+import java.util.Base64;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a job as a producer writes it: one item of an HTTP batch, or one line of JSON Lines. */
+public final class JobReader {
+  public static final String DEFAULT_QUEUE = "default";
+
+  private static final byte[] NO_PAYLOAD = {};
+
+  /** Far past the limit on a job's headers, which gives the job a result of its own. */
+  private static final int HEADERS_READ_MAX = 256;
+
+  /**
+   * A well-formed record.
+   *
+   * @param job its ID is empty if the record has none
+   * @param problem why it is not a valid job, naming the field, or null
+   */
+  public record Item(NewJob job, @Nullable String problem) {}
+
+  private final String defaultQueue;
+  private final @Nullable String defaultType;
+  private final Map<String, String> defaultHeaders;
+
+  /** The defaults stand in for what a record leaves out. */
+  public JobReader(
+      String defaultQueue, @Nullable String defaultType, Map<String, String> defaultHeaders) {
+    this.defaultQueue = defaultQueue;
+    this.defaultType = defaultType;
+    this.defaultHeaders = defaultHeaders;
+  }
+
+  /**
+   * Throws {@link BadJsonException} for bad syntax, an unknown field or a value of a wrong kind.
+   */
+  public Item read(byte[] json) {
+    return JsonInput.read(json, json.length, this::read);
+  }
+
+  public Item read(JsonInput in) {
+    String id = null;
+    String queue = defaultQueue;
+    String type = defaultType;
+    long delayMillis = 0;
+    long dueAtMillis = 0;
+    Map<String, String> headers = defaultHeaders;
+    byte[] payload = NO_PAYLOAD;
+    String payloadField = null;
+    String problem = null;
+    for (String field = in.firstField(); field != null; field = in.nextField()) {
+      switch (field) {
+        case "id" -> id = in.string();
+        case "queue" -> queue = in.string();
+        case "type" -> type = in.string();
+        case "delay_ms" -> delayMillis = in.integer();
+        case "due_at_ms" -> dueAtMillis = in.integer();
+        case "headers" -> headers = overDefaults(in.map(HEADERS_READ_MAX, JsonInput::string));
+        case "payload", "payload_base64" -> {
+          boolean text = field.equals("payload");
+          byte[] bytes = text ? in.utf8() : decodeBase64(in.string());
+          if (payloadField != null) {
+            problem = "payload and payload_base64 must not both be given";
+          } else if (bytes == null) {
+            problem =
+                text
+                    ? "payload must be valid Unicode; use payload_base64 for other bytes"
+                    : "payload_base64 must be Base64";
+          } else {
+            payload = bytes;
+          }
+          payloadField = field;
+        }
+        default -> throw in.unknownField();
+      }
+    }
+    NewJob job =
+        new NewJob(
+            requireNonNullElse(id, ""),
+            queue,
+            requireNonNullElse(type, ""),
+            delayMillis,
+            dueAtMillis,
+            headers,
+            payload);
+    if (problem == null) {
+      problem = type == null ? "type is required" : check(job, id != null);
+    }
+    return new Item(job, problem);
+  }
+
+  private static @Nullable String check(NewJob job, boolean hasId) {
+    // An ID that is still to be generated will be a valid one.
+    return Limits.check(
+        hasId
+            ? job
+            : new NewJob(
+                "-",
+                job.queue(),
+                job.type(),
+                job.delayMillis(),
+                job.dueAtMillis(),
+                job.headers(),
+                job.payload()));
+  }
+
+  private Map<String, String> overDefaults(Map<String, String> headers) {
+    defaultHeaders.forEach(headers::putIfAbsent);
+    return headers;
+  }
+
+  private static byte @Nullable [] decodeBase64(String text) {
+    try {
+      return Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+}

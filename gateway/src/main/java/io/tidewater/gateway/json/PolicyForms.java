@@ -1,0 +1,150 @@
+package io.tidewater.gateway.json;
+
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.PolicyChange.Field;
+import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Policies as JSON, read and written. */
+public final class PolicyForms {
+  /** Past every stated limit, so that {@link PolicyChange#check} is what explains those. */
+  private static final int ITEMS_READ_MAX = 10_000;
+
+  private PolicyForms() {}
+
+  /** Reads a merge: a field that is present is set, and one that is {@code null} is cleared. */
+  public static PolicyChange readChange(JsonInput in) {
+    List<Field> clear = new ArrayList<>();
+    List<Long> retry = null;
+    Long lease = null;
+    Long maxRun = null;
+    Long remember = null;
+    Double rate = null;
+    Integer concurrency = null;
+    Double weight = null;
+    Boolean paused = null;
+    Long quota = null;
+    Map<String, String> labels = null;
+    in.beginObject();
+    for (String name = in.nextFieldEvenIfNull(); name != null; name = in.nextFieldEvenIfNull()) {
+      Field field = fieldNamed(name, in);
+      if (in.isNull()) {
+        clear.add(field);
+        continue;
+      }
+      switch (field) {
+        case RETRY_MS -> retry = in.list(ITEMS_READ_MAX, JsonInput::integer);
+        case LEASE_MS -> lease = in.integer();
+        case MAX_RUN_MS -> maxRun = in.integer();
+        case REMEMBER_MS -> remember = in.integer();
+        case RATE_PER_S -> rate = in.positiveNumber();
+        case CONCURRENCY -> concurrency = (int) in.integer(1, Integer.MAX_VALUE);
+        case WEIGHT -> weight = in.positiveNumber();
+        case PAUSED -> paused = in.bool();
+        case QUEUE_QUOTA_BYTES -> quota = in.integer();
+        case LABELS -> labels = in.map(ITEMS_READ_MAX, JsonInput::string);
+      }
+    }
+    return new PolicyChange(
+        new Policy(
+            retry, lease, maxRun, remember, rate, concurrency, weight, paused, quota, labels),
+        clear);
+  }
+
+  /** The policy in force, with what was set under this very name as {@code own}. */
+  public static JsonObject of(TypeName name, Policy own, PolicyInForce inForce) {
+    return of(name).and(of(inForce)).and(out -> of(own).writeAsField(out, "own"));
+  }
+
+  /** Every policy that is set, in order of name. */
+  public static JsonObject allOf(Topology topology) {
+    return JsonObject.listing(
+        "policies",
+        new TreeMap<>(topology.map().policies()).entrySet(),
+        own ->
+            of(
+                own.getKey(),
+                own.getValue(),
+                topology.policyOf(own.getKey().queue(), own.getKey().type())));
+  }
+
+  public static JsonObject of(TypeName name) {
+    return out -> {
+      out.writeStringProperty("queue", name.queue());
+      out.writeStringProperty("type", name.type());
+    };
+  }
+
+  /** Only the fields that are set. */
+  public static JsonObject of(Policy policy) {
+    return out -> write(out, policy, false);
+  }
+
+  /** Every field. A limit that is absent is {@code null}. */
+  public static JsonObject of(PolicyInForce policy) {
+    Policy filled =
+        new Policy(
+            policy.retryMillis(),
+            policy.leaseMillis(),
+            policy.maxRunMillis(),
+            policy.rememberMillis(),
+            policy.ratePerSecond() > 0 ? policy.ratePerSecond() : null,
+            policy.concurrency() > 0 ? policy.concurrency() : null,
+            policy.weight(),
+            policy.paused(),
+            policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null);
+    return out -> write(out, filled, true);
+  }
+
+  private static void write(JsonGenerator out, Policy policy, boolean withNulls) {
+    if (policy.retryMillis() != null) {
+      out.writeArrayPropertyStart("retry_ms");
+      policy.retryMillis().forEach(out::writeNumber);
+      out.writeEndArray();
+    }
+    writeNumber(out, "lease_ms", policy.leaseMillis(), withNulls);
+    writeNumber(out, "max_run_ms", policy.maxRunMillis(), withNulls);
+    writeNumber(out, "remember_ms", policy.rememberMillis(), withNulls);
+    writeNumber(out, "rate_per_s", policy.ratePerSecond(), withNulls);
+    writeNumber(out, "concurrency", policy.concurrency(), withNulls);
+    writeNumber(out, "weight", policy.weight(), withNulls);
+    if (policy.paused() != null) {
+      out.writeBooleanProperty("paused", policy.paused());
+    }
+    writeNumber(out, "queue_quota_bytes", policy.queueQuotaBytes(), withNulls);
+    if (policy.labels() != null) {
+      out.writeObjectPropertyStart("labels");
+      policy.labels().forEach(out::writeStringProperty);
+      out.writeEndObject();
+    }
+  }
+
+  private static void writeNumber(
+      JsonGenerator out, String name, @Nullable Number value, boolean withNull) {
+    if (value == null) {
+      if (withNull) {
+        out.writeNullProperty(name);
+      }
+    } else if (value.doubleValue() == Math.rint(value.doubleValue())) {
+      out.writeNumberProperty(name, value.longValue());
+    } else {
+      out.writeNumberProperty(name, value.doubleValue());
+    }
+  }
+
+  private static Field fieldNamed(String name, JsonInput in) {
+    return Stream.of(Field.values())
+        .filter(field -> JobForms.wordFor(field).equals(name))
+        .findFirst()
+        .orElseThrow(in::unknownField);
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidewater.gateway.json;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+
+/** The cluster's statistics as JSON. */
+public final class StatsForms {
+  private StatsForms() {}
+
+  /** The totals and the nodes. {@code members} gives the nodes their addresses. */
+  public static JsonObject of(ControlReply.Stats stats, Topology members, long nowMillis) {
+    JsonObject totals =
+        out -> {
+          out.writeNumberProperty("unfinished", stats.unfinished());
+          out.writeNumberProperty("dead", stats.dead());
+          out.writeNumberProperty("time_ms", nowMillis);
+          out.writeNumberProperty("copies", members.map().copies());
+          out.writeArrayPropertyStart("missing_shards");
+          stats.shardsMissing().forEach(out::writeNumber);
+          out.writeEndArray();
+        };
+    return totals
+        .and(
+            JsonObject.listing(
+                "nodes", stats.nodes(), node -> member(node.id(), members).and(of(node))))
+        .and(JsonObject.listing("silent_nodes", stats.silent(), id -> member(id, members)));
+  }
+
+  /** The {@code types} field. */
+  public static JsonObject typesOf(ControlReply.Stats stats, long nowMillis) {
+    return JsonObject.listing("types", TypeSummary.of(stats), type -> of(type, nowMillis));
+  }
+
+  public static JsonObject of(TypeSummary type, long nowMillis) {
+    return PolicyForms.of(type.name())
+        .and(out -> {
+          out.writeNumberProperty("unfinished", type.log().unfinished());
+          out.writeNumberProperty("waiting", type.waiting());
+          out.writeNumberProperty("delayed", type.log().delayed());
+          out.writeNumberProperty("running", type.dispatch().running());
+          out.writeNumberProperty("dead", type.log().dead());
+          out.writeNumberProperty("bytes", type.log().bytes());
+          out.writeNumberProperty("oldest_age_ms", type.oldestAgeMillis(nowMillis));
+          out.writeNumberProperty("mean_run_us", type.dispatch().meanRunMicros());
+          out.writeStringProperty("cause", JobForms.wordFor(type.dispatch().cause()));
+          out.writeNumberProperty("enqueued", type.log().enqueued());
+          out.writeNumberProperty("completed", type.log().completed());
+          out.writeNumberProperty("failed", type.log().failed());
+          out.writeNumberProperty("removed", type.log().removed());
+        });
+  }
+
+  private static JsonObject member(int id, Topology members) {
+    ClusterMap.Member member = members.member(id);
+    return out -> {
+      out.writeNumberProperty("id", id);
+      if (member != null) {
+        out.writeStringProperty("address", member.address());
+        out.writeStringProperty("zone", member.zone());
+      }
+    };
+  }
+
+  private static JsonObject of(NodeStats node) {
+    JsonObject figures =
+        out -> {
+          out.writeBooleanProperty("ready", node.ready());
+          out.writeNumberProperty("dispatch_bytes", node.dispatchBytes());
+          out.writeNumberProperty("dispatch_limit_bytes", node.dispatchLimitBytes());
+          out.writeNumberProperty("disk_bytes", node.diskBytes());
+          out.writeNumberProperty("disk_quota_bytes", node.diskQuotaBytes());
+        };
+    return figures.and(JsonObject.listing("replicas", node.replicas(), StatsForms::of));
+  }
+
+  private static JsonObject of(NodeStats.Replica replica) {
+    return out -> {
+      out.writeNumberProperty("shard", replica.shard());
+      out.writeBooleanProperty("leading", replica.leading());
+      out.writeNumberProperty("term", replica.term());
+      out.writeNumberProperty("unfinished", replica.unfinished());
+      out.writeNumberProperty("dead", replica.dead());
+      if (!replica.trouble().isEmpty()) {
+        out.writeStringProperty("trouble", replica.trouble());
+      }
+    };
+  }
+}

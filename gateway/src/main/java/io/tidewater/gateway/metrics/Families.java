@@ -1,0 +1,42 @@
+package io.tidewater.gateway.metrics;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The metrics of one scrape. */
+final class Families {
+  private final List<MetricSnapshot> snapshots = new ArrayList<>();
+
+  List<MetricSnapshot> snapshots() {
+    return snapshots;
+  }
+
+  void gauge(String name, String help, long value) {
+    gauge(name, help, Map.of(Labels.EMPTY, (double) value));
+  }
+
+  void gauge(String name, String help, Map<Labels, Double> values) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+    values.forEach((labels, value) ->
+        gauge.dataPoint(
+            GaugeSnapshot.GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+    snapshots.add(gauge.build());
+  }
+
+  /** The name gains {@code _total}. */
+  void counter(String name, String help, String label, Map<?, Long> values) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
+    values.forEach((key, value) ->
+        counter.dataPoint(
+            CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(Labels.of(label, key.toString()))
+                .value(value.doubleValue())
+                .build()));
+    snapshots.add(counter.build());
+  }
+}

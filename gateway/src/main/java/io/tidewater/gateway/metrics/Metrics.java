@@ -1,0 +1,108 @@
+package io.tidewater.gateway.metrics;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tidewater.gateway.http.HttpError;
+import io.tidewater.gateway.http.HttpTraffic;
+import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.TypeSummary;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.message.ControlReply;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a scrape with this node's share, so that sums over nodes describe the cluster. */
+public final class Metrics {
+  private final Supplier<CompletableFuture<ControlReply.Stats>> localStats;
+  private final Executor heavyWork;
+  private final HttpTraffic traffic;
+  private final QueueCounters queues = new QueueCounters();
+
+  public Metrics(
+      Supplier<CompletableFuture<ControlReply.Stats>> localStats,
+      HttpTraffic traffic,
+      Executor heavyWork) {
+    this.localStats = localStats;
+    this.traffic = traffic;
+    this.heavyWork = heavyWork;
+  }
+
+  /** The token is null if none is needed. */
+  public CompletableFuture<Response> scrape(@Nullable Token token) {
+    if (token != null && !token.allowsAnything(Token.EVERY_QUEUE)) {
+      throw new HttpError(
+          403, "forbidden", "metrics name every queue, so the token needs a right on *");
+    }
+    return localStats
+        .get()
+        .thenApplyAsync(
+            stats -> Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, textOf(stats)),
+            heavyWork);
+  }
+
+  private synchronized byte[] textOf(ControlReply.Stats stats) {
+    Families families = new Families();
+    stats.nodes().forEach(node -> addNode(families, node));
+    List<TypeSummary> types = TypeSummary.of(stats);
+    queues.addTo(families, types);
+    new BacklogGauges(System.currentTimeMillis()).addTo(families, types, queues::labelOf);
+    families.gauge("tidewater_http_connections", "Open HTTP connections", traffic.connections());
+    families.gauge(
+        "tidewater_http_buffered_bytes",
+        "HTTP bodies and replies held in memory",
+        traffic.bufferedBytes());
+    families.counter(
+        "tidewater_http_replies", "HTTP and SQS replies", "status", traffic.repliesByStatus());
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(families.snapshots()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toByteArray();
+  }
+
+  private static void addNode(Families families, NodeStats node) {
+    families.gauge(
+        "tidewater_ready", "1 if this node has caught up and is serving", node.ready() ? 1 : 0);
+    families.gauge("tidewater_dispatch_bytes", "Dispatch memory in use", node.dispatchBytes());
+    families.gauge(
+        "tidewater_dispatch_limit_bytes",
+        "The bound on dispatch memory",
+        node.dispatchLimitBytes());
+    families.gauge("tidewater_disk_bytes", "The size of the data directory", node.diskBytes());
+    families.gauge(
+        "tidewater_disk_quota_bytes", "The data directory's quota", node.diskQuotaBytes());
+    families.gauge("tidewater_replicas", "Replicas on this node", node.replicas().size());
+    families.gauge(
+        "tidewater_replicas_leading",
+        "Replicas here that lead their shard",
+        count(node, NodeStats.Replica::leading));
+    families.gauge(
+        "tidewater_replicas_leaderless",
+        "Replicas here that know of no leader",
+        count(node, replica -> replica.leader() == 0));
+    families.gauge(
+        "tidewater_replicas_troubled",
+        "Replicas here that wait for something",
+        count(node, replica -> !replica.trouble().isEmpty()));
+    Runtime jvm = Runtime.getRuntime();
+    families.gauge(
+        "tidewater_heap_bytes",
+        "Java heap in use, garbage included",
+        jvm.totalMemory() - jvm.freeMemory());
+    families.gauge("tidewater_heap_limit_bytes", "The bound on the Java heap", jvm.maxMemory());
+  }
+
+  private static long count(NodeStats node, Predicate<NodeStats.Replica> condition) {
+    return node.replicas().stream().filter(condition).count();
+  }
+}

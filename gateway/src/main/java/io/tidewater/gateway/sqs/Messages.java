@@ -1,0 +1,168 @@
+package io.tidewater.gateway.sqs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidewater.gateway.json.JobForms;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.message.WorkerReply.Delivery;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Turns messages into jobs, and jobs into messages. */
+final class Messages {
+  static final long DELAY_SECONDS_MAX = 900;
+
+  private static final String DEFAULT_TYPE = "default";
+  private static final String TRACE_HEADER = "sqs-system:AWSTraceHeader";
+  private static final String FIRST_ID_HEADER = "sqs-system:MessageId";
+  private static final Pattern ID = Pattern.compile("\\p{Graph}{1,128}");
+  private static final Pattern UUID_SHAPE =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
+  private Messages() {}
+
+  /** The job's ID is empty unless the message has a deduplication ID. */
+  static NewJob toJob(
+      SqsInput message, String queue, long defaultDelaySeconds, Map<String, String> traceHeaders) {
+    byte[] body = message.messageBody;
+    if (body == null || !isLegalInXml(body)) {
+      throw SqsError.of(
+          400, "InvalidMessageContents", "MessageBody has a character that XML does not allow");
+    }
+    if (body.length == 0) {
+      throw SqsError.missing("MessageBody");
+    }
+    Map<String, String> headers = new LinkedHashMap<>(traceHeaders);
+    MessageAttribute.addToHeaders(message.messageAttributes, headers);
+    MessageAttribute trace = message.systemAttributes.get("AWSTraceHeader");
+    if (trace != null) {
+      headers.put(TRACE_HEADER, trace.value());
+    }
+    String deduplicationId = checkedId(message, "MessageDeduplicationId");
+    return new NewJob(
+        deduplicationId == null ? "" : queue + ":" + deduplicationId,
+        queue,
+        requireNonNullElse(checkedId(message, "MessageGroupId"), DEFAULT_TYPE),
+        1000 * message.number("DelaySeconds", 0, DELAY_SECONDS_MAX, defaultDelaySeconds),
+        0,
+        headers,
+        body);
+  }
+
+  /** The checksums that answer a send. */
+  static JsonObject checksumsOf(SqsInput message, NewJob job) {
+    String body = Digests.md5Of(job.payload());
+    Map<String, MessageAttribute> attributes = message.messageAttributes;
+    return out -> {
+      out.writeStringProperty("MD5OfMessageBody", body);
+      if (!attributes.isEmpty()) {
+        out.writeStringProperty("MD5OfMessageAttributes", MessageAttribute.md5Of(attributes));
+      }
+    };
+  }
+
+  /** Frameworks insist on a UUID, so any other job ID is hashed into one. */
+  static String messageIdOf(String jobId) {
+    return UUID_SHAPE.matcher(jobId).matches()
+        ? jobId
+        : UUID.nameUUIDFromBytes(jobId.getBytes(UTF_8)).toString();
+  }
+
+  /** A copy for a dead-letter queue. Its ID comes from the key, so moving twice makes one copy. */
+  static NewJob movedTo(String queue, Delivery delivery) {
+    Job job = delivery.job();
+    Map<String, String> headers = new LinkedHashMap<>(job.headers());
+    headers.putIfAbsent(FIRST_ID_HEADER, messageIdOf(job.id()));
+    String id = queue + ":" + delivery.lease().key();
+    NewJob copy = new NewJob(id, queue, job.type(), 0, 0, headers, job.payload());
+    return Limits.check(copy) == null
+        ? copy
+        : new NewJob(id, queue, job.type(), 0, 0, job.headers(), job.payload());
+  }
+
+  static JsonObject toMessage(Delivery delivery, SqsInput request) {
+    Job job = delivery.job();
+    boolean text = JobForms.isUtf8(job.payload());
+    byte[] body = text ? job.payload() : Base64.getEncoder().encode(job.payload());
+    Map<String, MessageAttribute> attributes =
+        new LinkedHashMap<>(
+            MessageAttribute.fromHeaders(job.headers(), request.messageAttributeNames));
+    if (!text) {
+      attributes.put("tidewater.encoding", new MessageAttribute("String", "base64"));
+    }
+    String firstId = job.headers().get(FIRST_ID_HEADER);
+    return out -> {
+      out.writeStringProperty("MessageId", firstId != null ? firstId : messageIdOf(job.id()));
+      out.writeStringProperty("ReceiptHandle", delivery.lease().toString());
+      out.writeStringProperty("MD5OfBody", Digests.md5Of(body));
+      out.writeName("Body");
+      out.writeUTF8String(body, 0, body.length);
+      if (!request.attributeNames.isEmpty()) {
+        SqsReplies.strings("Attributes", systemAttributesOf(delivery, request)).writeFields(out);
+      }
+      if (!attributes.isEmpty()) {
+        out.writeStringProperty("MD5OfMessageAttributes", MessageAttribute.md5Of(attributes));
+        out.writeObjectPropertyStart("MessageAttributes");
+        attributes.forEach((name, attribute) -> attribute.toJson().writeAsField(out, name));
+        out.writeEndObject();
+      }
+    };
+  }
+
+  private static Map<String, String> systemAttributesOf(Delivery delivery, SqsInput request) {
+    Job job = delivery.job();
+    int attempt = delivery.lease().attempt();
+    Map<String, String> all = new LinkedHashMap<>();
+    all.put("ApproximateReceiveCount", Integer.toString(attempt));
+    all.put("SentTimestamp", Long.toString(job.enqueuedAtMillis()));
+    // The time of the first receive is not kept; the due time is its lower bound.
+    all.put(
+        "ApproximateFirstReceiveTimestamp",
+        Long.toString(attempt == 1 ? System.currentTimeMillis() : job.dueAtMillis()));
+    all.put("SenderId", QueueNames.ACCOUNT);
+    if (!job.type().equals(DEFAULT_TYPE)) {
+      all.put("MessageGroupId", job.type());
+    }
+    if (job.id().startsWith(job.queue() + ":")) {
+      all.put("MessageDeduplicationId", job.id().substring(job.queue().length() + 1));
+    }
+    String trace = job.headers().get(TRACE_HEADER);
+    if (trace != null) {
+      all.put("AWSTraceHeader", trace);
+    }
+    all.keySet().removeIf(name -> !request.wantsAttribute(name));
+    return all;
+  }
+
+  private static @Nullable String checkedId(SqsInput message, String name) {
+    String id = message.optional(name);
+    if (id != null && !ID.matcher(id).matches()) {
+      throw SqsError.invalid(
+          name + " must be 1 to 128 ASCII letters, digits and punctuation marks");
+    }
+    return id;
+  }
+
+  /** XML forbids most control characters, U+FFFE and U+FFFF. */
+  private static boolean isLegalInXml(byte[] utf8) {
+    for (int i = 0; i < utf8.length; i++) {
+      byte b = utf8[i];
+      if (b < ' ') {
+        boolean control = b >= 0 && b != '\t' && b != '\n' && b != '\r';
+        if (control
+            || (b == (byte) 0xEF && utf8[i + 1] == (byte) 0xBF && utf8[i + 2] >= (byte) 0xBE)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

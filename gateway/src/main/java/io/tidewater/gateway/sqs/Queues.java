@@ -1,0 +1,170 @@
+package io.tidewater.gateway.sqs;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tidewater.gateway.cluster.Sweeps;
+import io.tidewater.gateway.http.Response;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ShardRequest.Operation;
+import io.tidewater.protocol.message.ShardRequest.Selection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The actions on whole queues. Every queue exists already; creating one only sets attributes. */
+final class Queues {
+  private static final int LIST_MAX = 1_000;
+  private static final String VISIBLE = "ApproximateNumberOfMessages";
+  private static final String IN_FLIGHT = VISIBLE + "NotVisible";
+  private static final String DELAYED = VISIBLE + "Delayed";
+
+  private Queues() {}
+
+  static CompletableFuture<Response> url(SqsCall call) {
+    return completedFuture(urlReply(call, QueueNames.check(call.input().required("QueueName"))));
+  }
+
+  static CompletableFuture<Response> create(SqsCall call) {
+    String queue = QueueNames.check(call.input().required("QueueName"));
+    return latestSettings(call, queue)
+        .thenCompose(settings -> {
+          PolicyChange change = settings.changeFor(queue, call.input().queueAttributes);
+          if (!settings.isCreated()) {
+            return apply(call, queue, change).thenApply(_ -> urlReply(call, queue));
+          }
+          if (!new QueueSettings(change.applyTo(settings.policy()))
+              .attributes()
+              .equals(settings.attributes())) {
+            throw SqsError.queueNameExists("the queue " + queue + " exists with other attributes");
+          }
+          return completedFuture(urlReply(call, queue));
+        });
+  }
+
+  static CompletableFuture<Response> setAttributes(SqsCall call) {
+    String queue = call.queue();
+    return latestSettings(call, queue)
+        .thenCompose(settings ->
+            apply(call, queue, settings.changeFor(queue, call.input().queueAttributes)));
+  }
+
+  static CompletableFuture<Response> attributes(SqsCall call) {
+    String queue = call.queue();
+    boolean counted = Stream.of(VISIBLE, IN_FLIGHT, DELAYED).anyMatch(call.input()::wantsAttribute);
+    CompletableFuture<Map<String, String>> counts =
+        counted
+            ? call.cluster().wholeStats(true).thenApply(stats -> countsOf(queue, stats))
+            : completedFuture(Map.of());
+    return latestSettings(call, queue)
+        .thenCombine(
+            counts,
+            (settings, figures) -> {
+              Map<String, String> attributes = settings.attributes();
+              attributes.put("QueueArn", QueueNames.arnOf(queue));
+              attributes.putAll(figures);
+              attributes.keySet().removeIf(name -> !call.input().wantsAttribute(name));
+              return SqsReplies.ok(SqsReplies.strings("Attributes", attributes));
+            });
+  }
+
+  /** Lists the queues that have a policy or a job. */
+  static CompletableFuture<Response> list(SqsCall call) {
+    SqsInput input = call.input();
+    String prefix = requireNonNullElse(input.optional("QueueNamePrefix"), "");
+    String after = requireNonNullElse(input.optional("NextToken"), "");
+    int max = (int) input.number("MaxResults", 1, LIST_MAX, LIST_MAX);
+    return call.cluster()
+        .admin()
+        .stats(true)
+        .thenCombine(
+            call.cluster().admin().topology(),
+            (stats, topology) -> {
+              List<String> names =
+                  Stream.concat(
+                          topology.map().policies().keySet().stream(),
+                          stats.logTypes().stream()
+                              .filter(type -> type.unfinished() > 0)
+                              .map(NodeStats.LogType::name))
+                      .map(TypeName::queue)
+                      .distinct()
+                      .filter(name ->
+                          name.startsWith(prefix)
+                              && name.compareTo(after) > 0
+                              && QueueNames.isValid(name))
+                      .sorted()
+                      .toList();
+              return SqsReplies.ok(
+                  names.isEmpty()
+                      ? SqsReplies.EMPTY
+                      : out -> {
+                        out.writeArrayPropertyStart("QueueUrls");
+                        names.stream()
+                            .limit(max)
+                            .forEach(
+                                name -> out.writeString(QueueNames.urlOf(name, call.request())));
+                        out.writeEndArray();
+                        if (names.size() > max) {
+                          out.writeStringProperty("NextToken", names.get(max - 1));
+                        }
+                      });
+            });
+  }
+
+  /** Goes on to its end even if the caller hangs up, as an SDK does after a while. */
+  static CompletableFuture<Response> purge(SqsCall call) {
+    Selection wholeQueue = new Selection(call.queue(), "", 0, Long.MAX_VALUE, List.of());
+    return new Sweeps(call.cluster(), Operation.PURGE, wholeQueue, false, Double.POSITIVE_INFINITY)
+        .run("", () -> false)
+        .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
+  }
+
+  static CompletableFuture<Response> delete(SqsCall call) {
+    return purge(call).thenCompose(_ -> apply(call, call.queue(), PolicyChange.DELETE));
+  }
+
+  private static Map<String, String> countsOf(String queue, ControlReply.Stats stats) {
+    long running =
+        stats.dispatchTypes().stream()
+            .filter(type -> type.name().queue().equals(queue))
+            .mapToLong(NodeStats.DispatchType::running)
+            .sum();
+    List<NodeStats.LogType> types =
+        stats.logTypes().stream().filter(type -> type.name().queue().equals(queue)).toList();
+    long delayed = types.stream().mapToLong(NodeStats.LogType::delayed).sum();
+    long waiting =
+        Math.max(
+            0, types.stream().mapToLong(NodeStats.LogType::unfinished).sum() - delayed - running);
+    return Map.of(
+        VISIBLE,
+        Long.toString(waiting),
+        IN_FLIGHT,
+        Long.toString(running),
+        DELAYED,
+        Long.toString(delayed));
+  }
+
+  private static CompletableFuture<QueueSettings> latestSettings(SqsCall call, String queue) {
+    return call.cluster()
+        .admin()
+        .policy(queue, TypeName.ANY)
+        .thenApply(state -> new QueueSettings(state.own()));
+  }
+
+  private static CompletableFuture<Response> apply(
+      SqsCall call, String queue, PolicyChange change) {
+    return call.cluster()
+        .admin()
+        .changePolicy(queue, TypeName.ANY, change)
+        .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
+  }
+
+  private static Response urlReply(SqsCall call, String queue) {
+    return SqsReplies.ok(
+        out -> out.writeStringProperty("QueueUrl", QueueNames.urlOf(queue, call.request())));
+  }
+}

@@ -1,0 +1,59 @@
+package io.tidewater.gateway.sqs;
+
+import io.tidewater.client.Receipt;
+import io.tidewater.gateway.cluster.Batches;
+import io.tidewater.gateway.cluster.Cluster;
+import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.gateway.cluster.Tracing;
+import io.tidewater.gateway.http.HttpError;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.gateway.sqs.SqsReplies.Done;
+import io.tidewater.gateway.sqs.SqsReplies.Failed;
+import io.tidewater.gateway.sqs.SqsReplies.Result;
+import io.tidewater.protocol.NewJob;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** SendMessage, single and batched. */
+final class Sending {
+  private record Message(NewJob job, JsonObject checksums) {}
+
+  private Sending() {}
+
+  static CompletableFuture<List<Result>> send(SqsCall call, List<SqsInput> entries) {
+    String queue = call.queue();
+    Map<String, String> trace = Tracing.headersOf(call.request());
+    return call.settings(queue)
+        .thenCompose(settings ->
+            SqsCall.forEach(
+                entries,
+                entry -> {
+                  NewJob job = Messages.toJob(entry, queue, settings.delaySeconds(), trace);
+                  return new Message(job, Messages.checksumsOf(entry, job));
+                },
+                messages -> enqueue(call.cluster(), messages)));
+  }
+
+  private static CompletableFuture<List<Result>> enqueue(Cluster cluster, List<Message> messages) {
+    return cluster
+        .client()
+        .submitAll(Batches.map(messages, Message::job))
+        .thenApply(answers ->
+            IntStream.range(0, messages.size())
+                .mapToObj(i -> resultOf(messages.get(i), answers.get(i)))
+                .toList());
+  }
+
+  private static Result resultOf(Message message, Receipt answer) {
+    HttpError failure = Failures.of(answer);
+    return failure != null
+        ? new Failed(SqsError.of(failure))
+        : new Done(
+            message
+                .checksums()
+                .and(out ->
+                    out.writeStringProperty("MessageId", Messages.messageIdOf(answer.id()))));
+  }
+}

@@ -1,0 +1,118 @@
+package io.tidewater.gateway.sqs;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.tidewater.gateway.http.PercentCoding;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.access.Tokens;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Checks an AWS Signature Version 4, whose access key ID is a token's name and whose key is its
+ * secret.
+ */
+final class SignatureV4 {
+  private static final Duration SKEW_MAX = Duration.ofMinutes(15);
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssX", Locale.ROOT);
+  private static final Pattern AUTHORIZATION =
+      Pattern.compile(
+          "AWS4-HMAC-SHA256 +Credential=(?<key>[^/,]+)/(?<scope>\\d{8}/[^/,]*/sqs/aws4_request), *"
+              + "SignedHeaders=(?<headers>[^,]+), *Signature=(?<signature>[0-9a-f]{64})");
+
+  /** Without the last, a captured request could be replayed as another action. */
+  private static final List<String> MUST_BE_SIGNED = List.of("host", "x-amz-date", "x-amz-target");
+
+  private SignatureV4() {}
+
+  /** Returns the token that signed the request. */
+  static Token verify(HttpRequest head, ByteBuffer body, Tokens tokens, Instant now) {
+    String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    if (authorization == null) {
+      throw SqsError.of(403, "MissingAuthenticationToken", "the request must be signed");
+    }
+    Matcher parts = AUTHORIZATION.matcher(authorization);
+    List<String> signed =
+        parts.matches() ? List.of(parts.group("headers").split(";", -1)) : List.of();
+    if (!signed.containsAll(MUST_BE_SIGNED)) {
+      throw SqsError.of(
+          400,
+          "IncompleteSignature",
+          "Authorization must be a Signature Version 4 for sqs that covers " + MUST_BE_SIGNED);
+    }
+    Token token = tokens.byName(parts.group("key"));
+    if (token == null) {
+      throw SqsError.of(
+          403, "InvalidClientTokenId", "the access key ID is not the name of a token");
+    }
+    String time = head.headers().get("x-amz-date", "");
+    checkTime(time, parts.group("scope"), now);
+
+    byte[] key = ("AWS4" + token.secret()).getBytes(UTF_8);
+    for (String step : parts.group("scope").split("/", -1)) {
+      key = Digests.hmacSha256(key, step);
+    }
+    String requestHash = Digests.sha256Of(ISO_8859_1.encode(canonicalRequest(head, signed, body)));
+    byte[] expected =
+        Digests.hmacSha256(
+            key, String.join("\n", "AWS4-HMAC-SHA256", time, parts.group("scope"), requestHash));
+    if (!MessageDigest.isEqual(expected, HexFormat.of().parseHex(parts.group("signature")))) {
+      throw SqsError.of(
+          403,
+          "SignatureDoesNotMatch",
+          "the signature is wrong; the secret key must be the token's secret");
+    }
+    return token;
+  }
+
+  private static void checkTime(String time, String scope, Instant now) {
+    Instant signedAt;
+    try {
+      signedAt = TIME.parse(time, Instant::from);
+    } catch (DateTimeParseException e) {
+      throw SqsError.of(400, "IncompleteSignature", "X-Amz-Date must be like 20270105T140000Z");
+    }
+    if (!scope.startsWith(time.substring(0, 8))
+        || Duration.between(signedAt, now).abs().compareTo(SKEW_MAX) > 0) {
+      throw SqsError.of(
+          403,
+          "RequestExpired",
+          "X-Amz-Date must be within " + SKEW_MAX.toMinutes() + " minutes of " + now);
+    }
+  }
+
+  private static String canonicalRequest(HttpRequest head, List<String> signed, ByteBuffer body) {
+    String path = PercentCoding.pathOf(head.uri());
+    if (!path.equals(head.uri())) {
+      throw SqsError.invalid("a signed request must have no query string");
+    }
+    StringBuilder text = new StringBuilder(head.method().name());
+    // The signer encodes the path a second time, which changes only its percent signs.
+    text.append('\n').append(path.replace("%", "%25")).append("\n\n");
+    for (String name : signed) {
+      String values = String.join(",", head.headers().getAll(name));
+      text.append(name)
+          .append(':')
+          .append(values.contains("  ") ? values.replaceAll(" +", " ") : values)
+          .append('\n');
+    }
+    return text.append('\n')
+        .append(String.join(";", signed))
+        .append('\n')
+        .append(Digests.sha256Of(body))
+        .toString();
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidewater.gateway.sqs;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.tidewater.gateway.cluster.Clusters;
+import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.gateway.http.Request;
+import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.http.Route;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.access.Tokens;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One SQS request: authenticates it, and hands it to its action. */
+public final class SqsRoute implements Route {
+  private static final String TARGET_PREFIX = "AmazonSQS.";
+
+  private final String action;
+  private final Clusters clusters;
+
+  private SqsRoute(String action, Clusters clusters) {
+    this.action = action;
+    this.clusters = clusters;
+  }
+
+  /** Null if the request is not for SQS. */
+  public static @Nullable SqsRoute of(HttpRequest head, Clusters clusters) {
+    String target = head.headers().get("x-amz-target");
+    return target != null && target.startsWith(TARGET_PREFIX)
+        ? new SqsRoute(target.substring(TARGET_PREFIX.length()), clusters)
+        : null;
+  }
+
+  @Override
+  public boolean enqueues() {
+    return action.startsWith("SendMessage");
+  }
+
+  @Override
+  public CompletableFuture<Response> answer(Request request) {
+    if (!request.head().method().equals(HttpMethod.POST)) {
+      throw SqsError.of(405, "InvalidAction", "an SQS request must be a POST");
+    }
+    Tokens tokens = clusters.tokens();
+    Token token =
+        tokens.isOpen()
+            ? null
+            : SignatureV4.verify(request.head(), request.body(), tokens, Instant.now());
+    SqsCall call = new SqsCall(request, clusters.of(token), request.json(SqsInput::read));
+    return switch (action) {
+      case "SendMessage" -> call.single(Sending::send);
+      case "SendMessageBatch" -> call.batch(Sending::send);
+      case "ReceiveMessage" -> Receiving.receive(call);
+      case "DeleteMessage" -> call.single(Settling::delete);
+      case "DeleteMessageBatch" -> call.batch(Settling::delete);
+      case "ChangeMessageVisibility" -> call.single(Settling::changeVisibility);
+      case "ChangeMessageVisibilityBatch" -> call.batch(Settling::changeVisibility);
+      case "CreateQueue" -> Queues.create(call);
+      case "GetQueueUrl" -> Queues.url(call);
+      case "ListQueues" -> Queues.list(call);
+      case "GetQueueAttributes" -> Queues.attributes(call);
+      case "SetQueueAttributes" -> Queues.setAttributes(call);
+      case "PurgeQueue" -> Queues.purge(call);
+      case "DeleteQueue" -> Queues.delete(call);
+      default -> throw SqsError.unsupported("the action " + action + " is not supported");
+    };
+  }
+
+  @Override
+  public Response explain(Throwable failure) {
+    return (Failures.causeOf(failure) instanceof SqsError error
+            ? error
+            : SqsError.of(Failures.explain(failure)))
+        .toResponse();
+  }
+}

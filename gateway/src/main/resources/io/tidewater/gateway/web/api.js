@@ -1,0 +1,31 @@
+import { $ } from './dom.js';
+
+let signingIn;
+
+function signIn() {
+  signingIn ??= new Promise((resolve) => {
+    const dialog = $('#sign-in');
+    dialog.onclose = () => {
+      sessionStorage.setItem('token', dialog.querySelector('input').value.trim());
+      dialog.querySelector('form').reset();
+      signingIn = undefined;
+      resolve();
+    };
+    dialog.showModal();
+  });
+  return signingIn;
+}
+
+/** Calls the HTTP API. Throws the server's message, with its `status`. */
+export async function call(method, path, body, signal = AbortSignal.timeout(30_000)) {
+  const token = sessionStorage.getItem('token');
+  const headers = token ? { authorization: `Bearer ${encodeURI(token)}` } : {};
+  const response = await fetch(`v1/${path}`, { method, headers, signal, body: JSON.stringify(body) });
+  if (response.status === 401) {
+    await signIn();
+    return call(method, path, body);
+  }
+  const reply = await response.json();
+  if (!response.ok) throw Object.assign(new Error(reply.error.message), { status: response.status });
+  return reply;
+}

@@ -1,0 +1,66 @@
+import { $, el, pill } from './dom.js';
+import { bytes, plural } from './format.js';
+
+const NODES_SHOWN = 12;
+const SHARDS_SHOWN = 140;
+const TROUBLES_SHOWN = 6;
+const SEVERITY = { bad: 0, warn: 1, good: 2 };
+const worstFirst = (a, b) => SEVERITY[a.tone] - SEVERITY[b.tone] || a.id - b.id;
+
+export function showCluster(stats) {
+  const nodes = [...stats.nodes.map(judgeNode), ...stats.silent_nodes.map((node) => ({ ...node, tone: 'bad', state: 'not answering' }))];
+  const shards = judgeShards(stats);
+  const unwell = (items) => items.filter(({ tone }) => tone !== 'good');
+  const note = (items) => `${items.length - unwell(items).length} of ${items.length} well`;
+
+  $('#nodes').replaceChildren(...nodes.sort(worstFirst).slice(0, NODES_SHOWN).map(nodeItem));
+  $('#nodes-note').textContent = note(nodes);
+  $('#shards').replaceChildren(...shards.sort(worstFirst).slice(0, SHARDS_SHOWN).map(shardItem));
+  $('#shards-note').textContent = note(shards);
+
+  const troubles = [
+    ...unwell(nodes).map((node) => `Node ${node.id} (${node.address}): ${node.state}`),
+    ...(stats.missing_shards.length ? [`The figures below lack ${plural(stats.missing_shards.length, 'shard')} with no leader`] : []),
+    ...[...Map.groupBy(unwell(shards), (shard) => shard.state)].map(
+      ([state, alike]) => `${alike.length > 1 ? plural(alike.length, 'shard') : alike[0].name}: ${state}`),
+  ];
+  if (troubles.length === 0) showHealth(`${plural(nodes.length, 'node')}, all well`, 'good', []);
+  else showHealth(`${plural(unwell(nodes).length, 'node')} and ${plural(unwell(shards).length, 'shard')} unwell`, 'bad', troubles);
+}
+
+export function showHealth(text, tone, troubles) {
+  Object.assign($('#health'), { textContent: text, className: `pill ${tone}` });
+  const more = troubles.length > TROUBLES_SHOWN ? [`and ${troubles.length - TROUBLES_SHOWN} more`] : [];
+  $('#troubles').replaceChildren(...[...troubles.slice(0, TROUBLES_SHOWN), ...more].map((trouble) => el('li', {}, trouble)));
+}
+
+function judgeNode(node) {
+  if (!node.ready) return { ...node, tone: 'warn', state: 'catching up' };
+  if (node.disk_bytes > 0.9 * node.disk_quota_bytes) return { ...node, tone: 'warn', state: 'disk nearly full' };
+  return { ...node, tone: 'good', state: 'ready' };
+}
+
+function judgeShards({ nodes, missing_shards, copies }) {
+  const replicas = Map.groupBy(nodes.flatMap((node) => node.replicas.map((replica) => ({ ...replica, node: node.id }))), ({ shard }) => shard);
+  return [...new Set([...replicas.keys(), ...missing_shards])].map((id) => {
+    const own = replicas.get(id) ?? [];
+    const name = id === 0 ? 'The control group' : `Shard ${id}`;
+    const leader = own.find((replica) => replica.leading);
+    const trouble = own.find((replica) => replica.trouble)?.trouble;
+    if (!leader) return { id, name, tone: 'bad', state: trouble ? `no leader; ${trouble}` : 'no leader' };
+    if (trouble) return { id, name, tone: 'warn', state: trouble };
+    if (own.length < copies) return { id, name, tone: 'warn', state: `${own.length} of ${copies} copies answer` };
+    return { id, name, tone: 'good', state: `led by node ${leader.node}` };
+  });
+}
+
+function nodeItem(node) {
+  const meter = (label, value, max) =>
+    max ? [el('label', {}, label, el('progress', { max, value }), el('span', {}, `${bytes(value)} / ${bytes(max)}`))] : [];
+  return el('li', {},
+    el('p', {}, el('b', {}, `Node ${node.id}`), el('small', { title: node.zone ?? '' }, node.address ?? ''), pill(node.state, node.tone)),
+    ...meter('Disk', node.disk_bytes, node.disk_quota_bytes),
+    ...meter('Dispatch', node.dispatch_bytes, node.dispatch_limit_bytes));
+}
+
+const shardItem = ({ id, name, tone, state }) => el('li', { className: `pill ${tone}`, title: `${name}: ${state}` }, id === 0 ? 'control' : id);

@@ -1,0 +1,43 @@
+import { call } from './api.js';
+import { $, el } from './dom.js';
+
+const PAYLOAD_CHARS_SHOWN = 20_000;
+const dialog = $('#job');
+
+function show(title, fields = [], payload = '') {
+  dialog.querySelector('h2').textContent = title;
+  dialog.querySelector('dl').replaceChildren(...fields.flatMap(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]));
+  dialog.querySelector('pre').textContent = payload.length > PAYLOAD_CHARS_SHOWN ? `${payload.slice(0, PAYLOAD_CHARS_SHOWN)}…` : payload;
+  $('#job-action').hidden = true;
+  dialog.showModal();
+}
+
+function offer(textContent, action) {
+  const onclick = () => action().then((outcome) => outcome && show(outcome), ({ message }) => show(message));
+  Object.assign($('#job-action'), { hidden: false, textContent, onclick });
+}
+
+/** Resolves to a sentence that says what happened. */
+export async function redriveOne({ id, key }) {
+  const { redriven } = await call('POST', 'dead/redrive', { keys: [key] });
+  return redriven ? `Redrove ${id}` : `${id} was not redriven: it is gone, or a live job has its ID`;
+}
+
+export function showJob(job) {
+  const { id, payload, payload_base64, headers = {}, ...rest } = job;
+  const fields = Object.entries(rest).map(([name, value]) =>
+    name.endsWith('_at_ms') ? [name.slice(0, -3).replaceAll('_', ' '), new Date(value).toLocaleString()] : [name, value]);
+  show(id, [...fields, ...Object.entries(headers), ...(payload_base64 ? [['payload', 'shown in Base64']] : [])], payload ?? payload_base64);
+  if (job.state === 'dead') {
+    offer('Redrive', () => redriveOne(job));
+  } else if (job.state !== 'remembered') {
+    offer('Cancel job', async () => confirm(`Cancel ${id}? It will not run.`) && (await call('DELETE', pathOf(id))) && `Cancelled ${id}`);
+  }
+}
+
+const pathOf = (id) => `jobs/${encodeURIComponent(id)}`;
+
+$('#lookup').onsubmit = (event) => {
+  event.preventDefault();
+  call('GET', pathOf(event.target.job.value)).then(showJob, ({ message }) => show(message));
+};

@@ -1,0 +1,34 @@
+import { call } from './api.js';
+import { showCluster, showHealth } from './cluster.js';
+import { noteDeadTotal } from './dead.js';
+import { showSummary } from './summary.js';
+import { Trends } from './trends.js';
+import { showTypes } from './types.js';
+
+const trends = new Trends();
+
+// Redrawing between a press and its release would swallow the click.
+let pressed = false;
+addEventListener('pointerdown', () => (pressed = true));
+for (const end of ['pointerup', 'pointercancel', 'pointermove']) addEventListener(end, (event) => (pressed = event.buttons > 0));
+
+async function refresh() {
+  const started = performance.now();
+  try {
+    const stats = await call('GET', 'stats?types=true&partial=true');
+    trends.add(stats);
+    showSummary(stats, trends.history);
+    showCluster(stats);
+    if (!pressed) showTypes(stats.types);
+    noteDeadTotal(stats.dead);
+    document.body.classList.remove('stale');
+  } catch ({ message }) {
+    showHealth('Not updating', 'bad', [`This node gives no statistics: ${message}`]);
+    document.body.classList.add('stale');
+  }
+  // A cluster that is slow to answer is asked less often.
+  const restMs = Math.min(10_000, Math.max(1500, 5 * (performance.now() - started)));
+  setTimeout(refresh, document.hidden ? 10_000 : restMs);
+}
+
+refresh();

@@ -1,0 +1,492 @@
+openapi: 3.0.3
+info:
+  title: Tidewater
+  version: 0.1.0
+  description: Any node takes any request. A body is JSON of at most 16 MiB, whatever its Content-Type.
+  license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
+security: [{}, {token: []}]
+paths:
+  /v1/jobs:
+    post:
+      operationId: enqueue
+      summary: Enqueue jobs
+      parameters:
+        - {name: traceparent, in: header, description: Copied to each job that has none, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [jobs]
+              properties:
+                jobs: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/NewJob"}}
+      responses:
+        "200": {$ref: "#/components/responses/Enqueued"}
+        "400": {$ref: "#/components/responses/Enqueued"}
+        "403": {$ref: "#/components/responses/Enqueued"}
+        "503": {$ref: "#/components/responses/Enqueued"}
+        "507": {$ref: "#/components/responses/Enqueued"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getJob
+      summary: The unfinished job with this ID, else the latest dead one
+      responses:
+        "200": {$ref: "#/components/responses/StoredJob"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelJob
+      summary: Cancel the unfinished job with this ID
+      responses:
+        "200": {$ref: "#/components/responses/StoredJob"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/leases:
+    post:
+      operationId: lease
+      summary: Lease jobs, as soon as there is one
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                queue: {type: string, default: default}
+                types: {type: array, items: {type: string}, description: All if absent or empty}
+                max: {type: integer, minimum: 1, default: 1}
+                wait_ms: {type: integer, minimum: 0, default: 20000}
+                lease_ms: {type: integer, format: int64, minimum: 1, description: The policy's if absent}
+      responses:
+        "200":
+          description: The jobs; none if the wait ran out
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [jobs]
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/LeasedJob"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/outcomes:
+    post:
+      operationId: report
+      summary: Complete, fail, extend or release leased jobs
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [outcomes]
+              properties:
+                outcomes: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/Outcome"}}
+      responses:
+        "200": {$ref: "#/components/responses/Reported"}
+        "400": {$ref: "#/components/responses/Reported"}
+        "503": {$ref: "#/components/responses/Reported"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/policies:
+    get:
+      operationId: listPolicies
+      summary: Every policy that is set
+      responses:
+        "200":
+          description: In order of name
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [policies]
+                properties:
+                  policies: {type: array, items: {$ref: "#/components/schemas/PolicyInForce"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/policies/{queue}/{type}:
+    parameters:
+      - {name: queue, in: path, required: true, schema: {type: string}}
+      - {name: type, in: path, required: true, description: "`*` is the default for each type of the queue", schema: {type: string}}
+    get:
+      operationId: getPolicy
+      summary: The policy in force
+      responses:
+        "200": {$ref: "#/components/responses/Policy"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: mergePolicy
+      summary: Set the fields that are given, and clear those that are null
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Policy"}
+      responses:
+        "200": {$ref: "#/components/responses/Policy"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deletePolicy
+      summary: Clear every field
+      responses:
+        "200": {$ref: "#/components/responses/Policy"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/dead:
+    get:
+      operationId: listDead
+      summary: A page of dead letters
+      parameters:
+        - {name: queue, in: query, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}}
+        - {name: from_ms, in: query, schema: {type: integer, format: int64}}
+        - {name: to_ms, in: query, schema: {type: integer, format: int64}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The last page has no cursor
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [jobs]
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/StoredJob"}}
+                  cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/dead/redrive:
+    post:
+      operationId: redrive
+      summary: Run dead letters again; the count is `redriven`
+      requestBody: {$ref: "#/components/requestBodies/Bulk"}
+      responses: &bulk
+        "200": {$ref: "#/components/responses/Bulk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/dead/delete:
+    post:
+      operationId: deleteDead
+      summary: Delete dead letters; the count is `deleted`
+      requestBody: {$ref: "#/components/requestBodies/Bulk"}
+      responses: *bulk
+  /v1/purge:
+    post:
+      operationId: purge
+      summary: Cancel unfinished jobs; the count is `purged`
+      requestBody: {$ref: "#/components/requestBodies/Bulk"}
+      responses: *bulk
+  /v1/retry-now:
+    post:
+      operationId: retryNow
+      summary: End the backoff of failed jobs; the count is `retried`
+      requestBody: {$ref: "#/components/requestBodies/Bulk"}
+      responses: *bulk
+  /v1/stats:
+    get:
+      operationId: stats
+      summary: The cluster's statistics
+      parameters:
+        - {name: types, in: query, description: Add each type's figures, schema: {type: boolean, default: false}}
+        - {name: partial, in: query, description: Answer 200 even if a shard is missing from the sums, schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The statistics
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Stats"}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the process is alive
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Whether this node has caught up and is serving
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "503": {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics
+      responses:
+        "200":
+          description: The Prometheus text format
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  requestBodies:
+    Bulk:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            description: Give `queue`, `type`, both, `keys`, or `all`. Purge and delete do not take `type` alone.
+            properties:
+              queue: {type: string}
+              type: {type: string}
+              keys: {type: array, maxItems: 10000, items: {type: string}}
+              all: {type: boolean}
+              from_ms: {type: integer, format: int64, description: "Inclusive; the time of death for dead letters, else of enqueue"}
+              to_ms: {type: integer, format: int64, description: Exclusive}
+              dry_run: {type: boolean, description: Count and change nothing}
+              rate_per_s: {type: number}
+              run_ms: {type: integer, minimum: 1, description: "Reply after about this long, with a cursor if more is left"}
+              cursor: {type: string}
+  responses:
+    Error:
+      description: The request was refused or, with 503, its result is unknown
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error]
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+    Status:
+      description: It is
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              status: {type: string, enum: [alive, ready]}
+    Enqueued:
+      description: A result for each job, in order. If none was saved there is also an error; a malformed request has only that.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+              results:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [id, status]
+                  properties:
+                    id: {type: string, nullable: true}
+                    status: {type: string, enum: [saved, duplicate, quota_exhausted, invalid, unknown]}
+                    queue: {type: string, description: "The existing job's, for a duplicate"}
+                    type: {type: string, description: "The existing job's, for a duplicate"}
+                    message: {type: string}
+    Reported:
+      description: A result for each outcome, in order. If none was decided there is also an error; a malformed request has only that.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+              results:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [status]
+                  properties:
+                    status: {type: string, enum: [ok, stale, invalid, unknown]}
+                    message: {type: string}
+    StoredJob:
+      description: The job
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/StoredJob"}
+    Policy:
+      description: The policy in force
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/PolicyInForce"}
+    Bulk:
+      description: How many jobs this request changed, or would change
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              redriven: {$ref: "#/components/schemas/Long"}
+              deleted: {$ref: "#/components/schemas/Long"}
+              purged: {$ref: "#/components/schemas/Long"}
+              retried: {$ref: "#/components/schemas/Long"}
+              dry_run: {type: boolean}
+              cursor: {type: string, description: Send the same request with this to go on}
+  schemas:
+    Long: &long {type: integer, format: int64}
+    Strings: {type: object, additionalProperties: {type: string}}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
+    NewJob:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        id: {type: string, description: 1 to 256 bytes; generated if absent}
+        queue: {type: string, default: default}
+        type: {type: string}
+        payload: {type: string}
+        payload_base64: {type: string, format: byte}
+        delay_ms: *long
+        due_at_ms: *long
+        headers: {$ref: "#/components/schemas/Strings"}
+    LeasedJob:
+      type: object
+      additionalProperties: false
+      required: [id, key, queue, type, attempt, lease, lease_ms]
+      properties:
+        id: {type: string}
+        key: {type: string}
+        queue: {type: string}
+        type: {type: string}
+        payload: {type: string}
+        payload_base64: {type: string, format: byte}
+        headers: {$ref: "#/components/schemas/Strings"}
+        enqueued_at_ms: *long
+        due_at_ms: *long
+        attempt: {type: integer, minimum: 1}
+        lease: {type: string}
+        lease_ms: *long
+    StoredJob:
+      type: object
+      additionalProperties: false
+      required: [id, key, queue, type, state, attempts]
+      properties:
+        id: {type: string}
+        key: {type: string}
+        queue: {type: string}
+        type: {type: string}
+        payload: {type: string}
+        payload_base64: {type: string, format: byte}
+        headers: {$ref: "#/components/schemas/Strings"}
+        enqueued_at_ms: *long
+        due_at_ms: *long
+        state: {type: string, enum: [waiting, delayed, dispatched, leased, dead, remembered, cancelled]}
+        attempts: {type: integer}
+        error: {type: string, description: The last one}
+        next_attempt_at_ms: *long
+        lease_ends_at_ms: *long
+        died_at_ms: *long
+        forgotten_at_ms: *long
+    Outcome:
+      type: object
+      additionalProperties: false
+      required: [lease, action]
+      properties:
+        lease: {type: string}
+        action: {type: string, enum: [complete, fail, extend, release]}
+        error: {type: string}
+        retry_in_ms: *long
+        permanent: {type: boolean}
+        lease_ms: *long
+    Policy:
+      type: object
+      additionalProperties: false
+      properties:
+        retry_ms: {type: array, nullable: true, maxItems: 1000, items: *long}
+        lease_ms: &optionalLong {type: integer, format: int64, nullable: true}
+        max_run_ms: *optionalLong
+        remember_ms: *optionalLong
+        rate_per_s: {type: number, nullable: true}
+        concurrency: {type: integer, nullable: true}
+        weight: {type: number, nullable: true}
+        paused: {type: boolean, nullable: true}
+        queue_quota_bytes: *optionalLong
+        labels: {type: object, nullable: true, additionalProperties: {type: string}}
+    PolicyInForce:
+      type: object
+      additionalProperties: false
+      required: [queue, type, retry_ms, lease_ms, rate_per_s, concurrency, weight, paused, own]
+      properties:
+        queue: {type: string}
+        type: {type: string}
+        retry_ms: {type: array, items: *long}
+        lease_ms: *long
+        max_run_ms: *long
+        remember_ms: *long
+        rate_per_s: {type: number, nullable: true}
+        concurrency: {type: integer, nullable: true}
+        weight: {type: number}
+        paused: {type: boolean}
+        queue_quota_bytes: *optionalLong
+        own: {$ref: "#/components/schemas/Policy"}
+    Stats:
+      type: object
+      additionalProperties: false
+      required: [unfinished, dead, time_ms, copies, missing_shards, nodes, silent_nodes]
+      properties:
+        unfinished: *long
+        dead: *long
+        time_ms: *long
+        copies: {type: integer}
+        missing_shards: {type: array, items: {type: integer}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        silent_nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        types: {type: array, items: {$ref: "#/components/schemas/Type"}}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: {type: integer}
+        address: {type: string}
+        zone: {type: string}
+        ready: {type: boolean}
+        dispatch_bytes: *long
+        dispatch_limit_bytes: *long
+        disk_bytes: *long
+        disk_quota_bytes: *long
+        replicas:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              shard: {type: integer, description: 0 is the control group}
+              leading: {type: boolean}
+              term: *long
+              unfinished: *long
+              dead: *long
+              trouble: {type: string}
+    Type:
+      type: object
+      additionalProperties: false
+      properties:
+        queue: {type: string}
+        type: {type: string}
+        unfinished: *long
+        waiting: *long
+        delayed: *long
+        running: *long
+        dead: *long
+        bytes: *long
+        oldest_age_ms: *long
+        mean_run_us: *long
+        cause: {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused]}
+        enqueued: *long
+        completed: *long
+        failed: *long
+        removed: *long

@@ -1,0 +1,258 @@
+package io.tidewater.gateway.http;
+
+import static io.tidewater.gateway.http.RawHttp.post;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.tidewater.transport.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+@SuppressWarnings("NullAway.Init") // Each test starts the server with its own patience.
+class HttpServerTest {
+  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int CONNECTIONS = 40;
+
+  /** A request that the test answers when it chooses. */
+  private record Call(Request request, String body, CompletableFuture<Response> reply) {
+    void answer(String text) {
+      reply.complete(text(text));
+    }
+  }
+
+  private final Transport transport = new Transport(2);
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+  private final List<RawHttp> clients = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+  private InetSocketAddress address;
+
+  private void start(Duration patience) throws IOException {
+    server =
+        new HttpServer(
+            new HttpLimits(CONNECTIONS, BUFFER_BYTES, patience, Duration.ofMinutes(1)), threads);
+    address =
+        server.listen(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            transport.group(),
+            null,
+            this::route);
+  }
+
+  private void start() throws IOException {
+    start(Duration.ofSeconds(30));
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    for (RawHttp client : clients) {
+      client.close();
+    }
+    server.close();
+    transport.close();
+    threads.shutdownNow();
+  }
+
+  @Test
+  void pipelinedEnqueuesRunTogetherAndAreAnsweredInOrder() throws Exception {
+    start();
+    RawHttp client =
+        connect().send(post("/enqueue", "a") + post("/enqueue", "b") + post("/held", "c"));
+    Call first = calls.take();
+    Call second = calls.take();
+    second.answer(second.body());
+    assertThat(calls.poll(100, TimeUnit.MILLISECONDS))
+        .as("another kind of request waits its turn")
+        .isNull();
+    first.answer(first.body());
+    calls.take().answer("c");
+    assertThat(List.of(client.reply().body(), client.reply().body(), client.reply().body()))
+        .containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void enqueuesPastTheBudgetWaitWhileOtherRequestsPass() throws Exception {
+    start();
+    int senders = 24;
+    String body = "x".repeat(BUFFER_BYTES);
+    List<Future<RawHttp.Reply>> replies = new ArrayList<>();
+    for (int i = 0; i < senders; i++) {
+      replies.add(threads.submit(() -> connect().send(post("/enqueue", body)).reply()));
+    }
+    for (int i = 0; i < senders; i++) {
+      Call call = calls.take();
+      assertThat(connect().send(post("/echo", "outcome")).reply().body()).isEqualTo("outcome");
+      clients.removeLast().close();
+      assertThat(server.traffic.bufferedBytes()).isLessThan(4L * BUFFER_BYTES);
+      call.answer(Integer.toString(call.body().length()));
+    }
+    for (Future<RawHttp.Reply> reply : replies) {
+      assertThat(reply.get()).isEqualTo(new RawHttp.Reply(200, Integer.toString(BUFFER_BYTES)));
+    }
+  }
+
+  @Test
+  void theLargestBodyPassesThoughItExceedsTheBudget() throws Exception {
+    start();
+    RawHttp client = connect().send(post("/enqueue", "x".repeat(HttpLimits.BODY_BYTES_MAX)));
+    Call call = calls.take();
+    call.answer("ok");
+    assertThat(call.body().length()).isEqualTo(HttpLimits.BODY_BYTES_MAX);
+    assertThat(client.reply().status()).isEqualTo(200);
+  }
+
+  @Test
+  void anOversizedBodyIsRefusedBeforeItIsSent() throws Exception {
+    start();
+    RawHttp client = connect().send("POST /enqueue HTTP/1.1\r\nContent-Length: 16777217\r\n\r\n");
+    assertThat(client.reply().status()).isEqualTo(413);
+    assertThat(client.hasEnded()).isTrue();
+  }
+
+  @Test
+  void aChunkedBodyIsReadUpToTheLimit() throws Exception {
+    start();
+    String head =
+        "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n";
+    RawHttp client = connect().send(head);
+    assertThat(client.reply().status()).isEqualTo(100);
+    assertThat(client.send("2\r\nab\r\n1\r\nc\r\n0\r\n\r\n").reply().body()).isEqualTo("abc");
+    assertThat(client.send(head).reply().status()).isEqualTo(100);
+    client.send(("100000\r\n" + "x".repeat(1 << 20) + "\r\n").repeat(17));
+    assertThat(client.reply().status()).isEqualTo(413);
+    assertThat(server.traffic.otherBodies.usedBytes()).isZero();
+  }
+
+  @Test
+  void malformedHttpIsRefused() throws Exception {
+    start();
+    assertThat(connect().send("nonsense\r\n\r\n").reply().status()).isEqualTo(400);
+    assertThat(connect().send("POST /echo HTTP/1.1\r\nContent-Length: x\r\n\r\n").reply().status())
+        .isEqualTo(400);
+    assertThat(connect().send(post("/" + "a".repeat(9_000), "")).reply().status()).isEqualTo(414);
+    assertThat(
+            connect()
+                .send("GET / HTTP/1.1\r\nA: " + "a".repeat(20_000) + "\r\n\r\n")
+                .reply()
+                .status())
+        .isEqualTo(431);
+  }
+
+  @Test
+  void aRefusalOnSightKeepsTheConnection() throws Exception {
+    start();
+    RawHttp client = connect().send(post("/missing", "ignored") + post("/echo", "next"));
+    assertThat(client.reply().status()).isEqualTo(404);
+    assertThat(client.reply().body()).isEqualTo("next");
+  }
+
+  @Test
+  void slowSendersAreCutOffButNotForTheServersOwnDelay() throws Exception {
+    start(Duration.ofSeconds(1));
+    RawHttp waiting = connect().send(post("/held", ""));
+    Call call = calls.take();
+    RawHttp slowHead = connect().send("POST /echo HT");
+    RawHttp slowBody = connect().send("POST /enqueue HTTP/1.1\r\nContent-Length: 9\r\n\r\nabc");
+    assertThat(slowHead.reply().status()).isEqualTo(408);
+    assertThat(slowBody.reply().status()).isEqualTo(408);
+    assertThat(server.traffic.enqueueBodies.usedBytes()).isZero();
+    call.answer("late");
+    assertThat(waiting.reply().body()).isEqualTo("late");
+  }
+
+  @Test
+  void connectionsPastTheLimitAreRefused() throws Exception {
+    start();
+    for (int i = 0; i < CONNECTIONS; i++) {
+      assertThat(connect().send(post("/echo", "")).reply().status()).isEqualTo(200);
+    }
+    assertThat(connect().reply().body()).contains("too_many_connections");
+  }
+
+  @Test
+  void aCallerThatHangsUpIsNoticedWhileItsRequestWaits() throws Exception {
+    start();
+    RawHttp client = connect().send(post("/held", ""));
+    CountDownLatch abandoned = new CountDownLatch(1);
+    calls.take().request().whenAbandoned(abandoned::countDown);
+    client.close();
+    assertThat(abandoned.await(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void aCallerThatOnlyStopsSendingGetsItsReply() throws Exception {
+    start();
+    RawHttp client = connect().send(post("/enqueue", ""));
+    client.socket.shutdownOutput();
+    calls.take().answer("saved");
+    assertThat(client.reply().body()).isEqualTo("saved");
+    assertThat(client.hasEnded()).isTrue();
+  }
+
+  @Test
+  void aReplyThatIsNeverReadIsUndone() throws Exception {
+    start(Duration.ofSeconds(1));
+    connect().send(post("/held", ""));
+    CountDownLatch undone = new CountDownLatch(1);
+    calls.take().reply().complete(text("x".repeat(48 << 20)).ifUndelivered(undone::countDown));
+    assertThat(undone.await(20, TimeUnit.SECONDS)).isTrue();
+    assertThat(server.traffic.bufferedBytes()).isZero();
+  }
+
+  private RawHttp connect() throws IOException {
+    RawHttp client = new RawHttp(address);
+    clients.add(client);
+    return client;
+  }
+
+  private static Response text(String text) {
+    return Response.of("text/plain", text.getBytes(UTF_8));
+  }
+
+  private Route route(HttpRequest head) {
+    if (head.uri().equals("/missing")) {
+      throw HttpError.notFound("no such path");
+    }
+    return new Route() {
+      @Override
+      public boolean enqueues() {
+        return head.uri().equals("/enqueue");
+      }
+
+      @Override
+      public CompletableFuture<Response> answer(Request request) {
+        Call call =
+            new Call(request, UTF_8.decode(request.body()).toString(), new CompletableFuture<>());
+        if (head.uri().equals("/echo")) {
+          call.answer(call.body());
+        } else {
+          calls.add(call);
+        }
+        return call.reply();
+      }
+
+      @Override
+      public Response explain(Throwable failure) {
+        return ((HttpError) failure).toResponse();
+      }
+    };
+  }
+}
