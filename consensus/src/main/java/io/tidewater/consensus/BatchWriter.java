@@ -1,0 +1,102 @@
+package io.tidewater.consensus;
+
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Puts batches on disk, one at a time, away from the state-machine thread. */
+final class BatchWriter {
+  private static final byte[] PADDING = new byte[BatchHeader.BLOCK_BYTES];
+
+  private final Disk disk;
+  private final DiskFile bootFile;
+  private final int segmentBytes;
+  private final long lineage;
+  private final long life;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private @Nullable SegmentFile lastFile;
+
+  BatchWriter(Disk disk, DiskFile bootFile, int segmentBytes, long lineage, long life) {
+    this.disk = disk;
+    this.bootFile = bootFile;
+    this.segmentBytes = segmentBytes;
+    this.lineage = lineage;
+    this.life = life;
+  }
+
+  /** Returns where the batch ends. It may be tried again only after a {@link DiskFullException}. */
+  long write(Batch batch, Segment segment, long previousEnd, List<SegmentFile> discarded)
+      throws IOException {
+    for (SegmentFile file : discarded) {
+      file.delete();
+      syncFolder();
+    }
+    SegmentFile file = segment.file();
+    int offset = Segment.offsetOf(batch.position);
+    boolean created = offset == 0 && file.size() == 0;
+    SegmentFile before = lastFile;
+    lastFile = null;
+    if (offset == 0) {
+      begin(file, before);
+    }
+    BatchHeader header = encode(batch, segment.salt(), previousEnd);
+    file.write(offset, buffer);
+    file.sync();
+    if (created) {
+      syncFolder();
+    }
+    lastFile = file;
+    new BootProof(lineage, life, header.end()).write(bootFile);
+    return header.end();
+  }
+
+  private void begin(SegmentFile file, @Nullable SegmentFile before) throws IOException {
+    if (before != null) {
+      fillOut(before);
+    }
+    file.open();
+    if (file.size() > 0) {
+      // A torn first batch could otherwise leave the old header over what looks like damage.
+      file.writeZeros(0, BatchHeader.BLOCK_BYTES);
+      file.sync();
+    }
+  }
+
+  /** Only a whole file is reused, since only that is sure to need no more room on the disk. */
+  private void fillOut(SegmentFile file) throws IOException {
+    if (file.size() < segmentBytes) {
+      file.writeZeros(file.size(), segmentBytes);
+      file.sync();
+    }
+  }
+
+  private BatchHeader encode(Batch batch, long salt, long previousEnd) {
+    int bytes = BatchHeader.padded(batch.recordBytes());
+    if (buffer.capacity() < bytes) {
+      int capacity = Integer.highestOneBit(bytes - 1) * 2 + BatchHeader.BLOCK_BYTES;
+      buffer = ByteBuffer.allocateDirect(capacity).alignedSlice(BatchHeader.BLOCK_BYTES);
+    }
+    buffer.clear().position(BatchHeader.BYTES);
+    int digest = 0;
+    for (WalRecord record : batch.records) {
+      digest = BatchHeader.digest(digest, record.writeTo(buffer));
+    }
+    buffer.put(PADDING, 0, bytes - buffer.position()).flip();
+    BatchHeader header =
+        new BatchHeader(batch.position, previousEnd, salt, life, batch.recordBytes(), digest);
+    header.writeTo(buffer);
+    return header;
+  }
+
+  private void syncFolder() throws IOException {
+    try {
+      disk.syncFolder(SegmentFile.FOLDER);
+    } catch (IOException e) {
+      throw new IOException("cannot sync the write-ahead log's folder: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.tidewater.consensus;
+
+import io.tidewater.platform.Component;
+import io.tidewater.platform.Platform;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * A node's replicas of Raft groups, on one write-ahead log. Every group on disk must soon be opened
+ * or removed, since the log cannot reuse the space of entries that no machine has checkpointed.
+ */
+public final class Consensus implements Component {
+  private static final long AGING_MILLIS = 100;
+
+  private final Host host;
+  private final Int2ObjectHashMap<Replica> byGroup = new Int2ObjectHashMap<>();
+
+  /** Replaced and never changed, since a machine may open or remove a group as it is called. */
+  private List<Replica> replicas = List.of();
+
+  private long agedBefore;
+  private long agingAtMillis;
+
+  /** Recovers the write-ahead log, which will never take more than the given size. Blocking. */
+  public Consensus(Platform platform, long walBytesMax) throws IOException {
+    host = new Host(platform, walBytesMax);
+  }
+
+  /** Opens the group's replica on disk, or else an empty one that waits to hear from its peers. */
+  public Group open(int group, Function<Group, Machine> machine) {
+    return start(group, machine);
+  }
+
+  /**
+   * Starts a new group whose only voter is this node. Its log begins after the machine's recovered
+   * checkpoint. If this node already knows the group's voters, it merely opens it.
+   */
+  public Group found(int group, Function<Group, Machine> machine) {
+    Replica replica = start(group, machine);
+    replica.foundIfNew();
+    return replica;
+  }
+
+  /** Forgets the group. A machine that leads is told to stop, and is not called again. */
+  public void remove(int group) {
+    Replica replica = byGroup.remove(group);
+    if (replica != null) {
+      replicas = replicas.stream().filter(other -> other.store.group != group).toList();
+      replica.close();
+    }
+    host.wal.remove(group);
+  }
+
+  /** Those recovered at start-up and those opened since, less those removed. */
+  public Set<Integer> groupsOnDisk() {
+    return new TreeSet<>(host.wal.stores.keySet());
+  }
+
+  public WalReader walReader() {
+    return host.wal.ring;
+  }
+
+  /** What the write-ahead log occupies on disk. */
+  public long walBytes() {
+    return host.wal.ring.diskBytes();
+  }
+
+  /** The largest proposal: 3 MiB with a write-ahead log of 32 MiB or more. */
+  public int entryBytesMax() {
+    return host.wal.entryBytesMax();
+  }
+
+  /** Messages for a group that is not open get no answer. */
+  public void receive(int from, ConsensusMessage message) {
+    for (Signal signal : message.signals()) {
+      Replica replica = byGroup.get(signal.group());
+      if (replica != null && from != host.self) {
+        replica.receive(from, signal);
+      }
+    }
+  }
+
+  /** Passes on every leadership, and for the next half minute takes one only if nobody else can. */
+  public void handOver() {
+    host.startLeaving();
+  }
+
+  /** Whether this node leads a group that has another voter to hand over to. */
+  public boolean leadsAny() {
+    return replicas.stream()
+        .anyMatch(replica -> replica.isLeader() && replica.log.membership().named().size() > 1);
+  }
+
+  /**
+   * Lets this node's replica vote though its peers have not all vouched for it. If its disk did
+   * lose something, committed entries may be lost with it.
+   */
+  public void acceptRisk(int group) {
+    Replica replica = byGroup.get(group);
+    if (replica != null) {
+      replica.returning.acceptRisk();
+    }
+  }
+
+  @Override
+  public void tick() {
+    host.time.tick();
+    host.wal.tick();
+    // All groups beat together, so that their heartbeats to a node share a message.
+    long beat = host.now() / Leadership.HEARTBEAT_MILLIS;
+    for (Replica replica : replicas) {
+      replica.tick(beat);
+    }
+  }
+
+  @Override
+  public void flush() {
+    // The disk and the network get their work first, since applying may take a while.
+    send();
+    boolean called = reclaim();
+    for (Replica replica : replicas) {
+      called |= replica.callMachine();
+    }
+    if (called) {
+      send();
+    }
+  }
+
+  private void send() {
+    for (Replica replica : replicas) {
+      replica.send();
+    }
+    host.wal.flush();
+    host.outbox.flush();
+  }
+
+  private boolean reclaim() {
+    long position = host.wal.ring.agedBefore();
+    if (position == 0 || (position == agedBefore && host.now() < agingAtMillis)) {
+      return false;
+    }
+    agedBefore = position;
+    agingAtMillis = host.now() + AGING_MILLIS;
+    boolean move = host.wal.isWorthMoving();
+    for (Replica replica : replicas) {
+      replica.applier.vacate(position, move);
+    }
+    return true;
+  }
+
+  private Replica start(int group, Function<Group, Machine> machine) {
+    if (byGroup.containsKey(group)) {
+      throw new IllegalStateException("group " + group + " is open already");
+    }
+    Replica replica = new Replica(host, host.wal.stores.computeIfAbsent(group, Store::new));
+    replica.start(machine.apply(replica));
+    byGroup.put(group, replica);
+    replicas = Stream.concat(replicas.stream(), Stream.of(replica)).toList();
+    return replica;
+  }
+}

@@ -1,0 +1,195 @@
+package io.tidewater.consensus;
+
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a leader's entries and heartbeats, and answers them once a flush. */
+final class Following {
+  private static final Logger LOG = LoggerFactory.getLogger(Following.class);
+
+  private final Replica replica;
+  private final Store store;
+  private final EntryLog log;
+
+  /** The leader of the present term, once it has been heard from. */
+  private int leader;
+
+  private long round;
+  private long matched;
+  private long ackedDurable;
+  private long leaderCommit;
+  private long commitAtLastHeartbeat;
+  private boolean ackDue;
+  private boolean refusing;
+  private boolean needsState;
+  private boolean behind = true;
+  private boolean contradicted;
+
+  Following(Replica replica) {
+    this.replica = replica;
+    store = replica.store;
+    log = store.log;
+  }
+
+  void termChanged() {
+    leader = 0;
+    round = 0;
+    contradicted = false;
+    logReplaced();
+  }
+
+  void logReplaced() {
+    matched = 0;
+    ackedDurable = 0;
+    needsState = false;
+  }
+
+  void receive(int from, Signal.Heartbeat heartbeat) {
+    if (!heeds(from, heartbeat.term(), heartbeat.round(), heartbeat.quiet())) {
+      replica.returning.askAgain(from);
+      return;
+    }
+    Position previous = heartbeat.previous();
+    if (previous == null || matches(previous, heartbeat.round())) {
+      ackDue = true;
+    } else if (heartbeat.oldest() && previous.index() > store.commit) {
+      needsState = true;
+      replica.applier.wantCatchUp(from);
+    }
+    learnCommit(heartbeat.commit());
+    behind = store.applied < commitAtLastHeartbeat || needsState;
+    commitAtLastHeartbeat = heartbeat.commit();
+  }
+
+  void receive(int from, Signal.Append append) {
+    if (!heeds(from, append.term(), append.round(), false)
+        || !matches(append.previous(), append.round())) {
+      return;
+    }
+    if (append.entries().isEmpty() || !replica.health().accepting()) {
+      ackDue = true;
+    } else {
+      take(append);
+    }
+    learnCommit(append.commit());
+  }
+
+  /** The leader sends nothing to a replica that has refused, until it hears otherwise. */
+  void tick() {
+    if (refusing) {
+      replica.stir();
+    }
+  }
+
+  void flush() {
+    if (leader == 0 || contradicted || !replica.returning.isSettled()) {
+      return;
+    }
+    long durable = Math.min(matched, store.durable);
+    if (ackDue || durable > ackedDurable || (refusing && replica.health().accepting())) {
+      ackDue = false;
+      ackedDurable = durable;
+      replica.send(
+          leader, new Signal.Ack(store.group, store.term(), round, matched, durable, health()));
+    }
+  }
+
+  String trouble() {
+    if (contradicted) {
+      return "its committed entries contradict those of the leader, node %d, as after an accepted risk; empty its data directory"
+          .formatted(leader);
+    }
+    if (replica.leader() == 0) {
+      return "no leader; it needs a majority of nodes " + log.membership().named();
+    }
+    if (needsState) {
+      return "too far behind for the log; fetching the state of node " + leader;
+    }
+    // A healthy follower under load may be one heartbeat behind, but never by a whole window.
+    boolean lacksEntries = behind && (matched < commitAtLastHeartbeat || !replica.health().ready());
+    return lacksEntries || store.applied == 0
+        ? "catching up with node %d: at entry %d of %d"
+            .formatted(leader, store.applied, leaderCommit)
+        : "";
+  }
+
+  /** Notes who leads, and returns whether this replica may act on what it says. */
+  private boolean heeds(int from, long term, long leaderRound, boolean quiet) {
+    if (term < store.term()) {
+      replica.send(
+          from, new Signal.Reject(store.group, store.term(), 0, log.end(), Health.UNKNOWN));
+      return false;
+    }
+    if (replica.isLeader()) {
+      // Only an accepted risk can give a term two leaders. A new term puts that right.
+      replica.observeTerm(term + 1);
+      return false;
+    }
+    leader = from;
+    round = Math.max(round, leaderRound);
+    replica.election.heardFrom(from, quiet);
+    return replica.returning.isSettled() && !contradicted;
+  }
+
+  private boolean matches(Position previous, long leaderRound) {
+    if (log.contains(previous)) {
+      matched = Math.max(matched, previous.index());
+      needsState = false;
+      return true;
+    }
+    Position hint = hintFor(previous);
+    if (hint != null) {
+      replica.send(
+          leader, new Signal.Reject(store.group, store.term(), leaderRound, hint, health()));
+    }
+    return false;
+  }
+
+  private @Nullable Position hintFor(Position previous) {
+    if (previous.index() < log.base()) {
+      return log.positionAt(Math.max(store.commit, log.base()));
+    }
+    if (previous.index() <= store.commit) {
+      contradict(previous.index());
+      return null;
+    }
+    long index = log.lastNotAfter(new Position(previous.term(), previous.index() - 1));
+    return log.positionAt(Math.max(index, store.commit));
+  }
+
+  private void take(Signal.Append append) {
+    long index = append.previous().index();
+    for (Entry entry : append.entries()) {
+      if (++index <= log.last() && log.termAt(index) != entry.term()) {
+        if (index <= store.commit) {
+          contradict(index);
+          return;
+        }
+        LOG.debug("Group {} drops its uncommitted entries from {}", store.group, index);
+        store.truncateAfter(index - 1);
+      }
+      if (index > log.last()) {
+        replica.append(entry);
+      }
+    }
+    matched = Math.max(matched, index);
+  }
+
+  /** Harmless if the leader is a deposed one, whose successor's checkpoint this replica holds. */
+  private void contradict(long index) {
+    LOG.warn("Node {} contradicts committed entry {} of group {}", leader, index, store.group);
+    contradicted = true;
+  }
+
+  private void learnCommit(long commit) {
+    leaderCommit = Math.max(leaderCommit, commit);
+    store.commit = Math.max(store.commit, Math.min(commit, matched));
+  }
+
+  private Health health() {
+    Health health = replica.health();
+    refusing = !health.accepting();
+    return health;
+  }
+}

@@ -1,0 +1,203 @@
+package io.tidewater.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term as leader: its followers, its commit index, and the check that it has a quorum. */
+final class Leadership {
+  static final long HEARTBEAT_MILLIS = 80;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+  private static final List<Room> ROOMS = List.of(Room.values());
+  private static final long SILENCE_MILLIS = 500;
+  private static final long QUIET_AFTER_MILLIS = 2000;
+  private static final int BEATS_PER_QUIET_BEAT = 4;
+  private static final long QUIET_GRACE_MILLIS = 400;
+
+  /** The marker that opened the term. */
+  final long firstIndex;
+
+  final List<Peer> peers = new ArrayList<>();
+  private final long term;
+  private final Replica replica;
+  private final Host host;
+  private final Store store;
+  private final EntryLog log;
+  private final Reconfiguration reconfiguration;
+  private final Handover handover;
+  private long peersMembershipIndex = -1;
+  private List<Integer> peersAim = List.of();
+  private long rounds;
+  private long lastBeat = -1;
+  private long lastActiveIndex;
+  private long activeMillis;
+  private long graceUntilMillis;
+
+  Leadership(Replica replica) {
+    this.replica = replica;
+    host = replica.host;
+    store = replica.store;
+    log = store.log;
+    term = store.term();
+    reconfiguration = new Reconfiguration(replica, this);
+    handover = new Handover(replica, this);
+    updatePeers();
+    peers.forEach(Peer::assumeUpToDate);
+    firstIndex = replica.append(Entry.Kind.MARKER, Entry.NO_DATA);
+  }
+
+  long nextRound() {
+    return ++rounds;
+  }
+
+  /** How long a follower may say nothing and still count as present. */
+  long silenceLimitMillis() {
+    return SILENCE_MILLIS + (host.now() < graceUntilMillis ? QUIET_GRACE_MILLIS : 0);
+  }
+
+  @Nullable Peer peer(int node) {
+    for (Peer peer : peers) {
+      if (peer.node == node) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  /** False once this term is over for this node, or the peer has been dropped. */
+  boolean isCurrent(Peer peer) {
+    return replica.isLeader() && store.term() == term && peers.contains(peer);
+  }
+
+  boolean isHandingOver() {
+    return handover.isUnderWay();
+  }
+
+  void receive(int from, Signal.Ack ack) {
+    Peer peer = peer(from);
+    if (peer != null) {
+      peer.receive(ack);
+    }
+  }
+
+  void receive(int from, Signal.Reject reject) {
+    Peer peer = peer(from);
+    if (peer != null) {
+      peer.receive(reject);
+    }
+  }
+
+  void polledBy(int node, long nonce) {
+    Peer peer = peer(node);
+    if (peer != null) {
+      peer.polled(nonce);
+    }
+  }
+
+  void tick(long beat) {
+    if (!log.membership().hasQuorum(this::isPresent)) {
+      LOG.warn("Node {} stops leading group {}: its majority is silent", host.self, store.group);
+      peers.forEach(peer -> replica.send(peer.node, new Signal.Resign(store.group, store.term())));
+      replica.stepDown();
+      return;
+    }
+    if (lastActiveIndex != log.last()) {
+      lastActiveIndex = log.last();
+      activeMillis = host.now();
+    }
+    peers.forEach(Peer::tick);
+    if (beat != lastBeat) {
+      beat(beat);
+    }
+    handover.tick();
+    reconfiguration.step();
+  }
+
+  void flush() {
+    long agreed = log.membership().quorumIndex(this::durableAt);
+    if (agreed >= firstIndex && agreed > store.commit) {
+      store.commit = agreed;
+      reconfiguration.step();
+    }
+    updatePeers();
+    long sentToAll = store.applied;
+    for (Peer peer : peers) {
+      peer.flush();
+      sentToAll = Math.min(sentToAll, peer.needsMemoryAfter());
+    }
+    log.forget(sentToAll, 0);
+    log.forget(store.applied, host.windowBytes());
+    handover.proceed();
+  }
+
+  Room majorityRoom() {
+    Room own = replica.health().room();
+    for (Room room : ROOMS) {
+      if (log.membership().hasQuorum(node -> roomAt(node, own).compareTo(room) <= 0)) {
+        return room;
+      }
+    }
+    return Room.OVERRUN;
+  }
+
+  private void beat(long beat) {
+    boolean quiet =
+        host.now() - activeMillis >= QUIET_AFTER_MILLIS
+            && store.commit == log.last()
+            && peers.stream().allMatch(Peer::isAtRest);
+    // Followers hear that the group is quiet before any beat is left out.
+    boolean skip =
+        quiet
+            && host.now() < graceUntilMillis
+            && beat / BEATS_PER_QUIET_BEAT == lastBeat / BEATS_PER_QUIET_BEAT
+            && host.now() - activeMillis >= QUIET_AFTER_MILLIS + SILENCE_MILLIS;
+    lastBeat = beat;
+    if (quiet) {
+      graceUntilMillis = host.now() + QUIET_GRACE_MILLIS;
+    }
+    if (!skip) {
+      peers.forEach(peer -> peer.beat(quiet));
+    }
+  }
+
+  private void updatePeers() {
+    if (peersMembershipIndex == log.membershipIndex() && peersAim.equals(replica.aim())) {
+      return;
+    }
+    peersMembershipIndex = log.membershipIndex();
+    peersAim = replica.aim();
+    Membership membership = log.membership();
+    SortedSet<Integer> nodes = membership.named();
+    nodes.addAll(peersAim);
+    nodes.remove(host.self);
+    if (membership.stage() == Membership.Stage.CLOSING) {
+      // With this entry a leaving node could neither stand nor vote for one that lacks it.
+      nodes.removeIf(node -> membership.from().contains(node) && !membership.isVoter(node));
+    }
+    peers.removeIf(peer -> !nodes.contains(peer.node));
+    for (int node : nodes) {
+      if (peer(node) == null) {
+        peers.add(new Peer(replica, this, node));
+      }
+    }
+  }
+
+  private long durableAt(int node) {
+    Peer peer = peer(node);
+    return node == host.self ? store.durable : peer == null ? 0 : peer.durable();
+  }
+
+  private boolean isPresent(int node) {
+    Peer peer = peer(node);
+    return node == host.self || (peer != null && peer.isPresent());
+  }
+
+  private Room roomAt(int node, Room own) {
+    Peer peer = peer(node);
+    return node == host.self ? own : (peer == null ? Health.UNKNOWN : peer.health()).room();
+  }
+}

@@ -1,0 +1,258 @@
+package io.tidewater.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's view of one follower. It either probes, by heartbeat, for the place where their logs
+ * match, or streams entries from there within a window of bytes.
+ */
+final class Peer {
+  private static final long UNKNOWN_LAG_MILLIS = Long.MAX_VALUE;
+
+  final int node;
+  private final Replica replica;
+  private final Leadership leadership;
+  private final Host host;
+  private final Store store;
+  private final EntryLog log;
+
+  private long round;
+  private long firstValidRound;
+  private boolean probing = true;
+  private boolean heartbeatDue = true;
+  private boolean reading;
+
+  /** The last index sent, or while probing the one being tried. */
+  private long sent;
+
+  private long streamStart;
+  private long received;
+  private long receivedAtLastBeat;
+  private long durable;
+  private long heardMillis;
+  private Health health = Health.UNKNOWN;
+
+  private long pollNonce;
+  private long readmissionIndex;
+  private boolean readmissionDue;
+
+  private long markIndex;
+  private long markMillis;
+  private long lagMillis = UNKNOWN_LAG_MILLIS;
+
+  Peer(Replica replica, Leadership leadership, int node) {
+    this.replica = replica;
+    this.leadership = leadership;
+    this.node = node;
+    host = replica.host;
+    store = replica.store;
+    log = store.log;
+    heardMillis = host.now();
+    forgetProgress();
+  }
+
+  /** Saves a new leader the round trip of a probe. */
+  void assumeUpToDate() {
+    stream();
+  }
+
+  long durable() {
+    return durable;
+  }
+
+  long received() {
+    return received;
+  }
+
+  boolean isPresent() {
+    return host.now() - heardMillis < leadership.silenceLimitMillis();
+  }
+
+  Health health() {
+    return isPresent() ? health : Health.UNKNOWN;
+  }
+
+  /** Whether it is present, and has what the leader had that long ago. */
+  boolean isWithin(long millis) {
+    return isPresent() && !probing && Math.max(lagMillis, host.now() - markMillis) <= millis;
+  }
+
+  boolean isAtRest() {
+    return durable == log.last() || !isPresent();
+  }
+
+  /** Entries after this index are best kept in memory for it. */
+  long needsMemoryAfter() {
+    return isPresent() ? sent : log.last();
+  }
+
+  void receive(Signal.Ack ack) {
+    if (ack.round() < firstValidRound || ack.received() > log.last()) {
+      return;
+    }
+    heard(ack.health());
+    durable = Math.max(durable, ack.durable());
+    if (ack.round() == round) {
+      received = Math.max(received, ack.received());
+      if (received >= sent) {
+        sent = received;
+        if (probing) {
+          stream();
+        }
+      }
+    }
+  }
+
+  void receive(Signal.Reject reject) {
+    if (reject.round() < firstValidRound) {
+      return;
+    }
+    heard(reject.health());
+    long next = Math.max(log.lastNotAfter(reject.hint()), replica.oldestSendable());
+    if (reject.round() == round && !(probing && next == sent)) {
+      probe(next);
+    }
+  }
+
+  /**
+   * Voids all that the follower has acknowledged, and appends an entry whose commit will readmit
+   * it. No candidate that holds a vote which it has forgotten can win once that entry is committed.
+   */
+  void polled(long nonce) {
+    if (readmissionIndex == 0 || nonce != pollNonce) {
+      pollNonce = nonce;
+      forgetProgress();
+      readmissionIndex = replica.append(Entry.Kind.MARKER, Entry.NO_DATA);
+    }
+    readmissionDue = true;
+  }
+
+  void tick() {
+    if (durable >= markIndex) {
+      lagMillis = host.now() - markMillis;
+      markIndex = log.last();
+      markMillis = host.now();
+    }
+  }
+
+  void beat(boolean quiet) {
+    sendHeartbeat(quiet);
+    boolean stalled = !probing && received < sent && received == receivedAtLastBeat;
+    if (stalled && isPresent() && health.accepting() && sent >= log.base()) {
+      // It queues behind the entries, so it is rejected only if they were lost and not just slow.
+      sendEntries(List.of());
+    }
+    receivedAtLastBeat = received;
+  }
+
+  void flush() {
+    if (readmissionDue && store.commit >= readmissionIndex) {
+      readmissionDue = false;
+      Position floor = new Position(store.term(), readmissionIndex);
+      replica.send(node, new Signal.Readmit(store.group, store.term(), pollNonce, floor));
+    }
+    if (sent < replica.oldestSendable()) {
+      probe(replica.oldestSendable());
+    }
+    if (heartbeatDue) {
+      sendHeartbeat(false);
+    }
+    while (!probing && !reading && sent < log.last() && health.accepting() && hasWindow()) {
+      sendNext();
+    }
+  }
+
+  void sendHeartbeat(boolean quiet) {
+    heartbeatDue = false;
+    long oldest = replica.oldestSendable();
+    if (probing) {
+      sent = Math.max(sent, oldest);
+    }
+    replica.send(
+        node,
+        new Signal.Heartbeat(
+            store.group,
+            store.term(),
+            round,
+            placeToCheck(),
+            store.commit,
+            probing && sent == oldest,
+            quiet));
+  }
+
+  /** Never an entry in flight, which the heartbeat could overtake. */
+  private @Nullable Position placeToCheck() {
+    if (probing) {
+      return log.positionAt(sent);
+    }
+    return received > 0 && received >= log.base() ? log.positionAt(received) : null;
+  }
+
+  private boolean hasWindow() {
+    return log.bytesBetween(Math.max(durable, streamStart), sent) < host.windowBytes();
+  }
+
+  private void sendNext() {
+    List<Entry> entries = new ArrayList<>();
+    long bytesMax = Math.min(Outbox.MESSAGE_BYTES, host.windowBytes());
+    for (long index = sent + 1; index <= log.last(); index++) {
+      byte[] data = log.dataAt(index);
+      if (data == null || log.bytesBetween(sent, index - 1) >= bytesMax) {
+        break;
+      }
+      entries.add(new Entry(log.termAt(index), log.kindAt(index), data));
+    }
+    if (!entries.isEmpty()) {
+      sendEntries(entries);
+      return;
+    }
+    reading = true;
+    long after = sent;
+    ReadBack.start(replica, after + 1, bytesMax, read -> sendRead(after, read));
+  }
+
+  private void sendRead(long after, List<Entry> entries) {
+    reading = false;
+    if (!entries.isEmpty() && !probing && sent == after && leadership.isCurrent(this)) {
+      sendEntries(entries);
+    }
+  }
+
+  private void sendEntries(List<Entry> entries) {
+    Signal.Append append =
+        new Signal.Append(
+            store.group, store.term(), round, log.positionAt(sent), store.commit, entries);
+    host.outbox.replicate(node, append, log.bytesBetween(sent, sent + entries.size()));
+    sent += entries.size();
+  }
+
+  private void heard(Health reported) {
+    heardMillis = host.now();
+    health = reported;
+  }
+
+  private void stream() {
+    probing = false;
+    streamStart = sent;
+  }
+
+  private void probe(long index) {
+    round = leadership.nextRound();
+    probing = true;
+    heartbeatDue = true;
+    sent = index;
+    received = 0;
+  }
+
+  private void forgetProgress() {
+    probe(log.last());
+    firstValidRound = round;
+    durable = 0;
+    health = Health.UNKNOWN;
+    markIndex = log.last();
+    markMillis = host.now();
+    lagMillis = UNKNOWN_LAG_MILLIS;
+  }
+}

@@ -1,0 +1,128 @@
+package io.tidewater.consensus;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Rebuilds one group's store from its records. Reused segments and damage leave holes among them,
+ * so the log is a run in which each entry names the term of the one before: by Raft's log-matching
+ * property such a run is part of one leader's log, whatever was missed.
+ */
+final class Replay {
+  private record Slot(
+      long index,
+      long term,
+      long previousTerm,
+      Entry.Kind kind,
+      long position,
+      int length,
+      byte[] data) {
+    boolean follows(Slot other) {
+      return index == other.index + 1 && previousTerm == other.term;
+    }
+  }
+
+  private final List<Slot> slots = new ArrayList<>();
+  private Standing.Saved saved = new Standing.Saved(Standing.NEW, 0);
+  private Position end = Position.START;
+  private long commit;
+  private long lastRecordPosition;
+
+  void accept(WalRecord record, long position, int length) {
+    lastRecordPosition = position;
+    if (record.type() == WalRecord.Type.STATE) {
+      saved = Standing.Saved.CODEC.decode(record.data());
+      end = new Position(record.term(), record.index());
+      commit = record.commit();
+      truncateAfter(record.index());
+      if (!slots.isEmpty() && slots.getLast().index == end.index() && !endsLog(slots.getLast())) {
+        slots.clear();
+      }
+      return;
+    }
+    Slot slot =
+        new Slot(
+            record.index(),
+            record.term(),
+            record.previousTerm(),
+            record.kind(),
+            position,
+            length,
+            record.data());
+    if (record.type() == WalRecord.Type.APPENDED) {
+      truncateAfter(slot.index - 1);
+      slots.add(slot);
+      end = new Position(slot.term, slot.index);
+      commit = Math.max(commit, record.commit());
+      return;
+    }
+    int at = Collections.binarySearch(slots, slot, Comparator.comparingLong(Slot::index));
+    if (at >= 0) {
+      slots.set(at, slot);
+    } else {
+      slots.add(-at - 1, slot);
+    }
+  }
+
+  /**
+   * @param damagedBefore the position after the last damage in the write-ahead log, or 0
+   */
+  Store toStore(int group, long damagedBefore) {
+    boolean damaged = damagedBefore != 0;
+    List<Slot> run = damaged ? firstRunAfterCheckpoint() : lastRun();
+    Store store = new Store(group);
+    EntryLog log = store.log;
+    log.restartAt(
+        run.isEmpty() ? end : new Position(run.getFirst().previousTerm, run.getFirst().index - 1));
+    for (Slot slot : run) {
+      log.append(
+          slot.term, slot.kind, slot.length, slot.kind == Entry.Kind.PROPOSAL ? null : slot.data);
+      log.place(slot.index, slot.position);
+    }
+    store.written = log.last();
+    store.durable = log.last();
+    store.commit = damaged ? 0 : Math.min(commit, log.last());
+    store.checkpointed(Math.min(saved.checkpointed(), log.last()));
+    boolean lost = !log.end().equals(end) || lastRecordPosition < damagedBefore;
+    store.save(lost ? saved.standing().afterLoss() : saved.standing());
+    return store;
+  }
+
+  private void truncateAfter(long index) {
+    while (!slots.isEmpty() && slots.getLast().index > index) {
+      slots.removeLast();
+    }
+  }
+
+  private boolean endsLog(Slot slot) {
+    return slot.index == end.index() && slot.term == end.term();
+  }
+
+  /** Without damage, holes lie only in what the machine has checkpointed. */
+  private List<Slot> lastRun() {
+    return slots.isEmpty() || !endsLog(slots.getLast()) ? List.of() : runAround(slots.size() - 1);
+  }
+
+  private List<Slot> firstRunAfterCheckpoint() {
+    for (int i = 0; i < slots.size(); i++) {
+      if (slots.get(i).index > saved.checkpointed()) {
+        return runAround(i);
+      }
+    }
+    return lastRun();
+  }
+
+  private List<Slot> runAround(int at) {
+    int first = at;
+    while (first > 0 && slots.get(first).follows(slots.get(first - 1))) {
+      first--;
+    }
+    int next = at + 1;
+    while (next < slots.size() && slots.get(next).follows(slots.get(next - 1))) {
+      next++;
+    }
+    return slots.subList(first, next);
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidewater.consensus;
+
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's word to another of its group.
+ *
+ * <p>A leader numbers its attempts to reach a follower in rounds, and replies echo the latest. An
+ * earlier life of the follower cannot have seen a round that began after the present life's poll,
+ * so starting a round is all that it takes to void acknowledgements still in flight.
+ */
+public sealed interface Signal {
+  int group();
+
+  /** The sender's present term. */
+  long term();
+
+  /** With no entries it asks whether those sent before it on the same connection arrived. */
+  @Tag(122)
+  record Append(
+      int group, long term, long round, Position previous, long commit, List<Entry> entries)
+      implements Signal {}
+
+  /**
+   * Says who leads and what is committed, and checks one place of the log.
+   *
+   * @param previous a place that the follower should have, if any is known
+   * @param oldest the leader can send nothing before {@code previous}
+   * @param quiet the group is idle, and the next heartbeat may come later than usual
+   */
+  @Tag(123)
+  record Heartbeat(
+      int group,
+      long term,
+      long round,
+      @Nullable Position previous,
+      long commit,
+      boolean oldest,
+      boolean quiet)
+      implements Signal {}
+
+  /** The log matches the leader's through {@code received}, and on disk through {@code durable}. */
+  @Tag(124)
+  record Ack(int group, long term, long round, long received, long durable, Health health)
+      implements Signal {}
+
+  /** The log does not match where the leader thought. It may at {@code hint}, or before. */
+  @Tag(125)
+  record Reject(int group, long term, long round, Position hint, Health health) implements Signal {}
+
+  /** A {@code trial} is a pre-vote for the next term, and changes nothing. */
+  @Tag(126)
+  record VoteRequest(int group, long term, long nonce, boolean trial, Position last)
+      implements Signal {}
+
+  @Tag(127)
+  record Vote(int group, long term, long nonce, boolean granted) implements Signal {}
+
+  /** The leader asks this follower to stand for election at once. */
+  @Tag(128)
+  record TakeOver(int group, long term) implements Signal {}
+
+  /** The leader has stepped down, so nobody need wait out its silence. */
+  @Tag(129)
+  record Resign(int group, long term) implements Signal {}
+
+  /** The sender may have lost what it acknowledged or voted for. */
+  @Tag(130)
+  record Poll(int group, long term, long nonce) implements Signal {}
+
+  @Tag(131)
+  record Answer(int group, long term, long nonce, Position last, Membership membership)
+      implements Signal {}
+
+  /** The entry at {@code floor} was appended after the poll, and committed without the asker. */
+  @Tag(132)
+  record Readmit(int group, long term, long nonce, Position floor) implements Signal {}
+}

@@ -1,0 +1,30 @@
+package io.tidewater.consensus;
+
+import io.tidewater.protocol.wire.Codec;
+
+/**
+ * What a replica must remember beside its log.
+ *
+ * @param vote whom it voted for in {@code term}, {@link #UNCAST} or {@link #FORFEITED}
+ * @param floor it votes for no candidate whose log ends before this
+ * @param settledIn the {@link BootProof#lineage} in which it last settled, or 0
+ * @param lostEntries its log is known to be shorter than it once was
+ */
+record Standing(long term, int vote, Position floor, long settledIn, boolean lostEntries) {
+  static final int UNCAST = 0;
+  static final int FORFEITED = -1;
+  static final Standing NEW = new Standing(0, UNCAST, Position.START, 0, false);
+
+  /** The body of a state record. The machine's own checkpoint may be later than this one. */
+  record Saved(Standing standing, long checkpointed) {
+    static final Codec<Saved> CODEC = Codec.of(Saved.class);
+  }
+
+  Standing voting(long newTerm, int newVote) {
+    return new Standing(newTerm, newVote, floor, settledIn, lostEntries);
+  }
+
+  Standing afterLoss() {
+    return new Standing(term, vote, floor, 0, true);
+  }
+}

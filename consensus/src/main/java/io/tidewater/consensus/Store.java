@@ -1,0 +1,170 @@
+package io.tidewater.consensus;
+
+/** The part of a replica that goes into the write-ahead log, and how much of it has got there. */
+final class Store {
+  private static final long STALE = -1;
+
+  final int group;
+  final EntryLog log = new EntryLog();
+
+  long commit;
+  long applied;
+  long checkpointed;
+
+  /** The last index that is on disk or in the write under way. */
+  long written;
+
+  long durable;
+
+  /** Uncommitted entries that lie before this position are to be copied forward. */
+  long moveBefore;
+
+  /** Something has happened that the replica should act on at the next flush. */
+  boolean stirred;
+
+  private Standing standing = Standing.NEW;
+  private long version;
+  private long writtenVersion;
+  private long durableVersion;
+  private long oldestPosition = STALE;
+
+  Store(int group) {
+    this.group = group;
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  long term() {
+    return standing.term();
+  }
+
+  void save(Standing changed) {
+    standing = changed;
+    version++;
+  }
+
+  boolean isStandingDurable() {
+    return durableVersion == version;
+  }
+
+  boolean hasUnwrittenStanding() {
+    return writtenVersion != version;
+  }
+
+  boolean hasUnwritten() {
+    return hasUnwrittenStanding() || written < log.last() || moveBefore != 0;
+  }
+
+  WalRecord stateRecord() {
+    return new WalRecord(
+        WalRecord.Type.STATE,
+        Entry.Kind.MARKER,
+        group,
+        written,
+        log.termAt(written),
+        0,
+        Math.min(commit, written),
+        Standing.Saved.CODEC.encode(new Standing.Saved(standing, checkpointed)));
+  }
+
+  WalRecord entryRecord(WalRecord.Type type, long index, byte[] data) {
+    return new WalRecord(
+        type,
+        log.kindAt(index),
+        group,
+        index,
+        log.termAt(index),
+        log.termAt(index - 1),
+        Math.min(commit, index),
+        data);
+  }
+
+  void standingWritten() {
+    writtenVersion = version;
+  }
+
+  void entryWritten(long walPosition) {
+    log.place(++written, walPosition);
+    oldestPosition = Math.min(oldestPosition, walPosition);
+  }
+
+  void writeSucceeded() {
+    durable = written;
+    durableVersion = writtenVersion;
+    stirred = true;
+  }
+
+  void writeFailed() {
+    written = durable;
+    writtenVersion = durableVersion;
+    oldestPosition = STALE;
+  }
+
+  /** An entry applied meanwhile stays where it was, since the machine holds that position. */
+  void entryMoved(long index, long from, long to) {
+    if (index > applied && index <= written && log.walPositionAt(index) == from) {
+      log.place(index, to);
+      oldestPosition = STALE;
+    }
+  }
+
+  void truncateAfter(long index) {
+    log.truncateAfter(index);
+    commit = Math.min(commit, index);
+    written = Math.min(written, index);
+    durable = Math.min(durable, index);
+    oldestPosition = STALE;
+    version++;
+  }
+
+  void checkpointed(long index) {
+    checkpointed = index;
+    oldestPosition = STALE;
+  }
+
+  /** The machine durably holds this place. Later entries are kept if they follow from it. */
+  void startFrom(Checkpoint checkpoint) {
+    long index = checkpoint.index();
+    Position position = new Position(checkpoint.term(), index);
+    if (!log.contains(position)) {
+      log.restartAt(position);
+      commit = index;
+      written = index;
+      durable = index;
+    } else if (durable < index) {
+      log.dropThrough(index);
+      written = Math.max(written, index);
+      durable = index;
+    }
+    if (index > 0) {
+      log.learnMembership(index, Membership.decode(checkpoint.membership()));
+    }
+    commit = Math.max(commit, index);
+    applied = index;
+    checkpointed(index);
+    version++;
+  }
+
+  /** The earliest position in the write-ahead log that is still needed, if any. */
+  long oldestPosition() {
+    if (oldestPosition == STALE) {
+      oldestPosition = Long.MAX_VALUE;
+      for (long index = Math.max(checkpointed, log.base()) + 1; index <= written; index++) {
+        oldestPosition = Math.min(oldestPosition, log.walPositionAt(index));
+      }
+    }
+    return oldestPosition;
+  }
+
+  /** The last entry in a range that lies before a position, or 0. Moves break their order. */
+  long lastLyingBefore(long walPosition, long after, long through) {
+    for (long index = through; index > Math.max(after, log.base()); index--) {
+      if (log.walPositionAt(index) < walPosition) {
+        return index;
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,95 @@
+package io.tidewater.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** One record of the write-ahead log. docs/formats-wal.md describes the bytes. */
+record WalRecord(
+    Type type,
+    Entry.Kind kind,
+    int group,
+    long index,
+    long term,
+    long previousTerm,
+    long commit,
+    byte[] data) {
+  static final int HEADER_BYTES = 48;
+
+  private static final int LENGTH_OFFSET = 4;
+  private static final Type[] TYPES = Type.values();
+  private static final Entry.Kind[] KINDS = Entry.Kind.values();
+
+  /** The order is part of the disk format. */
+  enum Type {
+    /** An entry, which ends its group's log. */
+    APPENDED,
+    /** A copy of an entry, which leaves later ones as they are. */
+    MOVED,
+    /** A {@link Standing.Saved}, and where the group's log ends. */
+    STATE,
+    /** All earlier records of the group are void. */
+    REMOVED
+  }
+
+  static WalRecord removal(int group) {
+    return new WalRecord(Type.REMOVED, Entry.Kind.MARKER, group, 0, 0, 0, 0, Entry.NO_DATA);
+  }
+
+  int bytes() {
+    return HEADER_BYTES + data.length;
+  }
+
+  /** Returns the checksum. */
+  @SuppressWarnings("EnumOrdinal") // Constants are only ever added at the end.
+  int writeTo(ByteBuffer out) {
+    int start = out.position();
+    out.putInt(0).putInt(data.length).put((byte) type.ordinal()).put((byte) kind.ordinal());
+    out.putShort((short) 0).putInt(group).putLong(index).putLong(term).putLong(previousTerm);
+    out.putLong(commit).put(data);
+    int checksum = checksumOfRest(out, start, bytes());
+    out.putInt(start, checksum);
+    return checksum;
+  }
+
+  /** The size of the record at an offset, or 0 if it is cut short or fails its checksum. */
+  static int verifiedBytes(ByteBuffer in, int offset) {
+    int room = in.limit() - offset - HEADER_BYTES;
+    int length = room < 0 ? -1 : in.getInt(offset + LENGTH_OFFSET);
+    if (length < 0 || length > room) {
+      return 0;
+    }
+    int bytes = HEADER_BYTES + length;
+    return in.getInt(offset) == checksumOfRest(in, offset, bytes) ? bytes : 0;
+  }
+
+  /** Reads a verified record, leaving out a proposal's data. Null if it is of no known sort. */
+  static @Nullable WalRecord outline(ByteBuffer in, int offset) {
+    int type = Byte.toUnsignedInt(in.get(offset + 8));
+    int kind = Byte.toUnsignedInt(in.get(offset + 9));
+    if (type >= TYPES.length || kind >= KINDS.length) {
+      return null;
+    }
+    byte[] data = Entry.NO_DATA;
+    if (KINDS[kind] != Entry.Kind.PROPOSAL) {
+      data = new byte[in.getInt(offset + LENGTH_OFFSET)];
+      in.get(offset + HEADER_BYTES, data);
+    }
+    return new WalRecord(
+        TYPES[type],
+        KINDS[kind],
+        in.getInt(offset + 12),
+        in.getLong(offset + 16),
+        in.getLong(offset + 24),
+        in.getLong(offset + 32),
+        in.getLong(offset + 40),
+        data);
+  }
+
+  /** The CRC32C of a structure that starts with the four bytes that hold it. */
+  static int checksumOfRest(ByteBuffer buffer, int offset, int bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(buffer.slice(offset + Integer.BYTES, bytes - Integer.BYTES));
+    return (int) crc.getValue();
+  }
+}
