@@ -1,0 +1,78 @@
+package io.tidewater.log;
+
+import io.tidewater.platform.Background;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * A file of zeros that is given up when the disk is really full, so that the index can record
+ * draining.
+ */
+final class Ballast {
+  private static final String NAME = "ballast";
+  private static final int WRITE_BYTES = 1 << 20;
+
+  private final Platform platform;
+  private final int bytes;
+  private boolean held;
+  private boolean busy;
+
+  Ballast(Platform platform, int bytes) {
+    this.platform = platform;
+    this.bytes = bytes;
+  }
+
+  long heldBytes() {
+    return held ? bytes : 0;
+  }
+
+  /**
+   * Gives the space up just before the file system runs out, and takes it again when there is
+   * plenty.
+   */
+  void adjust(long usableBytes) {
+    if (!busy && (held ? usableBytes < bytes / 2 : usableBytes > 4L * bytes)) {
+      boolean take = !held;
+      busy = true;
+      platform
+          .background()
+          .run(
+              Background.Pool.MAINTENANCE,
+              () -> take ? fill() : drop(),
+              nowHeld -> {
+                held = nowHeld;
+                busy = false;
+              });
+    }
+  }
+
+  /** Picks up the file that an earlier life left. Blocks. */
+  void recover() throws IOException {
+    try (DiskFile file = platform.disk().open(NAME)) {
+      held = file.size() > 0;
+    } catch (DiskFullException e) {
+      held = false;
+    }
+  }
+
+  private boolean fill() throws IOException {
+    byte[] zeros = new byte[Math.min(bytes, WRITE_BYTES)];
+    try (DiskFile file = platform.disk().open(NAME)) {
+      for (int at = 0; at < bytes; at += zeros.length) {
+        file.write(at, ByteBuffer.wrap(zeros, 0, Math.min(zeros.length, bytes - at)));
+      }
+      file.sync();
+      return true;
+    } catch (DiskFullException e) {
+      return drop();
+    }
+  }
+
+  private boolean drop() throws IOException {
+    platform.disk().delete(NAME);
+    return false;
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidewater.log;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What replicas exchange outside the log. Every request may be repeated, and any may go unanswered.
+ */
+public sealed interface LogMessage extends Message {
+  /** The shard that is to receive it. */
+  int shard();
+
+  @Override
+  default Traffic traffic() {
+    return Traffic.BULK;
+  }
+
+  /**
+   * Asks a shard's leader how its jobs stand from a number on.
+   *
+   * @param asker the same shard in catch-up; the child in a split
+   * @param haveBelow the asker has every job below this that it needs
+   * @param sinceIndex the asker has every status up to this log index
+   * @param wantJobs false if the asker has no room, and only wants to hear what has finished
+   * @param firstHash jobs with lower hashes are left out
+   * @param giveAway the child is nearly level, so the parent should stop serving its hashes
+   */
+  @Tag(160)
+  record PageRequest(
+      int shard,
+      int asker,
+      long id,
+      long from,
+      long haveBelow,
+      long sinceIndex,
+      boolean wantJobs,
+      long firstHash,
+      boolean giveAway)
+      implements LogMessage {}
+
+  /**
+   * The jobs numbered from {@code from} and below {@code to}, each as of some moment from {@code
+   * place} to {@code newestIndex}.
+   *
+   * @param present a bitmap of those that exist, counted from {@code from}
+   * @param records those that the asker lacks
+   * @param range the source's hashes at {@code place}
+   * @param ending only with the page that reaches the source's last job
+   */
+  @Tag(161)
+  record Page(
+      int shard,
+      long id,
+      long from,
+      long to,
+      Checkpoint place,
+      long newestIndex,
+      byte[] present,
+      List<byte[]> records,
+      List<JobRef> statuses,
+      Changes.@Nullable Range range,
+      @Nullable Ending ending)
+      implements LogMessage {}
+
+  record Ending(List<Changes.Mark> marks, List<Changes.Holders> holders) {}
+
+  /** Asks any replica for records that are damaged here. */
+  @Tag(162)
+  record Fetch(int shard, long[] sequences) implements LogMessage {}
+
+  @Tag(163)
+  record Fetched(int shard, List<byte[]> records) implements LogMessage {}
+}

@@ -1,0 +1,199 @@
+package io.tidewater.log;
+
+import io.tidewater.consensus.Consensus;
+import io.tidewater.consensus.Group;
+import io.tidewater.log.lead.Policies;
+import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.Storage;
+import io.tidewater.log.store.Usage;
+import io.tidewater.platform.Background;
+import io.tidewater.platform.Component;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** A node's shard replicas. */
+public final class LogTier implements Component {
+  private final Platform platform;
+  private final Consensus consensus;
+  private final Sizes sizes;
+  private final Quota quota;
+  private final Storage storage;
+  private final Replica.Context context;
+  private final Map<Integer, ShardStore> unopened;
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
+
+  /** Shards whose old files are being deleted. A new replica of one writes nothing meanwhile. */
+  private final Map<Integer, Integer> erasing = new HashMap<>();
+
+  private Policies policies = new Policies(new Topology(ClusterMap.NONE));
+
+  /** The part of a quota that goes to the write-ahead log. */
+  public static long walBytesFor(long quotaBytes) {
+    return Sizes.walBytesFor(quotaBytes);
+  }
+
+  /**
+   * Reads the shards on disk. Blocks.
+   *
+   * @param memoryBytes the heap for describing jobs that are not yet spilled
+   */
+  public LogTier(
+      Platform platform,
+      Consensus consensus,
+      long quotaBytes,
+      long memoryBytes,
+      Function<ShardLeader, ShardLeader.Listener> relays)
+      throws IOException {
+    this.platform = platform;
+    this.consensus = consensus;
+    sizes = Sizes.of(quotaBytes, memoryBytes);
+    quota = new Quota(platform, sizes, this::usage);
+    storage = new Storage(platform, consensus.walReader(), sizes.fileBytes(), quota);
+    context = new Replica.Context(platform, sizes, quota, () -> policies, relays);
+    unopened = storage.recover();
+  }
+
+  public Group open(int shard) {
+    return consensus.open(shard, group -> add(shard, group));
+  }
+
+  public Group found(int shard) {
+    return consensus.found(shard, group -> add(shard, group));
+  }
+
+  private Replica add(int shard, Group group) {
+    ShardStore store = unopened.remove(shard);
+    Replica replica =
+        new Replica(shard, group, store != null ? store : new ShardStore(storage, shard), context);
+    replicas.put(shard, replica);
+    return replica;
+  }
+
+  /** Deletes a replica that has left its group for good. */
+  public void remove(int shard) {
+    consensus.remove(shard);
+    unopened.remove(shard);
+    erasing.merge(shard, 1, Integer::sum);
+    Replica replica = replicas.remove(shard);
+    if (replica == null) {
+      erase(shard);
+    } else {
+      replica.stop(() -> erase(shard));
+    }
+  }
+
+  private void erase(int shard) {
+    platform
+        .background()
+        .run(
+            Background.Pool.MAINTENANCE,
+            () -> {
+              storage.erase(shard);
+              return shard;
+            },
+            _ -> erasing.computeIfPresent(shard, (_, count) -> count == 1 ? null : count - 1),
+            failure -> {
+              if (!(failure instanceof DiskFullException)) {
+                throw new UncheckedIOException(failure);
+              }
+              quota.ranOut();
+              erase(shard);
+            });
+  }
+
+  public Set<Integer> shardsOnDisk() {
+    Set<Integer> shards = new TreeSet<>(consensus.groupsOnDisk());
+    shards.remove(0);
+    shards.addAll(unopened.keySet());
+    return shards;
+  }
+
+  /** The children of splits that this node leads and that now serve their ranges. */
+  public List<Integer> finishedSplits() {
+    return policies.topology().map().splits().stream()
+        .map(ClusterMap.Split::child)
+        .filter(child -> replicas.containsKey(child) && replicas.get(child).leadsOpenShard())
+        .toList();
+  }
+
+  public void topologyChanged(Topology topology) {
+    policies = new Policies(topology);
+  }
+
+  public void receive(int from, LogMessage message) {
+    Replica replica = replicas.get(message.shard());
+    if (replica != null) {
+      replica.receive(from, message);
+    }
+  }
+
+  public void receive(Link client, ShardRequest request) {
+    Replica replica = replicas.get(request.shard());
+    if (replica != null) {
+      replica.receive(client, request);
+    } else {
+      client.send(
+          new Refusal.Redirect(request.requestId(), 0, policies.topology().map().version()));
+    }
+  }
+
+  @Override
+  public void tick() {
+    quota.tick();
+    Usage used = usage();
+    boolean memoryIsTight =
+        used.hotMemoryBytes() > sizes.memoryBytes() / 2 || used.looseBytes() > sizes.fileBytes();
+    replicas.forEach((shard, replica) -> {
+      if (memoryIsTight) {
+        replica.spillAll();
+      }
+      if (!erasing.containsKey(shard)) {
+        replica.tick();
+      }
+    });
+  }
+
+  @Override
+  public void flush() {
+    for (Replica replica : replicas.values()) {
+      replica.flush();
+    }
+  }
+
+  public List<NodeStats.Replica> replicas() {
+    return replicas.values().stream().map(Replica::stats).toList();
+  }
+
+  /** One entry for each type of each shard that this node leads. */
+  public List<NodeStats.LogType> typeStats() {
+    return replicas.values().stream().flatMap(replica -> replica.typeStats().stream()).toList();
+  }
+
+  public long diskBytes() {
+    return consensus.walBytes() + quota.diskBytes();
+  }
+
+  private Usage usage() {
+    Usage total = Usage.ZERO;
+    for (Replica replica : replicas.values()) {
+      total = total.plus(replica.usage());
+    }
+    return total;
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidewater.log;
+
+import io.tidewater.consensus.Room;
+import io.tidewater.log.store.Storage;
+import io.tidewater.log.store.Usage;
+import io.tidewater.platform.Background;
+import io.tidewater.platform.Platform;
+import java.io.IOException;
+import java.util.function.Supplier;
+
+/**
+ * A node's disk and memory budget. A hot job counts against the disk at once, for its spill copy.
+ */
+final class Quota implements Storage.Space {
+  private static final long MEASURE_EVERY_MILLIS = 250;
+  private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
+
+  /** About what a cold job takes in the index. */
+  private static final long INDEX_BYTES_PER_JOB = 160;
+
+  private record Measured(long usableBytes, long indexBytes) {}
+
+  private final Platform platform;
+  private final Sizes sizes;
+  private final Supplier<Usage> usage;
+  private final Ballast ballast;
+  private Measured measured;
+  private long measureAtMillis = Long.MIN_VALUE;
+  private Room room = Room.RECLAIMING;
+  private boolean full;
+
+  Quota(Platform platform, Sizes sizes, Supplier<Usage> usage) throws IOException {
+    this.platform = platform;
+    this.sizes = sizes;
+    this.usage = usage;
+    ballast = new Ballast(platform, sizes.ballastBytes());
+    ballast.recover();
+    measured = measure(platform);
+  }
+
+  private static Measured measure(Platform platform) throws IOException {
+    return new Measured(platform.disk().usableBytes(), platform.index().diskBytes());
+  }
+
+  void tick() {
+    if (platform.clock().monotonicMillis() >= measureAtMillis) {
+      measureAtMillis = Long.MAX_VALUE;
+      platform
+          .background()
+          .run(
+              Background.Pool.READ,
+              () -> measure(platform),
+              result -> {
+                measured = result;
+                measureAtMillis = platform.clock().monotonicMillis() + MEASURE_EVERY_MILLIS;
+                ballast.adjust(result.usableBytes());
+              });
+    }
+    update();
+  }
+
+  void update() {
+    Usage used = usage.get();
+    // The index sheds deleted rows at its own pace, which the reserve covers up to a point.
+    long indexBytes =
+        Math.max(
+            used.jobs() * INDEX_BYTES_PER_JOB, measured.indexBytes() - sizes.reserveBytes() / 4);
+    long withinQuota =
+        sizes.quotaBytes()
+            - sizes.reserveBytes()
+            - sizes.walBytes()
+            - used.fileBytes()
+            - indexBytes;
+    long onFileSystem =
+        measured.usableBytes() - Math.min(sizes.reserveBytes() / 2, FILE_SYSTEM_RESERVE_BYTES_MAX);
+    long freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
+    full = freeBytes <= 0;
+    // Copying a whole file to free a sliver of it would stall enqueues for nothing.
+    boolean reclaimable =
+        used.garbageBytes() > Math.max(-freeBytes, used.fileBytes() / 50)
+            && canWrite(sizes.fileBytes(), used.fileBytes());
+    if (used.hotMemoryBytes() > 2 * sizes.memoryBytes() && !full) {
+      room = Room.OVERRUN;
+    } else if (full) {
+      room = reclaimable ? Room.RECLAIMING : Room.EXHAUSTED;
+    } else {
+      room =
+          used.hotMemoryBytes() > sizes.memoryBytes() || used.looseBytes() > 2L * sizes.fileBytes()
+              ? Room.RECLAIMING
+              : Room.AVAILABLE;
+    }
+  }
+
+  Room room() {
+    return room;
+  }
+
+  /** All but the write-ahead log. */
+  long diskBytes() {
+    Usage used = usage.get();
+    return used.fileBytes() + used.writingBytes() + measured.indexBytes() + ballast.heldBytes();
+  }
+
+  @Override
+  public boolean canWrite(long bytes) {
+    Usage used = usage.get();
+    return canWrite(used.writingBytes() + bytes, used.fileBytes());
+  }
+
+  private boolean canWrite(long bytes, long fileBytes) {
+    return bytes + sizes.ballastBytes() <= measured.usableBytes()
+        && bytes + fileBytes + measured.indexBytes() + sizes.walBytes() + 2L * sizes.ballastBytes()
+            <= sizes.quotaBytes();
+  }
+
+  @Override
+  public boolean isFull() {
+    return full;
+  }
+
+  @Override
+  public boolean needsCompaction() {
+    return full && room == Room.RECLAIMING;
+  }
+
+  @Override
+  public void ranOut() {
+    measured = new Measured(0, measured.indexBytes());
+    ballast.adjust(0);
+  }
+}

@@ -1,0 +1,222 @@
+package io.tidewater.log;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.Group;
+import io.tidewater.consensus.Machine;
+import io.tidewater.consensus.Room;
+import io.tidewater.log.copy.CatchUp;
+import io.tidewater.log.copy.PageSource;
+import io.tidewater.log.copy.Repair;
+import io.tidewater.log.copy.SplitImport;
+import io.tidewater.log.lead.Policies;
+import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.Checkpointer;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.Usage;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One shard on one node: the state machine that its Raft group drives. */
+final class Replica implements Machine {
+  private static final long OUT_OF_SPACE_PATIENCE_MILLIS = 1_000;
+
+  /** What a node's replicas share. */
+  record Context(
+      Platform platform,
+      Sizes sizes,
+      Quota quota,
+      Supplier<Policies> policies,
+      Function<ShardLeader, ShardLeader.Listener> relays) {}
+
+  private final int shard;
+  private final Group group;
+  private final ShardStore store;
+  private final Context context;
+  private final Platform platform;
+  private final Checkpointer checkpointer;
+  private final CatchUp catchUp;
+  private final Repair repair;
+  private @Nullable ShardLeader leader;
+  private @Nullable SplitImport splitImport;
+  private long appliedAtMillis;
+
+  Replica(int shard, Group group, ShardStore store, Context context) {
+    this.shard = shard;
+    this.group = group;
+    this.store = store;
+    this.context = context;
+    platform = context.platform();
+    checkpointer = new Checkpointer(store, group);
+    catchUp = new CatchUp(shard, store, group, checkpointer, platform, context.quota()::room);
+    repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
+  }
+
+  @Override
+  public Checkpoint recovered() {
+    return store.checkpoint();
+  }
+
+  @Override
+  public void apply(long index, byte[] data, long walPosition) {
+    catchUp.abandon();
+    appliedAtMillis = platform.clock().monotonicMillis();
+    store.apply(index, data, walPosition);
+    if (leader != null) {
+      leader.attachIfOpen(context.relays());
+      leader.applied(index);
+    }
+    context.quota().update();
+  }
+
+  @Override
+  public void startedLeading(long term) {
+    catchUp.abandon();
+    leader =
+        new ShardLeader(
+            shard, group, store, platform, context.policies(), context.sizes().entryBytes());
+    leader.attachIfOpen(context.relays());
+  }
+
+  @Override
+  public void stoppedLeading() {
+    if (leader != null) {
+      leader.stop();
+    }
+    leader = null;
+    splitImport = null;
+  }
+
+  @Override
+  public void checkpointWanted(long index) {
+    checkpointer.spillThrough(index);
+  }
+
+  @Override
+  public void catchUpFrom(int leaderNode) {
+    catchUp.from(leaderNode);
+  }
+
+  @Override
+  public Room room() {
+    return context.quota().room();
+  }
+
+  void receive(Link client, ShardRequest request) {
+    if (leader != null) {
+      leader.receive(client, request);
+    } else {
+      client.send(
+          new Refusal.Redirect(request.requestId(), group.leader(), topology().map().version()));
+    }
+  }
+
+  void receive(int from, LogMessage message) {
+    switch (message) {
+      case LogMessage.PageRequest request -> serve(from, request);
+      case LogMessage.Page page -> {
+        catchUp.receive(page);
+        if (splitImport != null) {
+          splitImport.receive(from, page);
+        }
+        context.quota().update();
+      }
+      case LogMessage.Fetch fetch -> repair.serve(from, fetch);
+      case LogMessage.Fetched fetched -> repair.receive(fetched);
+    }
+  }
+
+  private void serve(int from, LogMessage.PageRequest request) {
+    if (leader == null) {
+      return;
+    }
+    if (request.giveAway() && leader.isOpen()) {
+      leader.hashRange().giveAway(request.firstHash());
+    }
+    // A split's page becomes one log entry of the child.
+    int pageBytes =
+        request.asker() == shard ? context.sizes().pageBytes() : 2 * context.sizes().entryBytes();
+    new PageSource(store, group)
+        .serve(request, pageBytes, page -> platform.network().send(from, page));
+  }
+
+  void tick() {
+    checkpointer.tick();
+    repair.tick();
+    if (leader != null) {
+      leader.tick();
+      importIfChild(leader);
+    } else if (checkpointer.isOutOfSpace()
+        && group.leader() != 0
+        && platform.clock().monotonicMillis() - appliedAtMillis > OUT_OF_SPACE_PATIENCE_MILLIS) {
+      // A log that cannot be spilled takes no more entries, not even those that would free it.
+      catchUp.from(group.leader());
+    }
+    catchUp.tick();
+  }
+
+  private void importIfChild(ShardLeader child) {
+    for (ClusterMap.Split split : topology().map().splits()) {
+      ClusterMap.Shard parent =
+          split.child() == shard && !child.isOpen() ? topology().shard(split.parent()) : null;
+      if (parent != null) {
+        splitImport = splitImport != null ? splitImport : new SplitImport(child, split, platform);
+        splitImport.tick(parent.replicas());
+      }
+    }
+  }
+
+  void flush() {
+    if (leader != null) {
+      leader.flush();
+    }
+  }
+
+  void spillAll() {
+    checkpointer.spillAll();
+  }
+
+  void stop(Runnable whenIdle) {
+    stoppedLeading();
+    checkpointer.stop(whenIdle);
+  }
+
+  boolean leadsOpenShard() {
+    return leader != null && leader.isOpen();
+  }
+
+  Usage usage() {
+    return store.usage();
+  }
+
+  NodeStats.Replica stats() {
+    String trouble = group.trouble();
+    if (trouble.isEmpty() && repair.damagedJobs() > 0) {
+      trouble = repair.damagedJobs() + " jobs are damaged on this disk, and wait for a peer's copy";
+    }
+    return new NodeStats.Replica(
+        shard,
+        leadsOpenShard(),
+        group.leader(),
+        group.term(),
+        store.unfinishedCount(),
+        store.deadCount(),
+        trouble);
+  }
+
+  List<NodeStats.LogType> typeStats() {
+    return leader != null && leader.isOpen() ? leader.typeStats() : List.of();
+  }
+
+  private Topology topology() {
+    return context.policies().get().topology();
+  }
+}

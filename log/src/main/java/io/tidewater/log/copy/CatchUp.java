@@ -1,0 +1,126 @@
+package io.tidewater.log.copy;
+
+import io.tidewater.consensus.Group;
+import io.tidewater.consensus.Room;
+import io.tidewater.log.LogMessage;
+import io.tidewater.log.LogMessage.Page;
+import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.Checkpointer;
+import io.tidewater.log.store.EntryBuilder;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.platform.Platform;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Levels a replica that the leader's log no longer reaches, by fetching only what it missed.
+ * Consensus sees a replica that is merely behind until the whole state is on its disk. Stopping
+ * halfway is harmless, because entries are blind writes.
+ */
+public final class CatchUp {
+  private static final long GIVE_UP_MILLIS = 3_000;
+  private static final long FULL_REST_MILLIS = 500;
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
+  private final int shard;
+  private final ShardStore store;
+  private final Group group;
+  private final Checkpointer checkpointer;
+  private final Platform platform;
+  private final Supplier<Room> room;
+  private @Nullable Pass pass;
+  private int source;
+  private boolean hasAllJobs;
+  private long wantedUntilMillis;
+  private long restUntilMillis = Long.MIN_VALUE;
+
+  public CatchUp(
+      int shard,
+      ShardStore store,
+      Group group,
+      Checkpointer checkpointer,
+      Platform platform,
+      Supplier<Room> room) {
+    this.shard = shard;
+    this.store = store;
+    this.group = group;
+    this.checkpointer = checkpointer;
+    this.platform = platform;
+    this.room = room;
+  }
+
+  /** Must be repeated for as long as it is wanted. */
+  public void from(int leader) {
+    long now = platform.clock().monotonicMillis();
+    source = leader;
+    wantedUntilMillis = now + GIVE_UP_MILLIS;
+    boolean installing = checkpointer.isInstalling() && !checkpointer.isOutOfSpace();
+    if (pass == null && !installing && now >= restUntilMillis) {
+      LOG.debug("shard {} is catching up from node {}", shard, leader);
+      checkpointer.install(null);
+      pass = new Pass(store, platform, group.applied().index());
+      hasAllJobs = true;
+    }
+  }
+
+  /** The log has moved on, and its entries may be older than what a pass has fetched. */
+  public void abandon() {
+    pass = null;
+    checkpointer.install(null);
+  }
+
+  public void tick() {
+    if (pass != null && platform.clock().monotonicMillis() > wantedUntilMillis) {
+      pass = null;
+    }
+    if (pass != null) {
+      Room now = room.get();
+      hasAllJobs &= now != Room.EXHAUSTED && !checkpointer.isOutOfSpace();
+      if (now == Room.AVAILABLE || !hasAllJobs) {
+        pass.ask(source, shard, shard, hasAllJobs, 0, false);
+      }
+    }
+  }
+
+  public void receive(Page page) {
+    Pass current = pass;
+    if (current == null
+        || !current.awaits(page)
+        || page.place().index() <= group.applied().index()) {
+      return;
+    }
+    LogMessage.Ending ending = page.ending();
+    EntryBuilder entry = new EntryBuilder();
+    page.records().forEach(entry::addRecord);
+    Changes changes =
+        new Changes(
+            page.statuses(),
+            current.advance(page),
+            ending == null ? List.of() : ending.marks(),
+            ending == null ? List.of() : replacing(ending.holders()),
+            ending == null || !hasAllJobs ? null : page.range(),
+            page.to());
+    store.applyFromPeer(entry.finish(changes), group.applied().index() + 1, page.newestIndex());
+    if (ending == null) {
+      tick();
+    } else if (hasAllJobs) {
+      LOG.debug("shard {} has fetched all that it missed", shard);
+      checkpointer.install(current.place());
+      pass = null;
+    } else {
+      restUntilMillis = platform.clock().monotonicMillis() + FULL_REST_MILLIS;
+      pass = null;
+    }
+  }
+
+  private List<Changes.Holders> replacing(List<Changes.Holders> holders) {
+    return Stream.concat(
+            store.holders().stream().map(old -> new Changes.Holders(old.queue(), List.of())),
+            holders.stream())
+        .toList();
+  }
+}

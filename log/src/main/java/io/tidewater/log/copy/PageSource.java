@@ -1,0 +1,136 @@
+package io.tidewater.log.copy;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.Group;
+import io.tidewater.log.LogMessage;
+import io.tidewater.log.LogMessage.Page;
+import io.tidewater.log.LogMessage.PageRequest;
+import io.tidewater.log.store.Bitmaps;
+import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreReads;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a {@link PageRequest} from a store that keeps changing meanwhile. */
+public final class PageSource {
+  private static final int JOBS_PER_PAGE = 4_096;
+
+  private final ShardStore store;
+  private final Group group;
+  private final StoreReads reads;
+  private final Sequences sequences;
+
+  public PageSource(ShardStore store, Group group) {
+    this.group = group;
+    this.store = store;
+    reads = new StoreReads(store);
+    sequences = new Sequences(store);
+  }
+
+  public void serve(PageRequest request, int pageBytes, Consumer<Page> reply) {
+    long from = request.from();
+    long end =
+        request.wantJobs()
+            ? store.nextSequence()
+            : Math.min(store.nextSequence(), request.haveBelow());
+    long to = Math.max(from, Math.min(end, sequences.endOfStretch(from)));
+    long[] changed =
+        sequences.changedSince(
+            request.sinceIndex(), from, Math.min(to, request.haveBelow()), JOBS_PER_PAGE);
+    to = endAfter(changed, to);
+    long[] lacking =
+        sequences.list(Sequences.Kind.ALL, Math.max(from, request.haveBelow()), to, JOBS_PER_PAGE);
+    Draft draft = new Draft(request, group.applied(), store.range(), end, endAfter(lacking, to));
+    long[] wanted = LongStream.concat(Arrays.stream(changed), Arrays.stream(lacking)).toArray();
+    reads.find(
+        wanted,
+        found -> {
+          List<JobRef> jobs = draft.fit(wanted, found, pageBytes);
+          reads.loadRecords(
+              jobs.stream().filter(job -> job.sequence() >= request.haveBelow()).toList(),
+              records -> reply.accept(draft.finish(jobs, records)));
+        });
+  }
+
+  private static long endAfter(long[] listed, long to) {
+    return listed.length == JOBS_PER_PAGE ? listed[JOBS_PER_PAGE - 1] + 1 : to;
+  }
+
+  /** A page whose end moves down as its size, and any damage, become known. */
+  private final class Draft {
+    private final PageRequest request;
+    private final Checkpoint place;
+    private final Changes.@Nullable Range range;
+    private final long end;
+    private long to;
+
+    Draft(PageRequest request, Checkpoint place, Changes.@Nullable Range range, long end, long to) {
+      this.request = request;
+      this.place = place;
+      this.range = range;
+      this.end = end;
+      this.to = to;
+    }
+
+    List<JobRef> fit(long[] wanted, Map<Long, JobRef> found, int pageBytes) {
+      List<JobRef> jobs = new ArrayList<>();
+      long bytes = 0;
+      for (long sequence : wanted) {
+        JobRef job = found.get(sequence);
+        if (bytes >= pageBytes) {
+          to = sequence;
+          break;
+        }
+        if (job != null && job.hash() >= request.firstHash()) {
+          jobs.add(job);
+          bytes +=
+              (sequence >= request.haveBelow() ? job.length() : 0)
+                  + 64L
+                  + job.statusOrInitial().error().length();
+        }
+      }
+      return jobs;
+    }
+
+    Page finish(List<JobRef> jobs, Map<Long, byte[]> loaded) {
+      List<byte[]> records = new ArrayList<>();
+      List<JobRef> statuses = new ArrayList<>();
+      for (JobRef job : jobs) {
+        if (job.sequence() >= request.haveBelow()) {
+          byte[] record = loaded.get(job.sequence());
+          if (record == null) {
+            to = job.sequence();
+            break;
+          }
+          records.add(record);
+        }
+        if (job.status() != null) {
+          statuses.add(job);
+        }
+      }
+      byte[] present = Bitmaps.toBytes(sequences.bitmap(request.from(), to));
+      LogMessage.Ending ending =
+          to >= end ? new LogMessage.Ending(store.marks().all(), store.holders()) : null;
+      return new Page(
+          request.asker(),
+          request.id(),
+          request.from(),
+          to,
+          place,
+          group.applied().index(),
+          present,
+          records,
+          statuses,
+          range,
+          ending);
+    }
+  }
+}

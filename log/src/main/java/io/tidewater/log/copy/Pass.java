@@ -1,0 +1,81 @@
+package io.tidewater.log.copy;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.log.LogMessage;
+import io.tidewater.log.LogMessage.Page;
+import io.tidewater.log.store.Bitmaps;
+import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.platform.Platform;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * One walk over a source's jobs, a page at a time. Afterwards the store has every job as of {@link
+ * #place} or later, for the cost of what changed since the last such place.
+ */
+final class Pass {
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final ShardStore store;
+  private final Platform platform;
+  private final long sinceIndex;
+  private long from;
+  private long requestId;
+  private int askedNode;
+  private long retryAtMillis = Long.MIN_VALUE;
+  private @Nullable Checkpoint place;
+
+  Pass(ShardStore store, Platform platform, long sinceIndex) {
+    this.store = store;
+    this.platform = platform;
+    this.sinceIndex = sinceIndex;
+  }
+
+  /** Asks for the next page, unless this node was asked just now. */
+  void ask(int node, int source, int asker, boolean wantJobs, long firstHash, boolean giveAway) {
+    long now = platform.clock().monotonicMillis();
+    if (now >= retryAtMillis || (requestId != 0 && node != askedNode)) {
+      // A slow answer to the last try still counts.
+      requestId = requestId != 0 ? requestId : platform.random().nextLong() | 1;
+      askedNode = node;
+      retryAtMillis = now + RETRY_MILLIS;
+      platform
+          .network()
+          .send(
+              node,
+              new LogMessage.PageRequest(
+                  source,
+                  asker,
+                  requestId,
+                  from,
+                  store.nextSequence(),
+                  sinceIndex,
+                  wantJobs,
+                  firstHash,
+                  giveAway));
+    }
+  }
+
+  boolean awaits(Page page) {
+    return page.id() == requestId;
+  }
+
+  /** Moves past the page, and returns the jobs here that the source no longer has. */
+  long[] advance(Page page) {
+    requestId = 0;
+    if (page.to() > from || page.ending() != null) {
+      retryAtMillis = Long.MIN_VALUE;
+    }
+    from = page.to();
+    place = place == null || page.place().index() < place.index() ? page.place() : place;
+    RoaringBitmap gone = new Sequences(store).bitmap(page.from(), page.to());
+    gone.andNot(Bitmaps.fromBytes(page.present()));
+    return gone.stream().mapToLong(bit -> page.from() + bit).toArray();
+  }
+
+  Checkpoint place() {
+    return Objects.requireNonNull(place);
+  }
+}

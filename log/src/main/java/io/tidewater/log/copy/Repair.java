@@ -1,0 +1,109 @@
+package io.tidewater.log.copy;
+
+import io.tidewater.consensus.Group;
+import io.tidewater.log.LogMessage;
+import io.tidewater.log.store.Damage;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreReads;
+import io.tidewater.platform.Platform;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Mends a replica's damaged records from its peers, and looks for more at a throttled rate. */
+public final class Repair {
+  private static final long ASK_EVERY_MILLIS = 100;
+  private static final int JOBS_PER_FETCH = 512;
+  private static final long SCRUB_BYTES_PER_MILLI = 2_000;
+  private static final long SCRUB_REST_MILLIS = 3_000;
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+  private final int shard;
+  private final Group group;
+  private final Platform platform;
+  private final Damage damage;
+  private final StoreReads reads;
+  private final int replyBytes;
+  private long askAtMillis;
+  private long scrubAtMillis;
+  private boolean warned;
+
+  public Repair(int shard, ShardStore store, Group group, Platform platform, int replyBytes) {
+    this.shard = shard;
+    this.group = group;
+    this.platform = platform;
+    this.replyBytes = replyBytes;
+    damage = new Damage(store);
+    reads = new StoreReads(store);
+    askAtMillis = platform.clock().monotonicMillis();
+    scrubAtMillis = askAtMillis + SCRUB_REST_MILLIS;
+  }
+
+  public int damagedJobs() {
+    return damage.count();
+  }
+
+  public void tick() {
+    long now = platform.clock().monotonicMillis();
+    if (now >= scrubAtMillis) {
+      scrubAtMillis = Long.MAX_VALUE;
+      damage.scrubNextFile(bytes ->
+          scrubAtMillis =
+              platform.clock().monotonicMillis()
+                  + (bytes == 0
+                      ? SCRUB_REST_MILLIS
+                      : bytes / SCRUB_BYTES_PER_MILLI + ASK_EVERY_MILLIS));
+    }
+    if (damage.count() > 0 && now >= askAtMillis) {
+      askAtMillis = now + ASK_EVERY_MILLIS;
+      ask(damage.wanted(JOBS_PER_FETCH));
+    }
+    warned &= damage.count() > 0;
+  }
+
+  private void ask(long[] wanted) {
+    if (wanted.length == 0) {
+      return;
+    }
+    if (!warned) {
+      LOG.warn(
+          "shard {} has {} damaged jobs on this disk, and is fetching them from its peers",
+          shard,
+          damage.count());
+      warned = true;
+    }
+    for (int peer : group.voters()) {
+      if (peer != platform.self()) {
+        platform.network().send(peer, new LogMessage.Fetch(shard, wanted));
+      }
+    }
+  }
+
+  public void serve(int asker, LogMessage.Fetch request) {
+    reads.find(
+        request.sequences(),
+        found -> {
+          // A different start each time keeps jobs that are damaged here too from blocking the
+          // rest.
+          List<JobRef> jobs = new ArrayList<>(found.values());
+          Collections.shuffle(jobs, platform.random());
+          int count = 0;
+          for (long bytes = 0; count < jobs.size() && bytes < replyBytes; count++) {
+            bytes += jobs.get(count).length();
+          }
+          reads.loadRecords(
+              jobs.subList(0, count),
+              records ->
+                  platform
+                      .network()
+                      .send(asker, new LogMessage.Fetched(shard, List.copyOf(records.values()))));
+        });
+  }
+
+  public void receive(LogMessage.Fetched reply) {
+    reply.records().forEach(damage::mend);
+  }
+}

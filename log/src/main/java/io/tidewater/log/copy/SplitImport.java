@@ -1,0 +1,101 @@
+package io.tidewater.log.copy;
+
+import io.tidewater.log.LogMessage;
+import io.tidewater.log.LogMessage.Page;
+import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.Changes;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills the child of a split from its parent, through the child's own log. Passes repeat, each
+ * shorter than the last, until one finds that the parent had already stopped serving the range.
+ */
+public final class SplitImport {
+  private static final long SHORT_PASS_MILLIS = 300;
+  private static final int PASSES_BEFORE_GIVING_AWAY_MAX = 20;
+  private static final Logger LOG = LoggerFactory.getLogger(SplitImport.class);
+
+  private final ShardLeader child;
+  private final ClusterMap.Split split;
+  private final Platform platform;
+  private Pass pass;
+  private long passStartMillis;
+  private int passes;
+  private boolean giveAway;
+  private boolean parentHasStopped = true;
+  private boolean committing;
+  private int parentLeader;
+  private long heardAtMillis;
+
+  public SplitImport(ShardLeader child, ClusterMap.Split split, Platform platform) {
+    this.child = child;
+    this.split = split;
+    this.platform = platform;
+    pass = new Pass(child.store(), platform, 0);
+    passStartMillis = platform.clock().monotonicMillis();
+    heardAtMillis = passStartMillis;
+  }
+
+  public void tick(List<Integer> parentReplicas) {
+    long now = platform.clock().monotonicMillis();
+    if (committing || !child.canImport()) {
+      heardAtMillis = now;
+      return;
+    }
+    if (parentLeader == 0 || now - heardAtMillis > SHORT_PASS_MILLIS) {
+      // Only the leader answers, so try each in turn.
+      parentLeader =
+          parentReplicas.get((parentReplicas.indexOf(parentLeader) + 1) % parentReplicas.size());
+      heardAtMillis = now;
+    }
+    ask();
+  }
+
+  private void ask() {
+    if (child.canImport()) {
+      pass.ask(parentLeader, split.parent(), split.child(), true, split.firstHash(), giveAway);
+    }
+  }
+
+  public void receive(int from, Page page) {
+    if (!pass.awaits(page)) {
+      return;
+    }
+    parentLeader = from;
+    parentHasStopped &= page.range() != null && page.range().lastHash() < split.firstHash();
+    LogMessage.Ending ending = page.ending();
+    boolean opens = ending != null && parentHasStopped;
+    Changes changes =
+        new Changes(
+            page.statuses(),
+            pass.advance(page),
+            opens ? Objects.requireNonNull(ending).marks() : List.of(),
+            List.of(),
+            opens ? new Changes.Range(split.firstHash(), split.lastHash(), false) : null,
+            page.to());
+    committing = true;
+    child.proposeImport(page.records(), changes, () -> committed(ending != null, opens));
+  }
+
+  private void committed(boolean passEnded, boolean opened) {
+    committing = false;
+    if (opened) {
+      LOG.info("shard {} has taken over part of shard {}", split.child(), split.parent());
+    } else if (passEnded) {
+      long now = platform.clock().monotonicMillis();
+      giveAway |=
+          now - passStartMillis < SHORT_PASS_MILLIS || ++passes >= PASSES_BEFORE_GIVING_AWAY_MAX;
+      pass = new Pass(child.store(), platform, pass.place().index());
+      passStartMillis = now;
+      parentHasStopped = true;
+    } else {
+      ask();
+    }
+    heardAtMillis = platform.clock().monotonicMillis();
+  }
+}

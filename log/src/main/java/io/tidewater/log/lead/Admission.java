@@ -1,0 +1,177 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.consensus.Room;
+import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.EnqueueResult.Status;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest.Enqueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides enqueues: recognises resends and repeated IDs, and admits new jobs against the quota. */
+final class Admission {
+  private static final int LOOKUPS_MAX = 4;
+  private static final int JOBS_PER_LOOKUP = 256;
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+  private static final EnqueueResult NO_ROOM =
+      EnqueueResult.failed(
+          Status.QUOTA_EXHAUSTED, "the disk quota is exhausted; enqueue resumes as jobs finish");
+  private static final EnqueueResult NO_ROOM_IN_QUEUE =
+      EnqueueResult.failed(
+          Status.QUOTA_EXHAUSTED,
+          "the queue's disk quota is exhausted; enqueue resumes as its jobs finish");
+  private static final EnqueueResult ALREADY_ANSWERED =
+      EnqueueResult.failed(Status.UNKNOWN, "the sender no longer waits for this job");
+
+  private record Waiting(Call call, Enqueue request, long[] hashes) {}
+
+  private final ShardLeader leader;
+  private final Proposals proposals;
+  private final QueueQuotas queueQuotas;
+  private final int batchBytes;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private int lookups;
+
+  Admission(ShardLeader leader, int batchBytes) {
+    this.leader = leader;
+    this.batchBytes = batchBytes;
+    proposals = leader.proposals;
+    queueQuotas = new QueueQuotas(leader);
+  }
+
+  void receive(Call call, Enqueue request) {
+    long[] hashes = new long[request.jobs().size()];
+    Arrays.setAll(hashes, i -> JobKey.hashOf(request.jobs().get(i).id()));
+    waiting.add(new Waiting(call, request, hashes));
+  }
+
+  /** Requests that must wait stay here, and the server then stops reading their sockets. */
+  void flush() {
+    while (!waiting.isEmpty()
+        && (lookups == 0 || (lookups < LOOKUPS_MAX && waiting.size() > JOBS_PER_LOOKUP / 8))
+        && proposals.hasRoomForJobs()) {
+      Room room = leader.group.majorityRoom();
+      if (room == Room.RECLAIMING || room == Room.OVERRUN) {
+        return;
+      }
+      lookUpNextBatch(room == Room.AVAILABLE);
+    }
+  }
+
+  private void lookUpNextBatch(boolean hasRoom) {
+    List<Waiting> batch = new ArrayList<>();
+    List<String> ids = new ArrayList<>();
+    LongArrayList hashes = new LongArrayList();
+    for (long bytes = 0;
+        !waiting.isEmpty() && bytes < batchBytes && ids.size() < JOBS_PER_LOOKUP; ) {
+      Waiting next = waiting.remove();
+      batch.add(next);
+      for (int i = 0; i < next.hashes().length; i++) {
+        NewJob job = next.request().jobs().get(i);
+        ids.add(job.id());
+        hashes.addLong(next.hashes()[i]);
+        bytes += job.payload().length;
+      }
+    }
+    lookups++;
+    leader.reads.findIds(
+        ids,
+        hashes.toLongArray(),
+        jobsWithId -> {
+          lookups--;
+          batch.forEach(request -> decide(request, jobsWithId, hasRoom));
+          proposals.flushIfFull();
+        });
+  }
+
+  private void decide(Waiting next, Function<String, List<JobRef>> jobsWithId, boolean hasRoom) {
+    for (long hash : next.hashes()) {
+      if (!proposals.owns(hash)) {
+        next.call().redirect();
+        return;
+      }
+    }
+    List<EnqueueResult> results = new ArrayList<>(next.hashes().length);
+    for (int i = 0; i < next.hashes().length; i++) {
+      results.add(decide(next.request(), i, jobsWithId, hasRoom));
+    }
+    proposals.afterCommit(
+        () -> next.call().reply(new ShardReply.Enqueued(next.call().id(), results)));
+  }
+
+  private EnqueueResult decide(
+      Enqueue request, int i, Function<String, List<JobRef>> jobsWithId, boolean hasRoom) {
+    NewJob job = request.jobs().get(i);
+    long serial = request.serials()[i];
+    String problem = Limits.check(job);
+    if (problem != null) {
+      return EnqueueResult.failed(Status.INVALID, problem);
+    }
+    if (proposals.marks().isSaved(request.sender(), serial)) {
+      LOG.debug("shard {} recognised a resend", leader.shard());
+      return EnqueueResult.SAVED;
+    }
+    if (proposals.marks().isAnswered(request.sender(), serial)) {
+      return ALREADY_ANSWERED;
+    }
+    TypeName existing = holderOfId(job.id(), jobsWithId.apply(job.id()));
+    if (existing != null || !hasRoom || !queueQuotas.tryAdmit(job)) {
+      // The raised floor keeps a delayed copy of an earlier request from making a job later.
+      proposals.mark(request.sender(), request.floor(), new long[0]);
+      return existing != null
+          ? EnqueueResult.duplicateOf(existing.queue(), existing.type())
+          : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
+    }
+    long now = leader.clock.wallMillis();
+    // The clock rounds down, so a delay gains a millisecond in order never to end early.
+    long dueAt =
+        Math.max(
+            job.delayMillis() == 0 ? now : now + job.delayMillis() + 1,
+            Math.min(job.dueAtMillis(), now + Limits.DELAY_MILLIS_MAX));
+    proposals.add(
+        new Job(job.id(), job.queue(), job.type(), now, dueAt, job.headers(), job.payload()));
+    proposals.mark(request.sender(), request.floor(), new long[] {serial});
+    leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
+    return EnqueueResult.SAVED;
+  }
+
+  /** The job that keeps this ID from being used again, if there is one. */
+  private @Nullable TypeName holderOfId(String id, List<JobRef> applied) {
+    Job added = proposals.addedWithId(id);
+    if (added != null) {
+      return new TypeName(added.queue(), added.type());
+    }
+    for (JobRef candidate : applied) {
+      JobRef job = proposals.current(candidate);
+      if (job != null && holdsId(job)) {
+        return job.name();
+      }
+    }
+    return null;
+  }
+
+  private boolean holdsId(JobRef job) {
+    return switch (job.state()) {
+      case WAITING, LEASED -> true;
+      case REMEMBERED -> job.atMillis() > leader.clock.wallMillis();
+      case DEAD -> {
+        long rememberMillis = leader.policies().rememberMillis(job.name());
+        yield rememberMillis > 0 && job.atMillis() + rememberMillis > leader.clock.wallMillis();
+      }
+    };
+  }
+}

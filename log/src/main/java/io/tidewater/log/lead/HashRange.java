@@ -1,0 +1,97 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.Changes.Range;
+import io.tidewater.log.store.Sequences;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens a new shard for jobs, and gives part of its hashes to the child of a split. */
+public final class HashRange {
+  /** Most leases end or are recorded within a second or so. The others' jobs may run again. */
+  private static final long QUIESCE_MILLIS_MAX = 3_000;
+
+  private static final long ASKER_SILENCE_MILLIS = 2_000;
+  private static final Logger LOG = LoggerFactory.getLogger(HashRange.class);
+
+  private final ShardLeader leader;
+  private final Proposals proposals;
+  private @Nullable Janitor strays;
+  private long withdrawnFrom = -1;
+  private long withdrawnAtMillis;
+  private long askedAtMillis;
+
+  HashRange(ShardLeader leader) {
+    this.leader = leader;
+    proposals = leader.proposals;
+  }
+
+  /**
+   * Stops relaying the hashes from here up and, once their leases are out of the way, serving them.
+   */
+  public void giveAway(long firstHash) {
+    askedAtMillis = leader.clock.monotonicMillis();
+    if (withdrawnFrom < 0 && proposals.owns(firstHash)) {
+      withdrawnFrom = firstHash;
+      withdrawnAtMillis = askedAtMillis;
+      leader.relay().recallBuffered();
+    }
+  }
+
+  boolean mayRelay(long hash) {
+    return proposals.owns(hash) && (withdrawnFrom < 0 || hash < withdrawnFrom);
+  }
+
+  void tick() {
+    Range range = proposals.range();
+    Topology topology = leader.policies().topology();
+    if (range == null) {
+      openIfListed(topology);
+    } else if (withdrawnFrom >= 0) {
+      sealIfQuiet(range);
+    } else if (range.strays()) {
+      ClusterMap.Shard heir = topology.shardOf(range.lastHash() + 1);
+      if (heir != null && heir.id() != leader.shard()) {
+        removeStrays(range);
+      }
+    }
+  }
+
+  private void openIfListed(Topology topology) {
+    ClusterMap.Shard listed = topology.shard(leader.shard());
+    if (listed != null
+        && listed.equals(topology.shardOf(listed.firstHash()))
+        && leader.hasAllCopies()) {
+      proposals.setRange(new Range(listed.firstHash(), listed.lastHash(), false));
+    }
+  }
+
+  private void sealIfQuiet(Range range) {
+    long now = leader.clock.monotonicMillis();
+    if (now - askedAtMillis > ASKER_SILENCE_MILLIS) {
+      withdrawnFrom = -1;
+      leader.relay().rescan();
+    } else if (!leader.relay().hasShortLeasesFrom(withdrawnFrom)
+        || now - withdrawnAtMillis > QUIESCE_MILLIS_MAX) {
+      LOG.info("shard {} gives up the upper part of its range", leader.shard());
+      proposals.setRange(new Range(range.firstHash(), withdrawnFrom - 1, true));
+      leader.relay().revokeFrom(withdrawnFrom);
+      withdrawnFrom = -1;
+      strays = null;
+    }
+  }
+
+  /** The walk is tied to one range: the next split's jobs must stay until its child has them. */
+  private void removeStrays(Range range) {
+    if (strays == null) {
+      strays = new Janitor(leader, Sequences.Kind.ALL, job -> !range.contains(job.hash()), false);
+    }
+    strays.tick(() -> {
+      if (range.equals(proposals.range())) {
+        proposals.setRange(new Range(range.firstHash(), range.lastHash(), false));
+      }
+    });
+  }
+}

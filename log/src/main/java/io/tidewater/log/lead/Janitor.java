@@ -1,0 +1,64 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Sequences;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Walks a shard's jobs in the background and finishes those that only take up space. */
+final class Janitor {
+  private static final int JOBS_PER_STEP = 4_096;
+  private static final long REST_MILLIS = 500;
+
+  private final ShardLeader leader;
+  private final Sequences.Kind kind;
+  private final Predicate<JobRef> isWaste;
+  private final boolean stopsAtCleanStep;
+  private long from;
+  private long nextStepMillis;
+  private boolean busy;
+
+  /** One that {@code stopsAtCleanStep} keeps to the oldest jobs, where waste gathers first. */
+  Janitor(
+      ShardLeader leader,
+      Sequences.Kind kind,
+      Predicate<JobRef> isWaste,
+      boolean stopsAtCleanStep) {
+    this.leader = leader;
+    this.kind = kind;
+    this.isWaste = isWaste;
+    this.stopsAtCleanStep = stopsAtCleanStep;
+  }
+
+  /** Takes the next step if one is due, and runs the action if that step ends a whole walk. */
+  void tick(Runnable walked) {
+    if (busy || leader.clock.monotonicMillis() < nextStepMillis) {
+      return;
+    }
+    busy = true;
+    long[] candidates = new Sequences(leader.store).list(kind, from, Long.MAX_VALUE, JOBS_PER_STEP);
+    leader.reads.find(
+        candidates,
+        jobs -> {
+          List<JobRef> waste = jobs.values().stream().filter(isWaste).toList();
+          waste.forEach(job -> leader.proposals.finish(job.sequence()));
+          boolean ended = candidates.length < JOBS_PER_STEP;
+          from =
+              ended || (stopsAtCleanStep && waste.isEmpty())
+                  ? 0
+                  : candidates[candidates.length - 1] + 1;
+          if (ended || waste.isEmpty()) {
+            nextStepMillis =
+                leader.clock.monotonicMillis() + (kind == Sequences.Kind.ALL ? 0 : REST_MILLIS);
+          }
+          if (ended) {
+            walked.run();
+          }
+          if (waste.isEmpty()) {
+            busy = false;
+          } else {
+            leader.proposals.afterCommit(() -> busy = false);
+          }
+        });
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import java.util.Collection;
+import java.util.List;
+
+/** The policies as a shard needs them, with the common case of none costing nothing. */
+public final class Policies {
+  private final Topology topology;
+  private final boolean anyRemembers;
+  private final boolean anyQuota;
+
+  public Policies(Topology topology) {
+    this.topology = topology;
+    Collection<Policy> all = topology.map().policies().values();
+    anyRemembers = all.stream().anyMatch(policy -> policy.rememberMillis() != null);
+    anyQuota = all.stream().anyMatch(policy -> policy.queueQuotaBytes() != null);
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  List<Long> retryMillis(TypeName name) {
+    return topology.policyOf(name.queue(), name.type()).retryMillis();
+  }
+
+  long leaseMillis(TypeName name) {
+    return topology.policyOf(name.queue(), name.type()).leaseMillis();
+  }
+
+  long rememberMillis(TypeName name) {
+    return anyRemembers ? topology.policyOf(name.queue(), name.type()).rememberMillis() : 0;
+  }
+
+  long quotaBytes(String queue) {
+    return anyQuota ? topology.policyOf(queue, TypeName.ANY).queueQuotaBytes() : 0;
+  }
+}

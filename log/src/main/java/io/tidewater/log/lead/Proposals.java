@@ -1,0 +1,242 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.consensus.Group;
+import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.EntryBuilder;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.SenderMarks;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.Status;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.TypeName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's decisions that are not yet applied. Each decision sees the ones before it, and is told
+ * to a client only after it commits, so answers follow the order of the log.
+ */
+public final class Proposals {
+  /** While an entry is in flight the next one gathers, but for no longer than this. */
+  private static final long GATHER_NANOS_MAX = 2_000_000;
+
+  private static final class Proposal {
+    final List<Job> jobs = new ArrayList<>();
+    final List<JobRef> statuses = new ArrayList<>();
+    final LongArrayList finished = new LongArrayList();
+    final List<Changes.Mark> marks = new ArrayList<>();
+    final List<Changes.Holders> holders = new ArrayList<>();
+    final List<Runnable> afterCommit = new ArrayList<>();
+    Changes.@Nullable Range range;
+    long firstSequence;
+    long index;
+    byte @Nullable [] entry;
+  }
+
+  private final Group group;
+  private final Clock clock;
+  private final int entryBytes;
+  private final EntryBuilder builder = new EntryBuilder();
+  private final ArrayDeque<Proposal> unsent = new ArrayDeque<>();
+  private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
+  private final Map<String, Job> addedById = new HashMap<>();
+  private final Long2ObjectHashMap<JobRef> changed = new Long2ObjectHashMap<>();
+  private final LongHashSet finishing = new LongHashSet();
+  private final SenderMarks marks = new SenderMarks();
+  private @Nullable Proposal open;
+  private Changes.@Nullable Range range;
+  private long nextSequence;
+  private long sentAtNanos;
+  private boolean stopped;
+
+  Proposals(Group group, ShardStore store, Clock clock, int entryBytes) {
+    this.group = group;
+    this.clock = clock;
+    this.entryBytes = entryBytes;
+    nextSequence = store.nextSequence();
+    range = store.range();
+    store.marks().all().forEach(mark -> marks.apply(mark, clock.monotonicMillis()));
+  }
+
+  /** Adds a job and returns its number. Changes that follow, up to the next job, commit with it. */
+  long add(Job job) {
+    if (builder.size() >= entryBytes) {
+      seal();
+    }
+    open().jobs.add(job);
+    addedById.put(job.id(), job);
+    builder.add(nextSequence, job);
+    return nextSequence++;
+  }
+
+  /** Finishes a job, leaving a stand-in that holds its ID until the given time. */
+  void finishAndRemember(JobRef job, String id, long untilMillis) {
+    long now = clock.wallMillis();
+    TypeName name = job.name();
+    long standIn = add(new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0]));
+    Status remembered = new Status(Status.State.REMEMBERED, 0, untilMillis, 0, "");
+    setStatus(
+        new JobRef(standIn, job.hash(), name, builder.lastRecordLength(), now, remembered, 0, 0));
+    finish(job.sequence());
+  }
+
+  void setStatus(JobRef job) {
+    open().statuses.add(job);
+    changed.put(job.sequence(), job);
+  }
+
+  void finish(long sequence) {
+    if (finishing.add(sequence)) {
+      open().finished.addLong(sequence);
+    }
+  }
+
+  void mark(long sender, long floor, long[] serials) {
+    Changes.Mark mark = new Changes.Mark(sender, floor, serials);
+    open().marks.add(mark);
+    marks.apply(mark, clock.monotonicMillis());
+  }
+
+  void setHolders(Changes.Holders holders) {
+    open().holders.add(holders);
+  }
+
+  void setRange(Changes.Range newRange) {
+    open().range = newRange;
+    range = newRange;
+  }
+
+  /** Proposes a whole entry that a split made. Only a shard that is not yet open does this. */
+  void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
+    seal();
+    records.forEach(builder::addRecord);
+    Proposal proposal = new Proposal();
+    proposal.entry = builder.finish(changes);
+    proposal.afterCommit.add(committed);
+    unsent.add(proposal);
+    nextSequence = Math.max(nextSequence, changes.nextSequence());
+    changes.marks().forEach(mark -> marks.apply(mark, clock.monotonicMillis()));
+    range = changes.range();
+  }
+
+  /** Runs once all decisions so far are applied, and a majority has followed this leader since. */
+  void afterCommit(Runnable action) {
+    open().afterCommit.add(action);
+  }
+
+  /** An applied job as the decisions so far leave it; null if they finish it. */
+  @Nullable JobRef current(@Nullable JobRef applied) {
+    if (applied == null || finishing.contains(applied.sequence())) {
+      return null;
+    }
+    JobRef newer = changed.get(applied.sequence());
+    return newer != null ? newer : applied;
+  }
+
+  boolean isChanging(long sequence) {
+    return finishing.contains(sequence) || changed.containsKey(sequence);
+  }
+
+  @Nullable Job addedWithId(String id) {
+    return addedById.get(id);
+  }
+
+  SenderMarks marks() {
+    return marks;
+  }
+
+  Changes.@Nullable Range range() {
+    return range;
+  }
+
+  boolean owns(long hash) {
+    return range != null && range.contains(hash);
+  }
+
+  boolean hasRoomForJobs() {
+    return unsent.isEmpty()
+        && builder.size() < entryBytes
+        && group.canPropose()
+        && !group.isCongested();
+  }
+
+  void flushIfFull() {
+    if (builder.size() >= entryBytes || !unsent.isEmpty()) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (open != null
+        && (inFlight.isEmpty()
+            || builder.size() >= entryBytes
+            || clock.monotonicNanos() - sentAtNanos >= GATHER_NANOS_MAX)) {
+      seal();
+    }
+    while (!stopped && !unsent.isEmpty() && group.canPropose()) {
+      Proposal proposal = unsent.remove();
+      proposal.index = group.propose(Objects.requireNonNull(proposal.entry));
+      proposal.entry = null;
+      inFlight.add(proposal);
+      sentAtNanos = clock.monotonicNanos();
+    }
+  }
+
+  /** A job of the entry that is being applied, which spares the relay a read. */
+  @Nullable Job applying(long sequence) {
+    Proposal proposal = inFlight.element();
+    return proposal.jobs.isEmpty()
+        ? null
+        : proposal.jobs.get((int) (sequence - proposal.firstSequence));
+  }
+
+  /** Reads that are still out may decide more, which must not reach a later term's log. */
+  void stop() {
+    stopped = true;
+  }
+
+  void applied(long index) {
+    Proposal proposal = inFlight.remove();
+    if (proposal.index != index) {
+      throw new IllegalStateException("applied entry " + index + " in place of " + proposal.index);
+    }
+    proposal.jobs.forEach(job -> addedById.remove(job.id(), job));
+    proposal.statuses.forEach(job -> changed.remove((Object) job.sequence(), job));
+    proposal.finished.forEachOrderedLong(finishing::remove);
+    marks.forgetOld(clock.monotonicMillis());
+    proposal.afterCommit.forEach(Runnable::run);
+  }
+
+  private Proposal open() {
+    if (open == null) {
+      open = new Proposal();
+      open.firstSequence = nextSequence;
+    }
+    return open;
+  }
+
+  private void seal() {
+    if (open != null) {
+      open.entry =
+          builder.finish(
+              new Changes(
+                  open.statuses,
+                  open.finished.toLongArray(),
+                  open.marks,
+                  open.holders,
+                  open.range,
+                  0));
+      unsent.add(open);
+      open = null;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.Changes;
+import io.tidewater.protocol.NewJob;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Holds each queue to this shard's share of its optional quota, which is its share of the hashes.
+ */
+final class QueueQuotas {
+  private static final long RECOUNT_MILLIS = 200;
+
+  private final ShardLeader leader;
+  private final Map<String, Long> usedBytes = new HashMap<>();
+  private long recountAtMillis = Long.MIN_VALUE;
+
+  QueueQuotas(ShardLeader leader) {
+    this.leader = leader;
+  }
+
+  boolean tryAdmit(NewJob job) {
+    long quotaBytes = leader.policies().quotaBytes(job.queue());
+    if (quotaBytes == 0) {
+      return true;
+    }
+    long now = leader.clock.monotonicMillis();
+    if (now >= recountAtMillis) {
+      recountAtMillis = now + RECOUNT_MILLIS;
+      usedBytes.clear();
+      leader
+          .store
+          .tallyByType()
+          .forEach((name, tally) -> usedBytes.merge(name.queue(), tally.bytes(), Long::sum));
+    }
+    Changes.Range range = Objects.requireNonNull(leader.proposals.range());
+    double share = (double) (range.lastHash() - range.firstHash()) / (double) Long.MAX_VALUE;
+    if (usedBytes.getOrDefault(job.queue(), 0L) >= (long) Math.ceil(share * (double) quotaBytes)) {
+      return false;
+    }
+    usedBytes.merge(job.queue(), (long) job.payload().length, Long::sum);
+    return true;
+  }
+}

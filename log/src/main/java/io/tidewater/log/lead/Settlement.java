@@ -1,0 +1,200 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Status;
+import io.tidewater.log.store.Status.State;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.Outcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides outcomes, in the order in which they arrive: completions, retries, dead letters and
+ * leases.
+ */
+public final class Settlement {
+  private static final int OUTCOMES_PER_READ = 4_096;
+
+  /** A dispatcher's clock and this one may disagree by this much on when a lease ends. */
+  private static final long EXPIRY_SLACK_MILLIS = 250;
+
+  /**
+   * Who sent an outcome.
+   *
+   * @param holds whether the sender is the dispatcher that holds a job; a client holds none
+   * @param mayRepeat an earlier copy of the outcome may have taken effect
+   */
+  public record Source(LongPredicate holds, boolean mayRepeat) {}
+
+  private record Waiting(Outcome outcome, Source source, Consumer<Outcome.Status> done) {}
+
+  private final ShardLeader leader;
+  private final Proposals proposals;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private boolean reading;
+
+  Settlement(ShardLeader leader) {
+    this.leader = leader;
+    proposals = leader.proposals;
+  }
+
+  /** Answers after the commit; with {@code ELSEWHERE} if a split has taken the job. */
+  public void settle(Outcome outcome, Source source, Consumer<Outcome.Status> done) {
+    waiting.add(new Waiting(outcome, source, done));
+  }
+
+  /**
+   * Completes a job that the caller already knows, with no read. False if it needs {@link #settle}.
+   */
+  public boolean tryComplete(JobRef job) {
+    if (!proposals.owns(job.hash()) || leader.policies().rememberMillis(job.name()) > 0) {
+      return false;
+    }
+    leader.counters.of(job.name()).completed++;
+    proposals.finish(job.sequence());
+    return true;
+  }
+
+  /** Charges the attempt of a recorded lease that ended with no dispatcher watching it. */
+  public void expire(JobRef job) {
+    fail(job, job.statusOrInitial().attempts(), 0, "the lease expired", Outcome.BY_POLICY, false);
+  }
+
+  void flush() {
+    while (!reading && !waiting.isEmpty()) {
+      List<Waiting> batch = new ArrayList<>();
+      while (batch.size() < OUTCOMES_PER_READ && !waiting.isEmpty()) {
+        batch.add(waiting.remove());
+      }
+      reading = true;
+      leader.reads.find(
+          batch.stream().mapToLong(next -> next.outcome().lease().key().sequence()).toArray(),
+          jobs -> {
+            reading = false;
+            batch.forEach(next ->
+                decide(next, proposals.current(jobs.get(next.outcome().lease().key().sequence()))));
+          });
+    }
+  }
+
+  private void decide(Waiting next, @Nullable JobRef job) {
+    JobKey key = next.outcome().lease().key();
+    boolean completes = next.outcome().action() == Outcome.Action.COMPLETE;
+    Outcome.Status result;
+    if (!proposals.owns(key.hash())) {
+      result = Outcome.Status.ELSEWHERE;
+    } else if (job == null) {
+      result =
+          completes && key.sequence() < leader.store.nextSequence()
+              ? Outcome.Status.OK
+              : Outcome.Status.STALE;
+    } else if (job.hash() != key.hash() || job.state() == State.REMEMBERED) {
+      result = Outcome.Status.STALE;
+    } else if (!completes) {
+      result =
+          change(job, next.outcome(), next.source()) ? Outcome.Status.OK : Outcome.Status.STALE;
+    } else if (tryComplete(job)) {
+      result = Outcome.Status.OK;
+    } else {
+      leader.reads.load(
+          List.of(job), loaded -> completeAndRemember(next, job, loaded.get(job.sequence())));
+      return;
+    }
+    proposals.afterCommit(() -> next.done().accept(result));
+  }
+
+  private void completeAndRemember(Waiting next, JobRef job, @Nullable Job loaded) {
+    if (loaded == null || !proposals.owns(job.hash())) {
+      proposals.afterCommit(() -> next.done().accept(Outcome.Status.ELSEWHERE));
+      return;
+    }
+    if (leader.store.contains(job.sequence()) && proposals.current(job) != null) {
+      leader.counters.of(job.name()).completed++;
+      leader.finish(job, loaded.id());
+    }
+    proposals.afterCommit(() -> next.done().accept(Outcome.Status.OK));
+  }
+
+  private boolean change(JobRef job, Outcome outcome, Source source) {
+    LeaseToken lease = outcome.lease();
+    Status status = job.statusOrInitial();
+    long now = leader.clock.wallMillis();
+    boolean sameLease = status.leaseId() == lease.leaseId() && lease.leaseId() != 0;
+    boolean recorded = sameLease && status.state() == State.LEASED;
+    if (sameLease && !recorded) {
+      return source.mayRepeat() && isFailure(outcome.action());
+    }
+    boolean current =
+        source.holds().test(job.sequence())
+            ? recorded || (status.state() == State.WAITING && status.attempts() < lease.attempt())
+            : recorded && status.atMillis() > now && outcome.action() != Outcome.Action.EXPIRE;
+    if (!current) {
+      return false;
+    }
+    long millis = Math.min(outcome.millis(), Limits.DELAY_MILLIS_MAX);
+    int attempt = recorded ? status.attempts() : lease.attempt();
+    switch (outcome.action()) {
+      case FAIL, FAIL_PERMANENTLY ->
+          fail(
+              job,
+              attempt,
+              lease.leaseId(),
+              outcome.error(),
+              millis,
+              outcome.action() == Outcome.Action.FAIL_PERMANENTLY);
+      case EXTEND -> {
+        long endsAt = now + 1 + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
+        proposals.setStatus(
+            job.with(new Status(State.LEASED, attempt, endsAt, lease.leaseId(), status.error())));
+      }
+      case RELEASE -> {
+        if (recorded) {
+          proposals.setStatus(
+              job.with(new Status(State.WAITING, attempt - 1, now, 0, status.error())));
+        }
+      }
+      case EXPIRE -> {
+        // A worker that lost its dispatcher may have extended the lease here.
+        if (!recorded || status.atMillis() <= now + EXPIRY_SLACK_MILLIS) {
+          fail(job, attempt, 0, "the lease expired", Outcome.BY_POLICY, false);
+        }
+      }
+      case COMPLETE -> throw new IllegalStateException("a completion is not a change");
+    }
+    return true;
+  }
+
+  private static boolean isFailure(Outcome.Action action) {
+    return action == Outcome.Action.FAIL || action == Outcome.Action.FAIL_PERMANENTLY;
+  }
+
+  private void fail(
+      JobRef job, int attempt, long leaseId, String error, long waitMillis, boolean permanent) {
+    List<Long> retryMillis = leader.policies().retryMillis(job.name());
+    long now = leader.clock.wallMillis();
+    String kept =
+        error.length() > Limits.ERROR_CHARS_MAX
+            ? error.substring(0, Limits.ERROR_CHARS_MAX)
+            : error;
+    leader.counters.of(job.name()).failed++;
+    if (permanent || attempt > retryMillis.size()) {
+      proposals.setStatus(job.with(new Status(State.DEAD, attempt, now, leaseId, kept)));
+      return;
+    }
+    long wait = waitMillis;
+    if (wait < 0) {
+      wait = retryMillis.get(attempt - 1);
+      wait += leader.random.nextLong(wait / 4 + 1);
+    }
+    proposals.setStatus(
+        job.with(
+            new Status(State.WAITING, attempt, wait == 0 ? now : now + wait + 1, leaseId, kept)));
+  }
+}

@@ -1,0 +1,310 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.consensus.Group;
+import io.tidewater.consensus.Room;
+import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreListener;
+import io.tidewater.log.store.StoreReads;
+import io.tidewater.log.store.Tally;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leading a shard. It is dropped whole when the term ends, with all that it had not
+ * committed.
+ */
+public final class ShardLeader {
+  /** The relay, as its shard sees it. */
+  public interface Listener extends StoreListener {
+    boolean isDispatched(long sequence);
+
+    /**
+     * When the oldest job that waits in the log fell due; 0 if there is none or it is not known.
+     */
+    long oldestDueAtMillis(TypeName name);
+
+    /** A client changed the job's lease here, so its dispatcher must forget it. */
+    void revoke(long sequence);
+
+    /** Asks dispatchers to return the jobs that they have not started. */
+    void recallBuffered();
+
+    /**
+     * Whether a dispatcher may hold a job with this hash or a higher one that the log shows as
+     * free.
+     */
+    boolean hasShortLeasesFrom(long hash);
+
+    void revokeFrom(long hash);
+
+    /** Jobs that were passed over may be relayed after all. */
+    void rescan();
+
+    void stopped();
+  }
+
+  final Group group;
+  final ShardStore store;
+  final StoreReads reads;
+  final Proposals proposals;
+  final Clock clock;
+  final RandomGenerator random;
+  final Counters counters = new Counters();
+
+  private final int shard;
+  private final long term;
+  private final Supplier<Policies> policies;
+  private final Calls calls;
+  private final Admission admission;
+  private final Settlement settlement;
+  private final Lookups lookups;
+  private final Sweeps sweeps;
+  private final HashRange hashRange;
+  private final List<Janitor> forgetters;
+  private @Nullable Listener relay;
+
+  /**
+   * Starts leading. Every entry of earlier terms has been applied.
+   *
+   * @param entryBytes the size at which a log entry is full
+   */
+  public ShardLeader(
+      int shard,
+      Group group,
+      ShardStore store,
+      Platform platform,
+      Supplier<Policies> policies,
+      int entryBytes) {
+    this.shard = shard;
+    this.group = group;
+    this.store = store;
+    this.policies = policies;
+    term = group.term();
+    clock = platform.clock();
+    random = platform.random();
+    reads = new StoreReads(store);
+    proposals = new Proposals(group, store, clock, entryBytes);
+    calls =
+        new Calls(
+            id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
+    admission = new Admission(this, entryBytes);
+    settlement = new Settlement(this);
+    lookups = new Lookups(this);
+    sweeps = new Sweeps(this, lookups, 2 * entryBytes);
+    hashRange = new HashRange(this);
+    Predicate<JobRef> expired = job -> job.atMillis() <= clock.wallMillis();
+    forgetters =
+        List.of(
+            new Janitor(this, Sequences.Kind.REMEMBERED, expired, true),
+            new Janitor(this, Sequences.Kind.REMEMBERED, expired, false));
+  }
+
+  /**
+   * The relay starts only once the shard serves a range, since a split's child holds copies before
+   * that.
+   */
+  public void attachIfOpen(Function<ShardLeader, Listener> relays) {
+    if (relay == null && store.range() != null) {
+      relay = relays.apply(this);
+      store.listen(relay);
+    }
+  }
+
+  public void stop() {
+    proposals.stop();
+    store.listen(null);
+    calls.redirectAll();
+    if (relay != null) {
+      relay.stopped();
+    }
+  }
+
+  public void receive(Link client, ShardRequest request) {
+    Call call = calls.begin(client, request.requestId());
+    if (relay == null) {
+      call.redirect();
+      return;
+    }
+    switch (request) {
+      case ShardRequest.Enqueue enqueue -> admission.receive(call, enqueue);
+      case ShardRequest.Settle settle -> settle(call, settle);
+      case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup.id(), false);
+      case ShardRequest.Cancel cancel -> lookups.lookUp(call, cancel.id(), true);
+      case ShardRequest.Sweep sweep -> sweeps.step(call, sweep);
+    }
+  }
+
+  private void settle(Call call, ShardRequest.Settle request) {
+    List<Outcome> outcomes = request.outcomes();
+    if (outcomes.isEmpty()) {
+      call.reply(new WorkerReply.Settled(call.id(), List.of()));
+    }
+    Outcome.Status[] results = new Outcome.Status[outcomes.size()];
+    int[] unanswered = {outcomes.size()};
+    Settlement.Source client = new Settlement.Source(_ -> false, request.resent());
+    for (int i = 0; i < results.length; i++) {
+      int at = i;
+      settlement.settle(
+          outcomes.get(i),
+          client,
+          result -> {
+            results[at] = result;
+            if (result == Outcome.Status.OK
+                && outcomes.get(at).action() != Outcome.Action.COMPLETE) {
+              relay().revoke(outcomes.get(at).lease().key().sequence());
+            }
+            if (result == Outcome.Status.ELSEWHERE) {
+              call.redirect();
+            } else if (--unanswered[0] == 0) {
+              call.reply(new WorkerReply.Settled(call.id(), List.of(results)));
+            }
+          });
+    }
+  }
+
+  public void applied(long index) {
+    proposals.applied(index);
+  }
+
+  public void tick() {
+    hashRange.tick();
+    counters.tick(clock.monotonicMillis());
+    if (relay != null && store.hasRemembered()) {
+      forgetters.forEach(forgetter -> forgetter.tick(() -> {}));
+    }
+  }
+
+  public void flush() {
+    settlement.flush();
+    admission.flush();
+    proposals.flush();
+  }
+
+  public List<NodeStats.LogType> typeStats() {
+    Map<TypeName, Tally> tallies = store.tallyByType();
+    counters.all().keySet().forEach(name -> tallies.putIfAbsent(name, Tally.ZERO));
+    Counters.Counts none = new Counters.Counts();
+    List<NodeStats.LogType> stats = new ArrayList<>(tallies.size());
+    tallies.forEach((name, tally) -> {
+      Counters.Counts counts = counters.all().getOrDefault(name, none);
+      long oldest = relay().oldestDueAtMillis(name);
+      stats.add(
+          new NodeStats.LogType(
+              name,
+              tally.unfinished(),
+              tally.timed(),
+              tally.dead(),
+              tally.bytes(),
+              oldest,
+              counts.enqueued,
+              counts.completed,
+              counts.failed,
+              counts.removed));
+    });
+    return stats;
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public boolean isOpen() {
+    return relay != null;
+  }
+
+  public ShardStore store() {
+    return store;
+  }
+
+  public StoreReads reads() {
+    return reads;
+  }
+
+  public Settlement settlement() {
+    return settlement;
+  }
+
+  public HashRange hashRange() {
+    return hashRange;
+  }
+
+  /**
+   * The job of the entry that is being applied, for {@link StoreListener#added}; null for a
+   * stand-in.
+   */
+  public @Nullable Job applying(long sequence) {
+    return proposals.applying(sequence);
+  }
+
+  /** False while a decision about the job is in flight, which the listener will hear of. */
+  public boolean mayRelay(JobRef job) {
+    return hashRange.mayRelay(job.hash()) && !proposals.isChanging(job.sequence());
+  }
+
+  public void recordHolders(Changes.Holders holders) {
+    proposals.setHolders(holders);
+  }
+
+  /** Runs once all decisions so far are applied, and a majority has followed this leader since. */
+  public void afterCommit(Runnable action) {
+    proposals.afterCommit(action);
+  }
+
+  public boolean hasAllCopies() {
+    return group.voters().size() >= policies().topology().map().copies();
+  }
+
+  public boolean canImport() {
+    return proposals.range() == null
+        && hasAllCopies()
+        && proposals.hasRoomForJobs()
+        && group.majorityRoom() == Room.AVAILABLE;
+  }
+
+  public void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
+    proposals.proposeImport(records, changes, committed);
+  }
+
+  /** Completes or cancels a job, and remembers its ID if its policy says so. */
+  void finish(JobRef job, String id) {
+    long rememberMillis = policies().rememberMillis(job.name());
+    if (rememberMillis > 0 && proposals.addedWithId(id) == null) {
+      proposals.finishAndRemember(job, id, clock.wallMillis() + rememberMillis);
+    } else {
+      proposals.finish(job.sequence());
+    }
+  }
+
+  Policies policies() {
+    return policies.get();
+  }
+
+  Listener relay() {
+    return Objects.requireNonNull(relay);
+  }
+}

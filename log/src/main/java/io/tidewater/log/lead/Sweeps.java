@@ -1,0 +1,210 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.consensus.Room;
+import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.Status;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest.Operation;
+import io.tidewater.protocol.message.ShardRequest.Selection;
+import io.tidewater.protocol.message.ShardRequest.Sweep;
+import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Carries out one bounded step of a bulk operation, walking the shard's jobs by number. */
+final class Sweeps {
+  private static final int JOBS_PER_STEP = 2_048;
+  private static final Codec<Cursor> CURSOR = Codec.of(Cursor.class);
+
+  /** The end is fixed at the first step, so that a sweep never meets the jobs that it made. */
+  private record Cursor(long from, long to) {}
+
+  private final ShardLeader leader;
+  private final Proposals proposals;
+  private final Lookups lookups;
+  private final int stepBytes;
+
+  Sweeps(ShardLeader leader, Lookups lookups, int stepBytes) {
+    this.leader = leader;
+    this.lookups = lookups;
+    this.stepBytes = stepBytes;
+    proposals = leader.proposals;
+  }
+
+  void step(Call call, Sweep request) {
+    Cursor cursor;
+    try {
+      cursor =
+          request.cursor().length == 0
+              ? new Cursor(0, leader.store.nextSequence())
+              : CURSOR.decode(request.cursor());
+    } catch (MalformedException e) {
+      call.reply(
+          new Refusal.Rejected(call.id(), "invalid", "cursor is not one that this cluster issued"));
+      return;
+    }
+    long[] candidates = candidates(request, cursor);
+    leader.reads.find(
+        candidates,
+        jobs -> {
+          List<JobRef> chosen = new ArrayList<>();
+          long next = choose(request, candidates, jobs, chosen);
+          act(
+              call,
+              request,
+              chosen,
+              next < 0 ? new byte[0] : CURSOR.encode(new Cursor(next, cursor.to())));
+        });
+  }
+
+  private long[] candidates(Sweep request, Cursor cursor) {
+    List<JobKey> keys = request.selection().keys();
+    if (!keys.isEmpty()) {
+      return keys.stream()
+          .mapToLong(JobKey::sequence)
+          .filter(sequence -> sequence >= cursor.from())
+          .sorted()
+          .distinct()
+          .limit(JOBS_PER_STEP)
+          .toArray();
+    }
+    Sequences.Kind kind =
+        switch (request.operation()) {
+          case LIST_DEAD, REDRIVE, DELETE_DEAD -> Sequences.Kind.DEAD;
+          case RETRY_NOW -> Sequences.Kind.WITH_STATUS;
+          case PURGE -> Sequences.Kind.ALL;
+        };
+    return new Sequences(leader.store)
+        .list(kind, Math.max(0, cursor.from()), cursor.to(), JOBS_PER_STEP);
+  }
+
+  /** Returns the number from which to go on, or -1 at the end. */
+  private long choose(
+      Sweep request, long[] candidates, Map<Long, JobRef> jobs, List<JobRef> chosen) {
+    boolean loads =
+        request.operation() == Operation.LIST_DEAD || request.operation() == Operation.REDRIVE;
+    Set<JobKey> keys = new HashSet<>(request.selection().keys());
+    long bytes = 0;
+    for (long sequence : candidates) {
+      JobRef job = proposals.current(jobs.get(sequence));
+      if (job != null
+          && proposals.owns(job.hash())
+          && applies(request.operation(), job)
+          && matches(request.selection(), keys, job)) {
+        if (!chosen.isEmpty() && (chosen.size() >= request.limit() || bytes >= stepBytes)) {
+          return sequence;
+        }
+        chosen.add(job);
+        bytes += loads ? job.length() : 0;
+      }
+    }
+    return candidates.length < JOBS_PER_STEP ? -1 : candidates[candidates.length - 1] + 1;
+  }
+
+  private boolean applies(Operation operation, JobRef job) {
+    return switch (operation) {
+      case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.state() == Status.State.DEAD;
+      case PURGE -> job.isUnfinished();
+      case RETRY_NOW ->
+          job.state() == Status.State.WAITING
+              && job.statusOrInitial().attempts() > 0
+              && !job.isDue(leader.clock.wallMillis());
+    };
+  }
+
+  private static boolean matches(Selection selection, Set<JobKey> keys, JobRef job) {
+    if (!selection.queue().isEmpty() && !selection.queue().equals(job.name().queue())) {
+      return false;
+    }
+    if (!keys.isEmpty()) {
+      return keys.contains(job.key());
+    }
+    long time = job.isUnfinished() ? job.enqueuedAtMillis() : job.atMillis();
+    return (selection.type().isEmpty() || selection.type().equals(job.name().type()))
+        && time >= selection.fromMillis()
+        && time < selection.toMillis();
+  }
+
+  private void act(Call call, Sweep request, List<JobRef> chosen, byte[] cursor) {
+    Operation operation = request.operation();
+    if (operation == Operation.LIST_DEAD && !request.dryRun()) {
+      lookups.replyWithJobs(call, chosen, cursor);
+    } else if (operation == Operation.REDRIVE) {
+      leader.reads.load(chosen, loaded -> redrive(call, request.dryRun(), chosen, loaded, cursor));
+    } else {
+      for (JobRef job : request.dryRun() ? List.<JobRef>of() : chosen) {
+        Status status = job.statusOrInitial();
+        if (operation == Operation.RETRY_NOW) {
+          proposals.setStatus(
+              job.with(
+                  new Status(
+                      status.state(),
+                      status.attempts(),
+                      leader.clock.wallMillis(),
+                      status.leaseId(),
+                      status.error())));
+        } else {
+          leader.counters.of(job.name()).removed++;
+          proposals.finish(job.sequence());
+        }
+      }
+      reply(call, chosen.size(), cursor);
+    }
+  }
+
+  /** Works at quota, since each new job frees as much as it takes. */
+  private void redrive(
+      Call call, boolean dryRun, List<JobRef> chosen, Map<Long, Job> loaded, byte[] cursor) {
+    if (loaded.size() < chosen.size()
+        || leader.group.isCongested()
+        || leader.group.majorityRoom() == Room.RECLAIMING) {
+      call.redirect();
+      return;
+    }
+    List<Job> jobs =
+        chosen.stream().map(job -> Objects.requireNonNull(loaded.get(job.sequence()))).toList();
+    leader.reads.findIds(
+        jobs.stream().map(Job::id).toList(),
+        chosen.stream().mapToLong(JobRef::hash).toArray(),
+        jobsWithId -> {
+          Set<String> redriven = new HashSet<>();
+          for (int i = 0; i < jobs.size(); i++) {
+            Job job = jobs.get(i);
+            if (canRedrive(chosen.get(i), job.id(), jobsWithId.apply(job.id()))
+                && redriven.add(job.id())
+                && !dryRun) {
+              long now = leader.clock.wallMillis();
+              proposals.add(
+                  new Job(
+                      job.id(), job.queue(), job.type(), now, now, job.headers(), job.payload()));
+              proposals.finish(chosen.get(i).sequence());
+            }
+          }
+          reply(call, redriven.size(), cursor);
+        });
+  }
+
+  private boolean canRedrive(JobRef dead, String id, List<JobRef> withId) {
+    List<JobRef> current =
+        withId.stream().map(proposals::current).filter(Objects::nonNull).toList();
+    return proposals.owns(dead.hash())
+        && proposals.addedWithId(id) == null
+        && current.stream().noneMatch(JobRef::isUnfinished)
+        && current.stream().anyMatch(job -> job.sequence() == dead.sequence());
+  }
+
+  private void reply(Call call, int count, byte[] cursor) {
+    proposals.afterCommit(
+        () -> call.reply(new ShardReply.Page(call.id(), count, List.of(), cursor)));
+  }
+}

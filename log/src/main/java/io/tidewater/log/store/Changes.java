@@ -1,0 +1,35 @@
+package io.tidewater.log.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a log entry does besides adding jobs. Every part is a blind write that the leader has
+ * already decided, so replaying entries over a state that is newer in places ends in the same
+ * state. Checkpoints, catch-up and splits all rest on that.
+ *
+ * @param nextSequence no later job has a lower number
+ */
+public record Changes(
+    List<JobRef> statuses,
+    long[] finished,
+    List<Mark> marks,
+    List<Holders> holders,
+    @Nullable Range range,
+    long nextSequence) {
+
+  /** A sender's jobs that this shard has saved, from the lowest serial that it may still resend. */
+  public record Mark(long sender, long floor, long[] serials) {}
+
+  /** The dispatchers that may hold jobs of a queue. */
+  public record Holders(String queue, List<Holder> holders) {}
+
+  public record Holder(int node, long epoch) {}
+
+  /** The hashes that a shard serves. {@code strays}: jobs that a split gave away are still here. */
+  public record Range(long firstHash, long lastHash, boolean strays) {
+    public boolean contains(long hash) {
+      return hash >= firstHash && hash <= lastHash;
+    }
+  }
+}

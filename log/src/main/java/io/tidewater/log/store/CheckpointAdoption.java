@@ -1,0 +1,102 @@
+package io.tidewater.log.store;
+
+import io.tidewater.log.store.HotJobs.HotJob;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings memory in line with a checkpoint that is on disk, keeping what changed while it was
+ * written.
+ */
+@SuppressWarnings("ReferenceEquality") // A changed job has a new JobRef.
+final class CheckpointAdoption {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointAdoption.class);
+
+  private final ShardStore store;
+  private final ColdJobs cold;
+  private final CheckpointPlan plan;
+  private final List<Long> looseWritten = new ArrayList<>();
+
+  CheckpointAdoption(ShardStore store, CheckpointPlan plan) {
+    this.store = store;
+    this.plan = plan;
+    cold = store.cold;
+    plan.rewrite().forEach(file -> looseWritten.addAll(store.loose.between(file.first, file.last)));
+    if (!plan.spill().isEmpty()) {
+      looseWritten.addAll(
+          store.loose.between(
+              plan.spill().getFirst().ref().sequence(), plan.spill().getLast().ref().sequence()));
+    }
+  }
+
+  void adopt(CheckpointWriter written) {
+    store.durable = written.shardRow;
+    store.damaged.addAll(written.damaged);
+    written.lanes.values().forEach(cold::putLane);
+    cold.recount();
+    for (CheckpointPlan.Touched touched : plan.touched()) {
+      SpillFile file = touched.file();
+      file.unswept.andNot(touched.finished());
+      file.withStatus.andNot(touched.finished());
+      file.liveBytes = Objects.requireNonNull(written.sweptRows.get(file.id)).liveBytes();
+      file.sweptAtMillis = store.nowMillis();
+    }
+    written.dropped.forEach(cold::remove);
+    SpillFile rewritten = written.rewritten;
+    if (rewritten != null) {
+      LOG.debug(
+          "shard {} rewrote {} files as one of {} bytes",
+          store.shard,
+          plan.rewrite().size(),
+          rewritten.bytes);
+      SpillFile merged =
+          SpillFile.empty(
+              rewritten.id, rewritten.first, rewritten.last, rewritten.bytes, store.nowMillis());
+      plan.rewrite().forEach(merged::absorb);
+      cold.add(merged);
+      cold.dirty.add(merged);
+    }
+    for (JobRef flushed : plan.statuses()) {
+      if (cold.unflushed.get(flushed.sequence()) == flushed) {
+        cold.unflushed.remove(flushed.sequence());
+        evicted(flushed);
+      }
+    }
+    if (written.spilled != null) {
+      adoptSpilled(written.spilled);
+    }
+  }
+
+  private void adoptSpilled(SpillFile file) {
+    LOG.debug("shard {} spilled {} jobs", store.shard, plan.spill().size());
+    file.sweptAtMillis = store.nowMillis();
+    cold.add(file);
+    for (CheckpointPlan.Spill spilled : plan.spill()) {
+      long sequence = spilled.ref().sequence();
+      HotJob job = store.hot.remove(sequence);
+      if (job == null) {
+        file.finish(sequence);
+        cold.dirty.add(file);
+      } else if (job.ref == spilled.ref()) {
+        evicted(job.ref);
+      } else {
+        file.setState(sequence, job.ref.state(), job.statusIndex);
+        cold.unflushed.put(sequence, job.ref);
+        cold.dirty.add(file);
+      }
+    }
+  }
+
+  void forgetLooseRecords() {
+    looseWritten.forEach(store.loose::remove);
+  }
+
+  private void evicted(JobRef job) {
+    if (store.listener != null) {
+      store.listener.evicted(job);
+    }
+  }
+}

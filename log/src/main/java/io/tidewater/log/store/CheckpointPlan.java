@@ -1,0 +1,29 @@
+package io.tidewater.log.store;
+
+import io.tidewater.log.store.HotJobs.HotJob;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * One checkpoint's work, fixed on the state-machine thread.
+ *
+ * @param spill hot jobs for one new file
+ * @param statuses cold jobs with new statuses
+ * @param touched files with finished jobs or new statuses, and those to rewrite
+ * @param rewrite neighbouring files to be replaced by one
+ */
+record CheckpointPlan(
+    Rows.Shard shard,
+    List<Spill> spill,
+    List<JobRef> statuses,
+    List<Touched> touched,
+    List<SpillFile> rewrite) {
+  /** Only the final fields of {@code job} may be read in the background. */
+  record Spill(HotJob job, JobRef ref, long statusIndex) {}
+
+  /**
+   * {@code finished} are the file's unswept jobs; only the final numbers of {@code file} may be
+   * read.
+   */
+  record Touched(SpillFile file, Rows.File row, RoaringBitmap finished) {}
+}

@@ -1,0 +1,255 @@
+package io.tidewater.log.store;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.Group;
+import io.tidewater.log.store.HotJobs.HotJob;
+import io.tidewater.platform.Background.Pool;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a store's state to disk, one bounded step at a time: spills aged jobs, sweeps finished ones
+ * out of the index, and rewrites sparse files. The log keeps being applied meanwhile.
+ */
+public final class Checkpointer {
+  static final int JOBS_PER_FILE_MAX = 20_000;
+
+  private static final long INTERVAL_MILLIS = 1_000;
+  private static final long HURRIED_INTERVAL_MILLIS = 50;
+  private static final long RETRY_MILLIS = 200;
+  private static final int UNFLUSHED_MAX = 20_000;
+
+  private final ShardStore store;
+  private final Group group;
+  private final Platform platform;
+  private long releasedIndex;
+  private long spillThroughIndex;
+  private long spillBelowSequence;
+  private @Nullable Checkpoint toInstall;
+  private boolean running;
+  private boolean outOfSpace;
+  private long notBeforeMillis;
+  private long nextRoutineMillis;
+  private @Nullable Runnable retry;
+  private @Nullable Runnable afterStop;
+
+  public Checkpointer(ShardStore store, Group group) {
+    this.store = store;
+    this.group = group;
+    platform = store.storage.platform();
+    releasedIndex = store.checkpoint().index();
+  }
+
+  /** Frees the log through this index. */
+  public void spillThrough(long logIndex) {
+    spillThroughIndex = Math.max(spillThroughIndex, logIndex);
+  }
+
+  /** Frees the memory of the jobs that are hot now. */
+  public void spillAll() {
+    spillBelowSequence = store.nextSequence();
+  }
+
+  /** Makes a peer's state durable, then moves the log to its place. Null calls that off. */
+  public void install(@Nullable Checkpoint place) {
+    toInstall = place;
+  }
+
+  public boolean isInstalling() {
+    return toInstall != null;
+  }
+
+  /** Jobs should be spilled, and there is no room for them. */
+  public boolean isOutOfSpace() {
+    return outOfSpace;
+  }
+
+  /** Runs the action once nothing more is being read or written. */
+  public void stop(Runnable action) {
+    afterStop = action;
+    if (!running) {
+      store.gate.afterReadsInFlight(action);
+    }
+  }
+
+  public void tick() {
+    long now = store.nowMillis();
+    Runnable due = now < notBeforeMillis ? null : retry;
+    if (due != null) {
+      retry = null;
+      due.run();
+    }
+    if (running || afterStop != null || now < notBeforeMillis) {
+      return;
+    }
+    Storage.Space space = store.storage.space();
+    List<CheckpointPlan.Spill> spill = chooseSpill();
+    long spillBytes = spill.stream().mapToLong(job -> job.ref().length()).sum();
+    outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes);
+    if (outOfSpace) {
+      spill = List.of();
+      spillBytes = 0;
+      notBeforeMillis = now + RETRY_MILLIS;
+    }
+    boolean routine = now >= nextRoutineMillis || store.cold.unflushed.size() >= UNFLUSHED_MAX;
+    boolean wanted = !spill.isEmpty() || toInstall != null || spillThroughIndex > releasedIndex;
+    if (!wanted && !routine) {
+      return;
+    }
+    List<SpillFile> rewrite = routine ? Compaction.choose(store) : List.of();
+    long rewriteBytes = rewrite.stream().mapToLong(file -> file.liveBytes).sum();
+    if (rewriteBytes > 0 && !space.canWrite(spillBytes + rewriteBytes)) {
+      rewrite = List.of();
+      rewriteBytes = 0;
+    }
+    if (routine) {
+      nextRoutineMillis =
+          now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
+    }
+    if (wanted || !rewrite.isEmpty() || !store.cold.dirty.isEmpty()) {
+      store.writingBytes = spillBytes + rewriteBytes;
+      start(spill, rewrite);
+    }
+  }
+
+  private List<CheckpointPlan.Spill> chooseSpill() {
+    List<CheckpointPlan.Spill> spill = new ArrayList<>();
+    long bytes = 0;
+    for (HotJob job : store.hot.inOrder()) {
+      JobRef ref = job.ref;
+      bytes += ref.length();
+      boolean aged =
+          job.addedIndex <= spillThroughIndex
+              || ref.sequence() < spillBelowSequence
+              || toInstall != null;
+      boolean fits =
+          spill.isEmpty()
+              || (bytes <= store.storage.fileBytesMax()
+                  && spill.size() < JOBS_PER_FILE_MAX
+                  && ref.sequence() - spill.getFirst().ref().sequence() < SpillFile.SPAN_MAX);
+      if (!aged || !fits) {
+        break;
+      }
+      spill.add(new CheckpointPlan.Spill(job, ref, job.statusIndex));
+    }
+    return spill;
+  }
+
+  private void start(List<CheckpointPlan.Spill> spill, List<SpillFile> rewrite) {
+    HotJob staysHot = store.hot.inOrder().stream().skip(spill.size()).findFirst().orElse(null);
+    Checkpoint installing = staysHot == null ? toInstall : null;
+    Checkpoint place =
+        installing != null
+            ? installing
+            : staysHot == null ? group.applied() : group.checkpointAt(staysHot.addedIndex - 1);
+    Rows.Shard row =
+        new Rows.Shard(
+            Rows.FORMAT,
+            place,
+            staysHot == null ? store.nextSequence() : staysHot.ref.sequence(),
+            store.durable.nextFile(),
+            store.durable.nextLane(),
+            store.range(),
+            store.holders(),
+            store.marks().all());
+    store.cold.dirty.addAll(rewrite);
+    List<CheckpointPlan.Touched> touched =
+        store.cold.dirty.stream()
+            .map(file -> new CheckpointPlan.Touched(file, file.toRow(), file.unswept.clone()))
+            .toList();
+    store.cold.dirty.clear();
+    CheckpointPlan plan =
+        new CheckpointPlan(
+            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite);
+    CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
+    running = true;
+    platform
+        .background()
+        .run(
+            Pool.MAINTENANCE,
+            new CheckpointWriter(store, plan)::prepare,
+            written -> commit(written, () -> adopt(adoption, written, installing)),
+            failure -> {
+              noteFull(failure);
+              touched.forEach(file -> store.cold.dirty.add(file.file()));
+              notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
+              end();
+            });
+  }
+
+  /** A failed write may yet take effect, so the only safe way on is the same write again. */
+  private void commit(CheckpointWriter written, Runnable done) {
+    platform
+        .background()
+        .run(
+            Pool.MAINTENANCE,
+            () -> {
+              platform.index().write(written.changes);
+              return written;
+            },
+            _ -> store.gate.afterReadsInFlight(done),
+            failure -> {
+              noteFull(failure);
+              notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
+              retry = () -> commit(written, done);
+            });
+  }
+
+  /**
+   * Reads that began before the index changed still count on memory; later ones, on the old files.
+   */
+  private void adopt(
+      CheckpointAdoption adoption, CheckpointWriter written, @Nullable Checkpoint installing) {
+    adoption.adopt(written);
+    store.writingBytes = written.dropped.stream().mapToLong(file -> file.bytes).sum();
+    store.gate.afterReadsInFlight(() -> {
+      adoption.forgetLooseRecords();
+      release(written.shardRow.checkpoint(), installing);
+      platform
+          .background()
+          .run(
+              Pool.MAINTENANCE,
+              () -> {
+                for (SpillFile file : written.dropped) {
+                  platform.disk().delete(SpillFile.name(store.shard, file.id));
+                }
+                return written;
+              },
+              _ -> end());
+    });
+  }
+
+  private void release(Checkpoint place, @Nullable Checkpoint installing) {
+    if (afterStop != null) {
+      return;
+    }
+    if (installing == null) {
+      releasedIndex = place.index();
+      group.checkpointed(releasedIndex);
+    } else if (installing.equals(toInstall)) {
+      toInstall = null;
+      releasedIndex = place.index();
+      group.install(place);
+    }
+  }
+
+  private void end() {
+    running = false;
+    store.writingBytes = 0;
+    if (afterStop != null) {
+      store.gate.afterReadsInFlight(afterStop);
+    }
+  }
+
+  private void noteFull(IOException failure) {
+    if (!(failure instanceof DiskFullException)) {
+      throw new UncheckedIOException(failure);
+    }
+    store.storage.space().ranOut();
+  }
+}

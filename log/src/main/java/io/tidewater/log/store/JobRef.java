@@ -1,0 +1,54 @@
+package io.tidewater.log.store;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.TypeName;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job as of one moment, without its ID and payload.
+ *
+ * @param length of its record
+ * @param file the spill file that holds the record at {@code offset}, or 0 if that is not known
+ */
+public record JobRef(
+    long sequence,
+    long hash,
+    TypeName name,
+    int length,
+    long enqueuedAtMillis,
+    @Nullable Status status,
+    long file,
+    int offset) {
+  public static final Comparator<JobRef> BY_DUE_TIME =
+      Comparator.comparingLong(JobRef::atMillis).thenComparingLong(JobRef::sequence);
+
+  public JobKey key() {
+    return new JobKey(hash, sequence);
+  }
+
+  public JobRef with(Status changed) {
+    return new JobRef(sequence, hash, name, length, enqueuedAtMillis, changed, 0, 0);
+  }
+
+  public Status statusOrInitial() {
+    return status != null ? status : Status.dueAt(enqueuedAtMillis);
+  }
+
+  public Status.State state() {
+    return status != null ? status.state() : Status.State.WAITING;
+  }
+
+  public long atMillis() {
+    return status != null ? status.atMillis() : enqueuedAtMillis;
+  }
+
+  public boolean isUnfinished() {
+    return status == null || status.isUnfinished();
+  }
+
+  /** A job with no status is due whatever the clock says. */
+  public boolean isDue(long nowMillis) {
+    return status == null || status.atMillis() <= nowMillis;
+  }
+}

@@ -1,0 +1,116 @@
+package io.tidewater.log.store;
+
+import io.tidewater.platform.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads and verifies job records, joining nearby ones into one read. For background tasks. */
+final class RecordReader {
+  static final long IN_WAL = 0;
+
+  private static final int GAP_BYTES_MAX = 16 << 10;
+  private static final int SPAN_BYTES_MAX = 1 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(RecordReader.class);
+
+  /** Where a record lies: in a spill file, or {@link #IN_WAL}. */
+  record Extent(long sequence, long file, long position, int length) {
+    static Extent of(Rows.Stored stored) {
+      Rows.Slot slot = stored.slot();
+      return new Extent(slot.sequence(), stored.file(), slot.offset(), slot.length());
+    }
+
+    long end() {
+      return position + length;
+    }
+  }
+
+  /** Gets each intact record. The bytes are reused afterwards. */
+  interface Visitor {
+    void visit(Extent extent, byte[] bytes, int offset);
+  }
+
+  private final Storage storage;
+  private final int shard;
+  private final LooseRecords loose;
+
+  RecordReader(Storage storage, int shard, LooseRecords loose) {
+    this.storage = storage;
+    this.shard = shard;
+    this.loose = loose;
+  }
+
+  /** Returns the numbers of the records that are damaged or cannot be read. */
+  List<Long> read(List<Extent> extents, Visitor visitor) {
+    Map<Long, List<Extent>> byFile = new TreeMap<>();
+    for (Extent extent : extents) {
+      byte[] record = loose.get(extent.sequence());
+      if (record != null) {
+        visitor.visit(extent, record, 0);
+      } else if (extent.position() >= 0) {
+        byFile.computeIfAbsent(extent.file(), _ -> new ArrayList<>()).add(extent);
+      }
+    }
+    List<Long> damaged = new ArrayList<>();
+    byFile.forEach((file, inFile) -> readFile(file, inFile, visitor, damaged));
+    return damaged;
+  }
+
+  private void readFile(long id, List<Extent> extents, Visitor visitor, List<Long> damaged) {
+    extents.sort(Comparator.comparingLong(Extent::position));
+    try (DiskFile file =
+        id == IN_WAL ? null : storage.platform().disk().open(SpillFile.name(shard, id))) {
+      byte[] span = new byte[0];
+      for (int from = 0, to; from < extents.size(); from = to) {
+        to = endOfSpan(extents, from);
+        long start = extents.get(from).position();
+        int length = (int) (extents.get(to - 1).end() - start);
+        span = span.length < length ? new byte[length] : span;
+        int filled = fill(file, start, ByteBuffer.wrap(span, 0, length));
+        for (Extent extent : extents.subList(from, to)) {
+          int offset = (int) (extent.position() - start);
+          if (offset + extent.length() <= filled
+              && JobRecords.isIntact(span, offset, extent.length(), extent.sequence())) {
+            visitor.visit(extent, span, offset);
+          } else {
+            damaged.add(extent.sequence());
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** An unreadable sector is damage like any other, which a peer can mend. */
+  private int fill(@Nullable DiskFile file, long position, ByteBuffer into) {
+    try {
+      if (file == null) {
+        storage.wal().read(position, into);
+      } else {
+        file.read(position, into);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot read jobs of shard {}: {}", shard, e.toString());
+    }
+    return into.position();
+  }
+
+  private static int endOfSpan(List<Extent> extents, int from) {
+    int to = from + 1;
+    while (to < extents.size()
+        && extents.get(to).position() - extents.get(to - 1).end() <= GAP_BYTES_MAX
+        && extents.get(to).end() - extents.get(from).position() <= SPAN_BYTES_MAX) {
+      to++;
+    }
+    return to;
+  }
+}

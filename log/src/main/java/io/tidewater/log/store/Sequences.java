@@ -1,0 +1,112 @@
+package io.tidewater.log.store;
+
+import org.agrona.collections.LongArrayList;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Lists the numbers of a store's jobs from memory alone, a bounded stretch at a time. */
+public final class Sequences {
+  private static final int FILES_PER_STRETCH_MAX = 16;
+
+  /** Which jobs to list. */
+  public enum Kind {
+    ALL,
+    WITH_STATUS,
+    DEAD,
+    REMEMBERED;
+
+    private RoaringBitmap in(SpillFile file) {
+      return switch (this) {
+        case ALL -> file.live;
+        case WITH_STATUS -> RoaringBitmap.and(file.withStatus, file.live);
+        case DEAD -> file.dead;
+        case REMEMBERED -> file.remembered;
+      };
+    }
+
+    private boolean matches(JobRef job) {
+      return switch (this) {
+        case ALL -> true;
+        case WITH_STATUS -> job.status() != null;
+        case DEAD -> job.state() == Status.State.DEAD;
+        case REMEMBERED -> job.state() == Status.State.REMEMBERED;
+      };
+    }
+  }
+
+  private final ShardStore store;
+
+  public Sequences(ShardStore store) {
+    this.store = store;
+  }
+
+  /** Up to {@code count} numbers, ascending, in a range; fewer only if there are no more. */
+  public long[] list(Kind kind, long from, long to, int count) {
+    return list(kind, from, to, count, -1);
+  }
+
+  /** Like {@link #list}: all whose status was set after a log index, and possibly others. */
+  public long[] changedSince(long logIndex, long from, long to, int count) {
+    return list(Kind.WITH_STATUS, from, to, count, logIndex);
+  }
+
+  private long[] list(Kind kind, long from, long to, int count, long sinceIndex) {
+    LongArrayList found = new LongArrayList();
+    for (SpillFile file : store.cold.filesFrom(from)) {
+      if (file.first >= to || found.size() == count) {
+        break;
+      }
+      if (file.last >= from && file.statusIndex > sinceIndex) {
+        var bits = kind.in(file).getIntIterator();
+        bits.advanceIfNeeded(file.bit(Math.max(from, file.first)));
+        while (bits.hasNext() && found.size() < count && file.first + bits.peekNext() < to) {
+          found.addLong(file.first + bits.next());
+        }
+      }
+    }
+    for (HotJobs.HotJob job : store.hot.inOrder()) {
+      if (job.ref.sequence() >= to || found.size() == count) {
+        break;
+      }
+      if (job.ref.sequence() >= from && kind.matches(job.ref)) {
+        found.addLong(job.ref.sequence());
+      }
+    }
+    return found.toLongArray();
+  }
+
+  /** An end for a range from here that {@link #bitmap} covers in a millisecond or so. */
+  public long endOfStretch(long from) {
+    long end = Math.min(store.nextSequence(), from + SpillFile.SPAN_MAX);
+    return store.cold.filesByFirst.tailMap(from, false).keySet().stream()
+        .skip(FILES_PER_STRETCH_MAX)
+        .findFirst()
+        .filter(first -> first < end)
+        .orElse(end);
+  }
+
+  /** The jobs of a range, counted from its start. */
+  public RoaringBitmap bitmap(long from, long to) {
+    RoaringBitmap all = new RoaringBitmap();
+    for (SpillFile file : store.cold.filesFrom(from)) {
+      if (file.first >= to) {
+        break;
+      }
+      if (file.last >= from) {
+        all.or(
+            RoaringBitmap.addOffset(
+                file.live.selectRange(
+                    Math.max(0, from - file.first), Math.min(to, file.last + 1) - file.first),
+                file.first - from));
+      }
+    }
+    for (HotJobs.HotJob job : store.hot.inOrder()) {
+      if (job.ref.sequence() >= to) {
+        break;
+      }
+      if (job.ref.sequence() >= from) {
+        all.add((int) (job.ref.sequence() - from));
+      }
+    }
+    return all;
+  }
+}

@@ -1,0 +1,260 @@
+package io.tidewater.log.store;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.log.store.HotJobs.HotJob;
+import io.tidewater.protocol.TypeName;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's state, as of the entries applied so far. */
+public final class ShardStore {
+  /** Stands for the log position of an entry that came from a peer's state, and is in no log. */
+  private static final long NOT_IN_WAL = Long.MIN_VALUE;
+
+  final Storage storage;
+  final int shard;
+  final ShardIndex index;
+  final HotJobs hot = new HotJobs();
+  final ColdJobs cold = new ColdJobs();
+  final LooseRecords loose = new LooseRecords();
+  final TreeSet<Long> damaged = new TreeSet<>();
+  final ReadGate gate;
+  final RecordReader reader;
+
+  /** As of the last checkpoint. */
+  Rows.Shard durable =
+      new Rows.Shard(Rows.FORMAT, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of());
+
+  @Nullable StoreListener listener;
+
+  /** Spill files that a checkpoint is writing or deleting. */
+  long writingBytes;
+
+  private final SenderMarks marks = new SenderMarks();
+  private final Map<String, Changes.Holders> holders = new TreeMap<>();
+  private Changes.@Nullable Range range;
+  private long nextSequence = 1;
+
+  public ShardStore(Storage storage, int shard) {
+    this.storage = storage;
+    this.shard = shard;
+    index = new ShardIndex(storage.platform().index(), shard);
+    gate = new ReadGate(storage.platform().background());
+    reader = new RecordReader(storage, shard, loose);
+  }
+
+  void recover() throws IOException {
+    durable = Objects.requireNonNullElse(index.readShard(), durable);
+    applyChanges(
+        new Changes(
+            List.of(),
+            new long[0],
+            durable.marks(),
+            durable.holders(),
+            durable.range(),
+            durable.coldBelow()),
+        0);
+    index.forEachLane(cold::putLane);
+    index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
+    cold.recount();
+  }
+
+  public void listen(@Nullable StoreListener newListener) {
+    listener = newListener;
+  }
+
+  public void apply(long logIndex, byte[] entry, long walPosition) {
+    addRecords(entry, logIndex, walPosition);
+    applyChanges(EntryBuilder.changesOf(entry), logIndex);
+  }
+
+  /**
+   * Applies part of a peer's state, which may be ahead of this replica's log.
+   *
+   * @param nextLogIndex a restart must replay from here for as long as the new jobs are only in
+   *     memory
+   * @param peerIndex no status in the entry is from later than this
+   */
+  public void applyFromPeer(byte[] entry, long nextLogIndex, long peerIndex) {
+    addRecords(entry, nextLogIndex, NOT_IN_WAL);
+    applyChanges(EntryBuilder.changesOf(entry), peerIndex);
+  }
+
+  private void addRecords(byte[] entry, long logIndex, long walPosition) {
+    int end = EntryBuilder.recordsEnd(entry);
+    for (int offset = EntryBuilder.RECORDS_AT, length; offset < end; offset += length) {
+      length = JobRecords.lengthAt(entry, offset);
+      long sequence = JobRecords.sequenceAt(entry, offset);
+      if (sequence >= nextSequence) {
+        nextSequence = sequence + 1;
+        if (walPosition == NOT_IN_WAL) {
+          loose.put(sequence, Arrays.copyOfRange(entry, offset, offset + length));
+        }
+        JobRef job =
+            hot.add(
+                sequence, JobRecords.headAt(entry, offset), length, logIndex, walPosition + offset);
+        if (listener != null) {
+          listener.added(job);
+        }
+      }
+    }
+  }
+
+  private void applyChanges(Changes changes, long logIndex) {
+    for (JobRef job : changes.statuses()) {
+      setStatus(job, logIndex);
+    }
+    for (long sequence : changes.finished()) {
+      finish(sequence);
+    }
+    long now = nowMillis();
+    for (Changes.Mark mark : changes.marks()) {
+      marks.apply(mark, now);
+    }
+    marks.forgetOld(now);
+    for (Changes.Holders queue : changes.holders()) {
+      holders.compute(queue.queue(), (_, _) -> queue.holders().isEmpty() ? null : queue);
+    }
+    range = changes.range() != null ? changes.range() : range;
+    nextSequence = Math.max(nextSequence, changes.nextSequence());
+  }
+
+  private void setStatus(JobRef changed, long logIndex) {
+    Status status = Objects.requireNonNull(changed.status());
+    JobRef before;
+    JobRef after = changed;
+    HotJob job = hot.get(changed.sequence());
+    if (job != null) {
+      before = job.ref;
+      hot.setStatus(job, status, logIndex);
+      after = job.ref;
+    } else {
+      SpillFile file = cold.fileOf(changed.sequence());
+      if (file == null) {
+        return;
+      }
+      file.setState(changed.sequence(), status.state(), logIndex);
+      cold.dirty.add(file);
+      before = cold.unflushed.put(changed.sequence(), changed);
+    }
+    if (listener != null) {
+      listener.changed(before, after);
+    }
+  }
+
+  private void finish(long sequence) {
+    JobRef before;
+    HotJob job = hot.remove(sequence);
+    if (job != null) {
+      before = job.ref;
+    } else {
+      SpillFile file = cold.fileOf(sequence);
+      if (file == null) {
+        return;
+      }
+      file.finish(sequence);
+      cold.dirty.add(file);
+      before = cold.unflushed.remove(sequence);
+    }
+    loose.remove(sequence);
+    if (listener != null) {
+      listener.removed(sequence, before);
+    }
+  }
+
+  /** Whether the job is here: unfinished, dead or remembered. */
+  public boolean contains(long sequence) {
+    return hot.get(sequence) != null || cold.fileOf(sequence) != null;
+  }
+
+  /** The job, if memory describes it. */
+  public @Nullable JobRef resident(long sequence) {
+    HotJob job = hot.get(sequence);
+    return job != null ? job.ref : cold.unflushed.get(sequence);
+  }
+
+  public void forEachResident(Consumer<JobRef> visitor) {
+    cold.unflushed.values().forEach(visitor);
+    hot.inOrder().forEach(job -> visitor.accept(job.ref));
+  }
+
+  /** As of the last checkpoint, which is also when resident jobs last left memory. */
+  public void forEachColdType(BiConsumer<TypeName, Tally> visitor) {
+    cold.lanesByNumber.values().forEach(lane -> visitor.accept(lane.name(), lane.tally()));
+  }
+
+  /** Changes to cold jobs show here after the next checkpoint, about a second later. */
+  public Map<TypeName, Tally> tallyByType() {
+    Map<TypeName, Tally> tallies = new LinkedHashMap<>();
+    forEachColdType(tallies::put);
+    hot.forEachType((name, tally) -> tallies.merge(name, tally, Tally::plus));
+    return tallies;
+  }
+
+  public long unfinishedCount() {
+    return hot.total().unfinished()
+        + cold.filesByFirst.values().stream()
+            .mapToLong(file ->
+                file.live.getLongCardinality()
+                    - file.dead.getLongCardinality()
+                    - file.remembered.getLongCardinality())
+            .sum();
+  }
+
+  public long deadCount() {
+    return hot.total().dead()
+        + cold.filesByFirst.values().stream()
+            .mapToLong(file -> file.dead.getLongCardinality())
+            .sum();
+  }
+
+  public boolean hasRemembered() {
+    return hot.total().remembered() + cold.total().remembered() > 0;
+  }
+
+  public Usage usage() {
+    Tally spilled = cold.total();
+    return new Usage(
+        (long) hot.size() * HotJobs.BYTES_EACH,
+        loose.bytes(),
+        hot.total().bytes(),
+        cold.fileBytes(),
+        writingBytes,
+        cold.fileBytes() - spilled.bytes(),
+        hot.size() + spilled.unfinished() + spilled.dead() + spilled.remembered());
+  }
+
+  public SenderMarks marks() {
+    return marks;
+  }
+
+  public List<Changes.Holders> holders() {
+    return List.copyOf(holders.values());
+  }
+
+  /** Null until the shard opens for jobs. */
+  public Changes.@Nullable Range range() {
+    return range;
+  }
+
+  public long nextSequence() {
+    return nextSequence;
+  }
+
+  public Checkpoint checkpoint() {
+    return durable.checkpoint();
+  }
+
+  long nowMillis() {
+    return storage.platform().clock().monotonicMillis();
+  }
+}

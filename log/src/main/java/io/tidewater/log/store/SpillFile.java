@@ -1,0 +1,116 @@
+package io.tidewater.log.store;
+
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The few bits of memory for each job of one spill file, which covers a range of sequence numbers.
+ */
+final class SpillFile {
+  /** Bitmaps count from a file's first job, in ints. */
+  static final long SPAN_MAX = 1L << 30;
+
+  final long id;
+  final long first;
+  final long last;
+  final long bytes;
+  final RoaringBitmap live;
+  final RoaringBitmap withStatus;
+  final RoaringBitmap dead;
+  final RoaringBitmap remembered;
+
+  /** Finished jobs that the index, and {@link #liveBytes}, still count. */
+  final RoaringBitmap unswept = new RoaringBitmap();
+
+  long liveBytes;
+
+  /** No status here was set by a later log entry, so catch-up can pass over the file. */
+  long statusIndex;
+
+  long sweptAtMillis;
+
+  SpillFile(Rows.File row, long nowMillis) {
+    id = row.id();
+    first = row.first();
+    last = row.last();
+    bytes = row.bytes();
+    liveBytes = row.liveBytes();
+    statusIndex = row.statusIndex();
+    live = Bitmaps.fromBytes(row.live());
+    withStatus = Bitmaps.fromBytes(row.withStatus());
+    withStatus.and(live);
+    dead = Bitmaps.fromBytes(row.dead());
+    remembered = Bitmaps.fromBytes(row.remembered());
+    sweptAtMillis = nowMillis;
+  }
+
+  static SpillFile empty(long id, long first, long last, long bytes, long nowMillis) {
+    byte[] none = Bitmaps.toBytes(new RoaringBitmap());
+    return new SpillFile(
+        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none), nowMillis);
+  }
+
+  static String name(int shard, long id) {
+    return Storage.SPILL_FOLDER + "/" + shard + "-" + id;
+  }
+
+  Rows.File toRow() {
+    return new Rows.File(
+        id,
+        first,
+        last,
+        bytes,
+        liveBytes,
+        statusIndex,
+        Bitmaps.toBytes(live),
+        Bitmaps.toBytes(withStatus),
+        Bitmaps.toBytes(dead),
+        Bitmaps.toBytes(remembered));
+  }
+
+  int bit(long sequence) {
+    return (int) (sequence - first);
+  }
+
+  void add(long sequence) {
+    live.add(bit(sequence));
+  }
+
+  void finish(long sequence) {
+    int bit = bit(sequence);
+    live.remove(bit);
+    dead.remove(bit);
+    remembered.remove(bit);
+    unswept.add(bit);
+  }
+
+  void setState(long sequence, Status.State state, long index) {
+    int bit = bit(sequence);
+    withStatus.add(bit);
+    set(dead, bit, state == Status.State.DEAD);
+    set(remembered, bit, state == Status.State.REMEMBERED);
+    statusIndex = Math.max(statusIndex, index);
+  }
+
+  /** Takes over the jobs of a file that this one replaces. */
+  void absorb(SpillFile old) {
+    long shift = old.first - first;
+    live.or(RoaringBitmap.addOffset(old.live, shift));
+    withStatus.or(RoaringBitmap.addOffset(old.withStatus, shift));
+    dead.or(RoaringBitmap.addOffset(old.dead, shift));
+    remembered.or(RoaringBitmap.addOffset(old.remembered, shift));
+    unswept.or(RoaringBitmap.addOffset(old.unswept, shift));
+    statusIndex = Math.max(statusIndex, old.statusIndex);
+  }
+
+  long[] sequencesOf(RoaringBitmap bits) {
+    return bits.stream().mapToLong(bit -> first + bit).toArray();
+  }
+
+  private static void set(RoaringBitmap bitmap, int bit, boolean value) {
+    if (value) {
+      bitmap.add(bit);
+    } else {
+      bitmap.remove(bit);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.tidewater.log.store;
+
+import io.tidewater.log.store.RecordReader.Extent;
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.agrona.collections.Long2LongHashMap;
+
+/** Writes one spill file: a header, then records grouped by type, so that a type drains in runs. */
+final class SpillWriter {
+  private static final int MAGIC = 0x54575350; // "TWSP"
+  private static final int HEADER_BYTES = 24;
+  private static final int WRITE_BYTES_MAX = 1 << 20;
+
+  private final ShardStore store;
+  private final long fileId;
+  private final List<Extent> sources = new ArrayList<>();
+  private final List<Rows.Slot> unplaced = new ArrayList<>();
+
+  SpillWriter(ShardStore store, long fileId) {
+    this.store = store;
+    this.fileId = fileId;
+  }
+
+  /** Jobs are added in order of sequence number. */
+  void add(Extent source, long hash, int lane, long enqueuedAtMillis, boolean plain) {
+    sources.add(source);
+    unplaced.add(
+        new Rows.Slot(source.sequence(), hash, lane, 0, source.length(), enqueuedAtMillis, plain));
+  }
+
+  /**
+   * Returns the slots in the order added. A damaged record keeps its place, as zeros, until mended.
+   */
+  List<Rows.Slot> write(List<Long> damaged) throws IOException {
+    Map<Integer, int[]> laneOffsets = new TreeMap<>();
+    unplaced.forEach(
+        slot -> laneOffsets.computeIfAbsent(slot.lane(), _ -> new int[1])[0] += slot.length());
+    int size = HEADER_BYTES;
+    for (int[] lane : laneOffsets.values()) {
+      int laneBytes = lane[0];
+      lane[0] = size;
+      size += laneBytes;
+    }
+    List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
+    Long2LongHashMap offsets = new Long2LongHashMap(-1);
+    for (Rows.Slot slot : unplaced) {
+      int[] next = Objects.requireNonNull(laneOffsets.get(slot.lane()));
+      slots.add(
+          new Rows.Slot(
+              slot.sequence(),
+              slot.hash(),
+              slot.lane(),
+              next[0],
+              slot.length(),
+              slot.enqueuedAtMillis(),
+              slot.plain()));
+      offsets.put(slot.sequence(), next[0]);
+      next[0] += slot.length();
+    }
+    // The whole file is put together in memory, so that both the reads and the write are
+    // sequential.
+    byte[] image = new byte[size];
+    damaged.addAll(
+        store.reader.read(
+            sources,
+            (extent, bytes, offset) ->
+                System.arraycopy(
+                    bytes, offset, image, (int) offsets.get(extent.sequence()), extent.length())));
+    save(image);
+    return slots;
+  }
+
+  private void save(byte[] image) throws IOException {
+    ByteBuffer header =
+        ByteBuffer.wrap(image)
+            .putInt(MAGIC)
+            .putInt(Rows.FORMAT)
+            .putInt(store.shard)
+            .putLong(fileId);
+    CRC32C crc = new CRC32C();
+    crc.update(image, 0, header.position());
+    header.putInt((int) crc.getValue());
+    Disk disk = store.storage.platform().disk();
+    try (DiskFile file = disk.open(SpillFile.name(store.shard, fileId))) {
+      for (int at = 0; at < image.length; at += WRITE_BYTES_MAX) {
+        file.write(at, ByteBuffer.wrap(image, at, Math.min(WRITE_BYTES_MAX, image.length - at)));
+      }
+      file.sync();
+    }
+    disk.syncFolder(Storage.SPILL_FOLDER);
+  }
+}

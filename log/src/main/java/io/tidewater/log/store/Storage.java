@@ -1,0 +1,61 @@
+package io.tidewater.log.store;
+
+import io.tidewater.consensus.WalReader;
+import io.tidewater.platform.Platform;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What a node's shard stores share.
+ *
+ * @param fileBytesMax the size of a full spill file
+ */
+public record Storage(Platform platform, WalReader wal, int fileBytesMax, Space space) {
+  static final String SPILL_FOLDER = "spill";
+
+  /** The node's disk, as checkpoints need to know it. */
+  public interface Space {
+    /** Whether writing this much more stays within the quota and the file system. */
+    boolean canWrite(long bytes);
+
+    /** Enqueues are waiting or being refused. */
+    boolean isFull();
+
+    /** It is full, and compaction would change that. */
+    boolean needsCompaction();
+
+    /** A write found the file system full. */
+    void ranOut();
+  }
+
+  /** Reads every shard on disk, and deletes the spill files that a crash left unlisted. Blocks. */
+  public Map<Integer, ShardStore> recover() throws IOException {
+    Map<Integer, ShardStore> stores = new TreeMap<>();
+    Set<String> listed = new HashSet<>();
+    for (int shard : ShardIndex.shardsIn(platform.index())) {
+      ShardStore store = new ShardStore(this, shard);
+      store.recover();
+      stores.put(shard, store);
+      store.cold.filesByFirst.values().forEach(file -> listed.add(SpillFile.name(shard, file.id)));
+    }
+    for (String name : platform.disk().list(SPILL_FOLDER)) {
+      if (!listed.contains(SPILL_FOLDER + "/" + name)) {
+        platform.disk().delete(SPILL_FOLDER + "/" + name);
+      }
+    }
+    return stores;
+  }
+
+  /** Removes all that the disk holds of a shard. Blocks. */
+  public void erase(int shard) throws IOException {
+    platform.index().write(new ShardIndex(platform.index(), shard).deleteAll());
+    for (String name : platform.disk().list(SPILL_FOLDER)) {
+      if (name.startsWith(shard + "-")) {
+        platform.disk().delete(SPILL_FOLDER + "/" + name);
+      }
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.tidewater.log.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a store's jobs. A job is resident while memory describes it: hot, or cold with a new
+ * status.
+ */
+public interface StoreListener {
+  void added(JobRef job);
+
+  /** The job is now resident. {@code before} is null unless it was so already. */
+  void changed(@Nullable JobRef before, JobRef after);
+
+  /** {@code before} is null unless the job was resident. */
+  void removed(long sequence, @Nullable JobRef before);
+
+  /** The job is no longer resident: the index has it. */
+  void evicted(JobRef job);
+}

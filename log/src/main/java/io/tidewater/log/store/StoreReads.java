@@ -1,0 +1,242 @@
+package io.tidewater.log.store;
+
+import io.tidewater.log.store.HotJobs.HotJob;
+import io.tidewater.log.store.RecordReader.Extent;
+import io.tidewater.platform.Background.Pool;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Reads of a store that may need the disk. Each result is true at the moment of its callback, which
+ * comes within the call when memory suffices. A {@link JobRef} may be loaded only in that callback.
+ */
+public final class StoreReads {
+  /**
+   * Part of a type's cold jobs in order, and where to go on: {@link Position#END} after the last.
+   */
+  public record Stretch(List<JobRef> jobs, Position next) {}
+
+  private final ShardStore store;
+
+  public StoreReads(ShardStore store) {
+    this.store = store;
+  }
+
+  /** Those of these jobs that exist, by number. */
+  public void find(long[] sequences, Consumer<Map<Long, JobRef>> done) {
+    LongArrayList plain = new LongArrayList();
+    LongArrayList withStatus = new LongArrayList();
+    for (long sequence : sequences) {
+      SpillFile file = store.cold.fileOf(sequence);
+      if (file != null) {
+        (file.withStatus.contains(file.bit(sequence)) ? withStatus : plain).addLong(sequence);
+      }
+    }
+    Map<Long, JobRef> found = new LinkedHashMap<>();
+    addResidents(sequences, found);
+    withStatus.removeIfLong(found::containsKey);
+    if (plain.isEmpty() && withStatus.isEmpty()) {
+      done.accept(found);
+      return;
+    }
+    // These may leave memory before the read ends, so it must cover them too.
+    long[] residents = found.keySet().stream().mapToLong(Long::longValue).toArray();
+    store.gate.run(
+        Pool.READ,
+        () -> {
+          List<Rows.Stored> rows = new ArrayList<>();
+          for (long[] candidates : List.of(withStatus.toLongArray(), residents)) {
+            for (long sequence : candidates) {
+              Rows.Stored row = store.index.readStatus(sequence);
+              if (row != null) {
+                rows.add(row);
+              } else {
+                plain.addLong(sequence);
+              }
+            }
+          }
+          rows.addAll(store.index.locate(sorted(plain)));
+          return rows;
+        },
+        rows -> {
+          found.clear();
+          currentOf(rows).forEach(job -> found.put(job.sequence(), job));
+          addResidents(sequences, found);
+          done.accept(found);
+        });
+  }
+
+  private void addResidents(long[] sequences, Map<Long, JobRef> found) {
+    for (long sequence : sequences) {
+      JobRef job = store.resident(sequence);
+      if (job != null) {
+        found.put(sequence, job);
+      }
+    }
+  }
+
+  /**
+   * Gives a function from any of these IDs to the jobs that have it, good for that callback only.
+   */
+  public void findIds(
+      List<String> ids, long[] hashes, Consumer<Function<String, List<JobRef>>> done) {
+    if (store.cold.filesByFirst.isEmpty()) {
+      done.accept(id -> withId(id, Map.of()));
+    } else {
+      store.gate.run(
+          Pool.LOOKUP,
+          () -> store.index.findIds(ids, hashes),
+          rows -> done.accept(id -> withId(id, rows)));
+    }
+  }
+
+  private List<JobRef> withId(String id, Map<String, List<Rows.Stored>> coldRows) {
+    HotJob hot = store.hot.newestWithId(id);
+    List<Rows.Stored> rows = coldRows.getOrDefault(id, List.of());
+    if (hot == null && rows.isEmpty()) {
+      return List.of();
+    }
+    List<JobRef> jobs = currentOf(rows);
+    for (; hot != null; hot = hot.olderWithSameId) {
+      jobs.add(hot.ref);
+    }
+    return jobs;
+  }
+
+  /** A type's jobs that are not resident: those with no status, and those with one by due time. */
+  public void scan(
+      TypeName name,
+      Position plainFrom,
+      Position timedFrom,
+      int count,
+      BiConsumer<Stretch, Stretch> done) {
+    Rows.Lane lane = store.cold.lanesByName.get(name);
+    long now = store.storage.platform().clock().wallMillis();
+    boolean readPlain = lane != null && lane.tally().plain() > 0 && !plainFrom.equals(Position.END);
+    boolean hasTimed = lane != null && lane.tally().timed() + lane.tally().leased() > 0;
+    boolean readTimed = hasTimed && timedFrom.atMillis() <= now;
+    Stretch noPlain = new Stretch(List.of(), Position.END);
+    Stretch noTimed = new Stretch(List.of(), hasTimed ? timedFrom : Position.END);
+    if (lane == null || !(readPlain || readTimed)) {
+      done.accept(noPlain, noTimed);
+      return;
+    }
+    store.gate.run(
+        Pool.READ,
+        () ->
+            List.of(
+                readPlain
+                    ? store.index.readPlain(lane.number(), plainFrom.sequence(), count)
+                    : List.<Rows.Stored>of(),
+                readTimed
+                    ? store.index.readTimed(lane.number(), timedFrom, now, count)
+                    : List.<Rows.Stored>of()),
+        rows ->
+            done.accept(
+                readPlain ? stretch(rows.getFirst(), count, now) : noPlain,
+                readTimed ? stretch(rows.getLast(), count, now) : noTimed));
+  }
+
+  private Stretch stretch(List<Rows.Stored> rows, int count, long nowMillis) {
+    List<JobRef> jobs = new ArrayList<>(rows.size());
+    Position next = Position.END;
+    for (Rows.Stored row : rows) {
+      long sequence = row.slot().sequence();
+      Position position = Position.of(row.status(), sequence);
+      if (position.atMillis() > nowMillis) {
+        return new Stretch(jobs, position);
+      }
+      SpillFile file = store.cold.fileOf(sequence);
+      boolean belongs =
+          file != null
+              && (row.status() == null
+                  ? !file.withStatus.contains(file.bit(sequence))
+                  : !store.cold.unflushed.containsKey(sequence));
+      if (belongs) {
+        jobs.add(Objects.requireNonNull(store.cold.current(row)));
+      }
+      next = new Position(position.atMillis(), sequence + 1);
+    }
+    return new Stretch(jobs, rows.size() < count ? Position.END : next);
+  }
+
+  /** The jobs by number. Damaged ones are left out, and noted for repair. */
+  public void load(Collection<JobRef> jobs, Consumer<Map<Long, Job>> done) {
+    read(jobs, JobRecords::jobAt, done);
+  }
+
+  /** Like {@link #load}, but gives the records' bytes. */
+  public void loadRecords(Collection<JobRef> jobs, Consumer<Map<Long, byte[]>> done) {
+    read(
+        jobs,
+        (bytes, offset) ->
+            Arrays.copyOfRange(bytes, offset, offset + JobRecords.lengthAt(bytes, offset)),
+        done);
+  }
+
+  private interface Parser<T> {
+    T parse(byte[] bytes, int offset);
+  }
+
+  private <T> void read(Collection<JobRef> jobs, Parser<T> parser, Consumer<Map<Long, T>> done) {
+    Map<Long, T> loaded = new HashMap<>();
+    if (jobs.isEmpty()) {
+      done.accept(loaded);
+      return;
+    }
+    List<Extent> extents = new ArrayList<>(jobs.size());
+    LongArrayList unlocated = new LongArrayList();
+    for (JobRef job : jobs) {
+      HotJob hot = store.hot.get(job.sequence());
+      if (hot != null) {
+        extents.add(new Extent(job.sequence(), RecordReader.IN_WAL, hot.walPosition, job.length()));
+      } else if (job.file() != 0) {
+        extents.add(new Extent(job.sequence(), job.file(), job.offset(), job.length()));
+      } else {
+        unlocated.addLong(job.sequence());
+      }
+    }
+    store.gate.run(
+        Pool.READ,
+        () -> {
+          store.index.locate(sorted(unlocated)).forEach(row -> extents.add(Extent.of(row)));
+          return store.reader.read(
+              extents,
+              (extent, bytes, offset) ->
+                  loaded.put(extent.sequence(), parser.parse(bytes, offset)));
+        },
+        damaged -> {
+          store.damaged.addAll(damaged);
+          done.accept(loaded);
+        });
+  }
+
+  private List<JobRef> currentOf(List<Rows.Stored> rows) {
+    List<JobRef> jobs = new ArrayList<>(rows.size());
+    for (Rows.Stored row : rows) {
+      JobRef job = store.cold.current(row);
+      if (job != null) {
+        jobs.add(job);
+      }
+    }
+    return jobs;
+  }
+
+  private static long[] sorted(LongArrayList sequences) {
+    long[] array = sequences.toLongArray();
+    Arrays.sort(array);
+    return array;
+  }
+}

@@ -1,0 +1,32 @@
+package io.tidewater.log.store;
+
+/**
+ * What a store occupies.
+ *
+ * @param hotMemoryBytes the heap that describes hot jobs
+ * @param looseBytes records from peers that are only in memory
+ * @param hotBytes records that may yet be spilled
+ * @param writingBytes files that are being written or deleted
+ * @param garbageBytes the part of {@code fileBytes} that finished jobs take
+ */
+public record Usage(
+    long hotMemoryBytes,
+    long looseBytes,
+    long hotBytes,
+    long fileBytes,
+    long writingBytes,
+    long garbageBytes,
+    long jobs) {
+  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0);
+
+  public Usage plus(Usage other) {
+    return new Usage(
+        hotMemoryBytes + other.hotMemoryBytes,
+        looseBytes + other.looseBytes,
+        hotBytes + other.hotBytes,
+        fileBytes + other.fileBytes,
+        writingBytes + other.writingBytes,
+        garbageBytes + other.garbageBytes,
+        jobs + other.jobs);
+  }
+}
