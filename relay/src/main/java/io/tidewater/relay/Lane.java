@@ -1,0 +1,134 @@
+package io.tidewater.relay;
+
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Position;
+import io.tidewater.protocol.TypeName;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Where one type's undispatched jobs wait in one shard. Resident jobs are listed. Cold ones are
+ * only two cursors into the index, so a lane's memory does not grow with its backlog.
+ */
+final class Lane {
+  /** No waiting cold job of its kind lies before {@code from}. */
+  static final class Cursor {
+    Position from = Position.END;
+    private Position rewoundTo = Position.END;
+
+    void rewind(Position to) {
+      from = from.min(to);
+      rewoundTo = rewoundTo.min(to);
+    }
+
+    Position beginRead() {
+      rewoundTo = Position.END;
+      return from;
+    }
+
+    /** A job may have come back behind the cursor while the read ran. */
+    void endRead(Position next) {
+      from = next.min(rewoundTo);
+    }
+  }
+
+  final QueueRelay queue;
+  final TypeName name;
+  final TreeSet<JobRef> residentPlain = new TreeSet<>(Comparator.comparingLong(JobRef::sequence));
+  final TreeSet<JobRef> residentTimed = new TreeSet<>(JobRef.BY_DUE_TIME);
+  final Cursor coldPlain = new Cursor();
+  final Cursor coldTimed = new Cursor();
+
+  /** Pulls that wait for the read in progress, which is the first. */
+  final ArrayDeque<Puller> pulls = new ArrayDeque<>(2);
+
+  /** Fresh jobs stay in the log. */
+  boolean held;
+
+  /** The dispatcher knows that jobs wait here. */
+  boolean announced;
+
+  /** When the job at the plain cursor fell due, or 0 if that is not known. */
+  long coldPlainDueAtMillis;
+
+  long readAtMillis = Long.MIN_VALUE;
+
+  Lane(QueueRelay queue, TypeName name) {
+    this.queue = queue;
+    this.name = name;
+  }
+
+  void add(JobRef job) {
+    boolean first = residents(job).isEmpty() || job.status() != null;
+    residents(job).add(job);
+    if (first || !announced) {
+      changed();
+    }
+  }
+
+  void remove(JobRef job) {
+    if (residents(job).remove(job) && residents(job).isEmpty()) {
+      changed();
+    }
+  }
+
+  /** The job waits, and only the index describes it. */
+  void evict(JobRef job) {
+    residents(job).remove(job);
+    Position position = Position.of(job);
+    if (job.status() == null && position.compareTo(coldPlain.from) < 0) {
+      coldPlainDueAtMillis = job.atMillis();
+    }
+    (job.status() == null ? coldPlain : coldTimed).rewind(position);
+    if (!announced) {
+      changed();
+    }
+  }
+
+  void rewind(boolean plain, boolean timed) {
+    coldPlain.rewind(plain ? Position.START : Position.END);
+    coldTimed.rewind(timed ? Position.START : Position.END);
+    changed();
+  }
+
+  /** When a job may next be due: 0 for now, {@link Long#MAX_VALUE} for never. */
+  long nextDueAtMillis() {
+    if (!residentPlain.isEmpty() || !coldPlain.from.equals(Position.END)) {
+      return 0;
+    }
+    return Math.min(
+        coldTimed.from.atMillis(),
+        residentTimed.isEmpty() ? Long.MAX_VALUE : residentTimed.first().atMillis());
+  }
+
+  /** 0 if no job is due, or if the lane has not been read yet. */
+  long oldestDueAtMillis(long nowMillis) {
+    long oldest = Long.MAX_VALUE;
+    if (!coldPlain.from.equals(Position.END) && coldPlainDueAtMillis > 0) {
+      oldest = coldPlainDueAtMillis;
+    } else if (!residentPlain.isEmpty()) {
+      oldest = residentPlain.first().atMillis();
+    }
+    if (coldTimed.from.atMillis() > 0) {
+      oldest = Math.min(oldest, coldTimed.from.atMillis());
+    }
+    if (!residentTimed.isEmpty()) {
+      oldest = Math.min(oldest, residentTimed.first().atMillis());
+    }
+    return oldest <= nowMillis ? oldest : 0;
+  }
+
+  boolean isIdle() {
+    return !held && !announced && pulls.isEmpty() && nextDueAtMillis() == Long.MAX_VALUE;
+  }
+
+  void changed() {
+    queue.relay.alarms().changed(this);
+  }
+
+  private Set<JobRef> residents(JobRef job) {
+    return job.status() == null ? residentPlain : residentTimed;
+  }
+}

@@ -1,0 +1,218 @@
+package io.tidewater.relay;
+
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Position;
+import io.tidewater.log.store.Status;
+import io.tidewater.log.store.StoreReads.Stretch;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one pull: merges a lane's resident and cold jobs by due time, and reads the oldest. */
+final class Puller {
+  private static final int JOBS_PER_READ_MAX = 4_096;
+  private static final int JOBS_PER_READ_MIN = 4;
+
+  /**
+   * One of a lane's four ordered lists of jobs. {@code cutShort}: more follow that were not read.
+   */
+  private static final class Source {
+    final Iterator<JobRef> rest;
+    final boolean resident;
+    final boolean cutShort;
+    @Nullable JobRef head;
+
+    Source(Collection<JobRef> jobs, boolean resident, boolean cutShort) {
+      this.resident = resident;
+      this.cutShort = cutShort;
+      rest = jobs.iterator();
+      head = rest.hasNext() ? rest.next() : null;
+    }
+
+    void advance() {
+      if (resident) {
+        rest.remove();
+      }
+      head = rest.hasNext() ? rest.next() : null;
+    }
+  }
+
+  private final Relay relay;
+  private final Lane lane;
+  private final Pull pull;
+  private final @Nullable Session session;
+  private final long round;
+  private final List<JobRef> chosen = new ArrayList<>();
+  private int nextBytes;
+
+  private Puller(Lane lane, Pull pull, @Nullable Session session) {
+    this.lane = lane;
+    this.pull = pull;
+    this.session = session;
+    relay = lane.queue.relay;
+    round = session == null ? 0 : session.round();
+  }
+
+  static void serve(Lane lane, Pull pull, Session session) {
+    new Puller(lane, pull, session).enter();
+  }
+
+  /**
+   * Takes nothing, but finds the lane's oldest job and charges leases that have ended before it.
+   */
+  static void peek(Lane lane) {
+    new Puller(lane, new Pull(lane.name.type(), 0, 0), null).enter();
+  }
+
+  private void enter() {
+    lane.pulls.add(this);
+    if (lane.pulls.size() == 1) {
+      read(Math.clamp(pull.jobsMax() + 1L, JOBS_PER_READ_MIN, JOBS_PER_READ_MAX));
+    }
+  }
+
+  private void read(int count) {
+    lane.readAtMillis = relay.platform.clock().monotonicMillis();
+    relay
+        .leader
+        .reads()
+        .scan(
+            lane.name,
+            lane.coldPlain.beginRead(),
+            lane.coldTimed.beginRead(),
+            count,
+            (plain, timed) -> {
+              if (relay.isStopped()) {
+                return;
+              }
+              if (choose(plain, timed)) {
+                // A long stretch of finished jobs, as after a change of leader.
+                read(Math.min(JOBS_PER_READ_MAX, count * 8));
+              } else {
+                finish();
+              }
+            });
+  }
+
+  private boolean isWanted() {
+    return session != null && session.round() == round && lane.queue.feeds(session);
+  }
+
+  /** Returns true if nothing was found, and reading on may find something. */
+  private boolean choose(Stretch plain, Stretch timed) {
+    long now = relay.platform.clock().wallMillis();
+    Source coldPlain = new Source(plain.jobs(), false, !plain.next().equals(Position.END));
+    Source coldTimed = new Source(timed.jobs(), false, timed.next().atMillis() <= now);
+    List<Source> sources =
+        List.of(
+            coldPlain,
+            coldTimed,
+            new Source(lane.residentPlain, true, false),
+            new Source(lane.residentTimed, true, false));
+    int jobsMax = isWanted() ? pull.jobsMax() : 0;
+    long bytesLeft = pull.bytesMax();
+    boolean exhausted;
+    while (!(exhausted =
+        (coldPlain.head == null && coldPlain.cutShort)
+            || (coldTimed.head == null && coldTimed.cutShort))) {
+      Source oldest = oldestDue(sources, now);
+      JobRef job = oldest == null ? null : oldest.head;
+      if (oldest == null || job == null) {
+        break;
+      }
+      if (isFree(job)) {
+        int bytes = estimatedWeight(job);
+        if (chosen.size() >= jobsMax || bytes > bytesLeft) {
+          nextBytes = chosen.isEmpty() && jobsMax > 0 ? bytes : 0;
+          break;
+        }
+        bytesLeft -= bytes;
+        chosen.add(job);
+        relay.dispatch(Objects.requireNonNull(session), job.sequence(), pull.type(), job);
+      }
+      oldest.advance();
+    }
+    lane.coldPlain.endRead(coldPlain.head != null ? Position.of(coldPlain.head) : plain.next());
+    lane.coldTimed.endRead(coldTimed.head != null ? Position.of(coldTimed.head) : timed.next());
+    if (coldPlain.head != null) {
+      lane.coldPlainDueAtMillis = coldPlain.head.atMillis();
+    }
+    return exhausted && chosen.isEmpty();
+  }
+
+  private static @Nullable Source oldestDue(List<Source> sources, long nowMillis) {
+    Source oldest = null;
+    long oldestAt = Long.MAX_VALUE;
+    for (Source source : sources) {
+      if (source.head != null
+          && source.head.isDue(nowMillis)
+          && source.head.atMillis() < oldestAt) {
+        oldest = source;
+        oldestAt = source.head.atMillis();
+      }
+    }
+    return oldest;
+  }
+
+  /** A job that is passed over returns to the lane when whatever has it lets go. */
+  private boolean isFree(JobRef job) {
+    if (relay.isDispatched(job.sequence()) || !relay.leader.mayRelay(job)) {
+      return false;
+    }
+    if (job.state() == Status.State.LEASED) {
+      relay.leader.settlement().expire(job);
+      return false;
+    }
+    return true;
+  }
+
+  /** Near {@link Job#weightBytes}, which is known only once the job is read. */
+  private static int estimatedWeight(JobRef job) {
+    return job.length() + 256 + job.name().queue().length() + job.name().type().length();
+  }
+
+  private void finish() {
+    if (session != null) {
+      boolean wanted = isWanted();
+      boolean more = wanted && lane.nextDueAtMillis() <= relay.platform.clock().wallMillis();
+      if (wanted) {
+        // Fresh jobs flow again from now, not from after the read, or a busy lane would never
+        // empty.
+        lane.held = more;
+      }
+      relay.leader.reads().load(chosen, loaded -> reply(Objects.requireNonNull(session), loaded));
+    }
+    lane.pulls.remove();
+    lane.changed();
+    Puller next = lane.pulls.peek();
+    if (next != null) {
+      next.read(JOBS_PER_READ_MIN + Math.min(next.pull.jobsMax(), JOBS_PER_READ_MAX));
+    }
+  }
+
+  private void reply(Session to, Map<Long, Job> loaded) {
+    if (relay.isStopped() || to.round() != round) {
+      return;
+    }
+    List<Relayed> jobs = new ArrayList<>(chosen.size());
+    long bytesLeft = pull.bytesMax();
+    for (JobRef ref : chosen) {
+      Job job = loaded.get(ref.sequence());
+      if (job != null && job.weightBytes() <= bytesLeft && to.holdsUnchanged(ref)) {
+        bytesLeft -= job.weightBytes();
+        jobs.add(new Relayed(ref.key(), ref.statusOrInitial().attempts(), ref.atMillis(), job));
+      } else {
+        nextBytes = job != null && jobs.isEmpty() && nextBytes == 0 ? job.weightBytes() : nextBytes;
+        relay.takeBack(to, ref.sequence(), false);
+      }
+    }
+    lane.queue.pulled(to, pull.type(), jobs, jobs.isEmpty() ? nextBytes : 0);
+  }
+}

@@ -1,0 +1,303 @@
+package io.tidewater.relay;
+
+import io.tidewater.log.lead.Settlement;
+import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.RelayMessage.Demand;
+import io.tidewater.protocol.message.RelayMessage.Opened;
+import io.tidewater.protocol.message.RelayMessage.Reopen;
+import io.tidewater.protocol.message.RelayMessage.Report;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The relay's side of its conversation with one dispatcher about one queue. See {@link
+ * RelayMessage}.
+ */
+final class Session {
+  /** Long enough for a connection that merely broke to be made again. */
+  private static final long BROKEN_MILLIS = 250;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+  private enum Phase {
+    /** A deposed leader must not open a round, so each waits for a commit. */
+    CONFIRMING,
+    OPENING,
+    OPEN,
+    CLOSED
+  }
+
+  final QueueRelay queue;
+  final Changes.Holder holder;
+  int jobs;
+  long openedAtMillis;
+
+  private final Relay relay;
+  private final Settlement.Source source;
+  private final Outbox outbox = new Outbox();
+  private Phase phase = Phase.CONFIRMING;
+  private boolean hasUnknownJobs;
+  private boolean busy;
+  private long round;
+  private long sent;
+  private long received;
+  private long creditBytes;
+  private long sentAtMillis;
+  private long heardAtMillis;
+
+  Session(QueueRelay queue, Changes.Holder holder, boolean inherited) {
+    this.queue = queue;
+    this.holder = holder;
+    relay = queue.relay;
+    hasUnknownJobs = inherited;
+    source = new Settlement.Source(sequence -> held(sequence) != null, true);
+    startRound();
+  }
+
+  private void startRound() {
+    queue.interrupted(this);
+    phase = Phase.CONFIRMING;
+    round = relay.nextRound();
+    sent = 0;
+    received = 0;
+    creditBytes = 0;
+    outbox.clear();
+    long started = round;
+    relay.leader.afterCommit(() -> {
+      if (round == started) {
+        phase = Phase.OPENING;
+        heardAtMillis = now();
+        sendOpen();
+      }
+    });
+  }
+
+  private void sendOpen() {
+    send(new RelayMessage.Open(relay.leader.shard(), queue.name, holder.epoch(), round));
+  }
+
+  void receive(RelayMessage.ToRelay message) {
+    switch (message) {
+      case Opened opened when opened.round() == round && phase == Phase.OPENING ->
+          reconcile(opened);
+      case Reopen reopen when reopen.round() == round -> startRound();
+      // The answer to the opening was lost, and the dispatcher will not repeat it.
+      case Demand demand
+          when demand.round() == round
+              && (phase == Phase.OPENING || demand.number() > received + 1) ->
+          startRound();
+      case Demand demand when demand.round() == round && demand.number() == received + 1 ->
+          accept(demand);
+      default -> {}
+    }
+  }
+
+  private void reconcile(Opened opened) {
+    LOG.debug(
+        "shard {} opened a round with node {}, which holds {} jobs",
+        relay.leader.shard(),
+        holder.node(),
+        opened.held().size());
+    phase = Phase.OPEN;
+    heardAtMillis = now();
+    openedAtMillis = heardAtMillis;
+    LongHashSet kept = new LongHashSet();
+    for (RelayMessage.Held held : opened.held()) {
+      if (relay.adopt(this, held)) {
+        kept.add(held.sequence());
+      } else {
+        outbox.dropped.addLong(held.sequence());
+      }
+    }
+    takeBackAll(kept);
+    hasUnknownJobs = false;
+    relay.wantsFlush(this);
+  }
+
+  private void takeBackAll(LongHashSet except) {
+    for (long sequence : relay.select(out -> out.session.equals(this))) {
+      if (!except.contains(sequence)) {
+        relay.takeBack(this, sequence, false);
+      }
+    }
+  }
+
+  private void accept(Demand demand) {
+    received++;
+    heardAtMillis = now();
+    creditBytes += demand.creditBytes();
+    demand.holds().forEach(type -> queue.hold(this, type));
+    for (long sequence : demand.returned()) {
+      relay.takeBack(this, sequence, false);
+    }
+    settle(demand.reports());
+    demand.pulls().forEach(pull -> Puller.serve(queue.lane(pull.type()), pull, this));
+  }
+
+  private void settle(List<Report> reports) {
+    long reportRound = round;
+    List<RelayMessage.Verdict> completions = new ArrayList<>(reports.size());
+    for (Report report : reports) {
+      Dispatched out = held(report.outcome().lease().key().sequence());
+      if (out != null && report.outcome().action() == Outcome.Action.COMPLETE) {
+        out.completing = true;
+        if (out.job != null && relay.leader.settlement().tryComplete(out.job)) {
+          completions.add(new RelayMessage.Verdict(report.id(), Outcome.Status.OK));
+          continue;
+        }
+      }
+      relay
+          .leader
+          .settlement()
+          .settle(report.outcome(), source, status -> settled(reportRound, report, status));
+    }
+    if (!completions.isEmpty()) {
+      relay.leader.afterCommit(() -> {
+        if (round == reportRound) {
+          outbox.verdicts.addAll(completions);
+          relay.wantsFlush(this);
+        }
+      });
+    }
+  }
+
+  /** After a change of round the dispatcher repeats the report, and that copy gets the verdict. */
+  private void settled(long reportRound, Report report, Outcome.Status status) {
+    if (round == reportRound) {
+      outbox.verdicts.add(
+          new RelayMessage.Verdict(
+              report.id(), status == Outcome.Status.OK ? status : Outcome.Status.STALE));
+      relay.wantsFlush(this);
+      if (report.outcome().action() != Outcome.Action.EXTEND) {
+        relay.takeBack(this, report.outcome().lease().key().sequence(), false);
+      }
+    }
+  }
+
+  private @Nullable Dispatched held(long sequence) {
+    Dispatched out = relay.dispatched.get(sequence);
+    return out != null && out.session.equals(this) ? out : null;
+  }
+
+  /** Whether a job that was chosen for this session is still to be sent as it was. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean holdsUnchanged(JobRef job) {
+    Dispatched out = held(job.sequence());
+    return out != null && out.job == job;
+  }
+
+  boolean tryPush(JobRef ref, Job job) {
+    int bytes = job.weightBytes();
+    if (bytes > creditBytes) {
+      return false;
+    }
+    creditBytes -= bytes;
+    relay.dispatch(this, ref.sequence(), ref.name().type(), ref);
+    outbox.fresh.add(new RelayMessage.Relayed(ref.key(), 0, ref.atMillis(), job));
+    relay.wantsFlush(this);
+    return true;
+  }
+
+  void pulled(RelayMessage.Pulled pulled) {
+    outbox.pulled.add(pulled);
+    relay.wantsFlush(this);
+  }
+
+  void waiting(RelayMessage.Waiting waiting) {
+    outbox.waiting.add(waiting);
+    relay.wantsFlush(this);
+  }
+
+  void gone(long sequence, boolean tellDispatcher) {
+    jobs--;
+    busy = true;
+    if (tellDispatcher && phase == Phase.OPEN) {
+      outbox.drop(sequence);
+      relay.wantsFlush(this);
+    }
+  }
+
+  /** A recall lasts for its round, so a new round follows, whose opening shows what is left. */
+  void recall() {
+    if (phase == Phase.OPEN) {
+      outbox.recall = true;
+      flush();
+      startRound();
+    }
+  }
+
+  void flush() {
+    while (phase == Phase.OPEN && !outbox.isEmpty()) {
+      sendFeed();
+    }
+  }
+
+  private void sendFeed() {
+    send(outbox.take(relay.leader.shard(), queue.name, round, ++sent));
+  }
+
+  /** Returns false if the dispatcher has been silent for too long. */
+  boolean tick(boolean wasPaused) {
+    long now = now();
+    if (wasPaused || phase == Phase.CONFIRMING) {
+      heardAtMillis = now;
+    }
+    if (now - sentAtMillis >= RelayMessage.HEARTBEAT_MILLIS) {
+      if (phase == Phase.OPEN) {
+        sendFeed();
+      } else if (phase == Phase.OPENING) {
+        sendOpen();
+      }
+    }
+    return now - heardAtMillis
+        < (relay.platform.network().isBroken(holder.node())
+            ? BROKEN_MILLIS
+            : RelayMessage.SILENCE_MILLIS);
+  }
+
+  void close() {
+    if (phase == Phase.OPEN && jobs == 0) {
+      flush();
+      send(new RelayMessage.Close(relay.leader.shard(), queue.name, round));
+    }
+    phase = Phase.CLOSED;
+    round = -1;
+    takeBackAll(new LongHashSet());
+  }
+
+  /** Whether it has had a job since the last call. */
+  boolean wasBusy() {
+    boolean was = busy || jobs > 0;
+    busy = false;
+    return was;
+  }
+
+  boolean isOpen() {
+    return phase == Phase.OPEN;
+  }
+
+  boolean hasUnknownJobs() {
+    return hasUnknownJobs;
+  }
+
+  long round() {
+    return round;
+  }
+
+  private void send(RelayMessage message) {
+    sentAtMillis = now();
+    relay.platform.network().send(holder.node(), message);
+  }
+
+  private long now() {
+    return relay.platform.clock().monotonicMillis();
+  }
+}
