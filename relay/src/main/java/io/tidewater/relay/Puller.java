@@ -36,6 +36,11 @@ final class Puller {
       head = rest.hasNext() ? rest.next() : null;
     }
 
+    /** Its next job may be older than every other source's, and has not been read. */
+    boolean needsReading() {
+      return head == null && cutShort;
+    }
+
     void advance() {
       if (resident) {
         rest.remove();
@@ -118,10 +123,7 @@ final class Puller {
             new Source(lane.residentTimed, true, false));
     int jobsMax = isWanted() ? pull.jobsMax() : 0;
     long bytesLeft = pull.bytesMax();
-    boolean exhausted;
-    while (!(exhausted =
-        (coldPlain.head == null && coldPlain.cutShort)
-            || (coldTimed.head == null && coldTimed.cutShort))) {
+    while (!coldPlain.needsReading() && !coldTimed.needsReading()) {
       Source oldest = oldestDue(sources, now);
       JobRef job = oldest == null ? null : oldest.head;
       if (oldest == null || job == null) {
@@ -144,7 +146,7 @@ final class Puller {
     if (coldPlain.head != null) {
       lane.coldPlainDueAtMillis = coldPlain.head.atMillis();
     }
-    return exhausted && chosen.isEmpty();
+    return chosen.isEmpty() && (coldPlain.needsReading() || coldTimed.needsReading());
   }
 
   private static @Nullable Source oldestDue(List<Source> sources, long nowMillis) {
