@@ -1,0 +1,168 @@
+package io.tidewater.bench.check;
+
+import io.tidewater.bench.log.Records;
+import io.tidewater.bench.log.Records.Answer;
+import io.tidewater.bench.log.Table;
+import io.tidewater.bench.plan.Arrivals;
+import io.tidewater.bench.plan.Catalog;
+import io.tidewater.bench.plan.Send;
+import io.tidewater.bench.plan.Ticks;
+import io.tidewater.bench.plan.Traits;
+import io.tidewater.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The plan joined with the records, in arrays indexed by send number. Times are ticks. */
+public final class Ledger {
+
+  final Workload workload;
+  final Records records;
+  final int sends;
+  final int[] groupOfType;
+  final int[] plannedAt;
+  final int[] dueAt;
+  final int[] type;
+  final int[] sentAt;
+  final int[] answeredAt;
+  final BitSet originals = new BitSet();
+  final long corruptedRuns;
+  final long savedPayloadBytes;
+
+  // The checker fills in the rest. A send that was merged into another's job is not in jobs.
+  final BitSet jobs = new BitSet();
+  final int[] startedAt;
+  final int[] finishedAt;
+  final Map<Integer, Integer> extraRuns = new HashMap<>();
+
+  private final byte[] answers;
+  private final int[] lastRun;
+  private final int[] runBefore;
+
+  record Run(int worker, int attempt, int startedAt, int endedAt, boolean failed, int confirmedAt) {
+    boolean confirmed() {
+      return confirmedAt != Ticks.NEVER;
+    }
+  }
+
+  public Ledger(Workload workload, Records records) {
+    this.workload = workload;
+    this.records = records;
+    sends = Arrivals.count(workload);
+    groupOfType = workload.groupOfType();
+    plannedAt = new int[sends];
+    dueAt = new int[sends];
+    type = new int[sends];
+    answers = new byte[sends];
+    sentAt = filled(sends, Ticks.NEVER);
+    answeredAt = filled(sends, Ticks.NEVER);
+    startedAt = filled(sends, Ticks.NEVER);
+    finishedAt = filled(sends, Ticks.NEVER);
+    lastRun = filled(sends, -1);
+    runBefore = new int[records.runs.rows()];
+    joinSends();
+    corruptedRuns = joinRuns();
+    savedPayloadBytes = replayPlan();
+  }
+
+  private static int[] filled(int length, int value) {
+    int[] array = new int[length];
+    Arrays.fill(array, value);
+    return array;
+  }
+
+  private void joinSends() {
+    Table table = records.sends;
+    for (int row = 0; row < table.rows(); row++) {
+      int send = table.get(row, Records.SEND);
+      sentAt[send] = table.get(row, Records.SENT_AT);
+      answeredAt[send] = table.get(row, Records.ANSWERED_AT);
+      answers[send] = (byte) table.get(row, Records.ANSWER);
+    }
+  }
+
+  private long joinRuns() {
+    long corrupted = 0;
+    for (int row = 0; row < runBefore.length; row++) {
+      int send = records.runs.get(row, Records.SEND);
+      if (send == Records.CORRUPTED) {
+        corrupted++;
+      } else {
+        runBefore[row] = lastRun[send];
+        lastRun[send] = row;
+      }
+    }
+    return corrupted;
+  }
+
+  private long replayPlan() {
+    Catalog catalog = new Catalog(workload);
+    long bytes = 0;
+    for (Arrivals arrivals = new Arrivals(workload); arrivals.hasNext(); ) {
+      Send send = arrivals.next();
+      Traits job = catalog.traitsOf(send);
+      int number = send.number();
+      plannedAt[number] = Ticks.ofSeconds(send.atSeconds());
+      dueAt[number] = Ticks.ofSeconds(job.dueSeconds());
+      type[number] = job.type();
+      originals.set(number, number == send.original());
+      bytes += answer(number) == Answer.SAVED ? job.payloadBytes() : 0;
+    }
+    return bytes;
+  }
+
+  Answer answer(int send) {
+    return Answer.of(answers[send]);
+  }
+
+  int group(int send) {
+    return groupOfType[type[send]];
+  }
+
+  /** The number after the last send of the ID whose first send is given. */
+  int endOfId(int original) {
+    int next = originals.nextSetBit(original + 1);
+    return next < 0 ? sends : next;
+  }
+
+  /** In order of their starts. */
+  List<Run> runsOf(int send) {
+    Table table = records.runs;
+    List<Run> runs = new ArrayList<>(1);
+    for (int row = lastRun[send]; row >= 0; row = runBefore[row]) {
+      runs.add(
+          new Run(
+              table.get(row, Records.WORKER),
+              table.get(row, Records.ATTEMPT),
+              table.get(row, Records.STARTED_AT),
+              table.get(row, Records.ENDED_AT),
+              table.get(row, Records.FAILED) == 1,
+              table.get(row, Records.CONFIRMED_AT)));
+    }
+    if (runs.size() > 1) {
+      runs.sort(Comparator.comparingInt(Run::startedAt).thenComparingInt(Run::attempt));
+    }
+    return runs;
+  }
+
+  /** From the planned send to its success. */
+  int enqueueTicks(int send) {
+    return answer(send).accepted() ? answeredAt[send] - plannedAt[send] : Ticks.NEVER;
+  }
+
+  int waitTicks(int job) {
+    return sinceDue(job, startedAt[job]);
+  }
+
+  int finishTicks(int job) {
+    return sinceDue(job, finishedAt[job]);
+  }
+
+  private int sinceDue(int job, int at) {
+    return at == Ticks.NEVER ? Ticks.NEVER : Math.max(0, at - dueAt[job]);
+  }
+}

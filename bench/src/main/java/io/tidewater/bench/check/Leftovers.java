@@ -1,0 +1,16 @@
+package io.tidewater.bench.check;
+
+import io.tidewater.bench.plan.Stamp;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the queue still has once a run is over. */
+public interface Leftovers {
+  /** A job found in the queue. {@code stamp} is null if its payload is not intact. */
+  record Found(@Nullable Stamp stamp, int attempts, int diedAtTicks) {}
+
+  List<Found> deadLetters();
+
+  /** Looks up IDs, given by the numbers of their first sends, and returns the unfinished jobs. */
+  List<Found> unfinished(List<Integer> originals);
+}

@@ -1,0 +1,175 @@
+package io.tidewater.bench.check;
+
+import io.tidewater.bench.log.Records;
+import io.tidewater.bench.log.Table;
+import io.tidewater.bench.plan.Ticks;
+import io.tidewater.bench.workload.Condition;
+import io.tidewater.bench.workload.Schedule;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Measures a workload's conditions on a checked ledger. Percentiles are exact, by nearest rank. */
+final class Metrics {
+  private final Ledger ledger;
+  private final List<Usage.Retained> retained;
+
+  Metrics(Ledger ledger, List<Usage.Retained> retained) {
+    this.ledger = ledger;
+    this.retained = retained;
+  }
+
+  Verdict.Measured measure(Condition condition) {
+    int from = Ticks.ofSeconds(condition.fromSeconds());
+    int to = Ticks.ofSeconds(condition.toSeconds());
+    IntPredicate inGroups = send -> condition.groups().get(ledger.group(send));
+    IntPredicate planned = send -> within(ledger.plannedAt[send], from, to) && inGroups.test(send);
+    IntPredicate due =
+        send ->
+            ledger.jobs.get(send) && within(ledger.dueAt[send], from, to) && inGroups.test(send);
+    return switch (condition.metric()) {
+      case ENQUEUE_MS -> percentile(condition, planned, ledger::enqueueTicks);
+      case WAIT_MS -> percentile(condition, due, ledger::waitTicks);
+      case FINISH_MS -> percentile(condition, due, ledger::finishTicks);
+      case BACKLOG -> measured(condition, mostBacklog(condition));
+      case DOWNSTREAM_USE -> measured(condition, downstreamUse(condition, from, to));
+      case EXTRA_RUNS -> extraRuns(condition, due);
+      case MEMORY_PER_JOB -> memoryPerJob(condition);
+    };
+  }
+
+  private static boolean within(int at, int from, int to) {
+    return at >= from && at < to;
+  }
+
+  private static Verdict.Measured measured(Condition condition, double value) {
+    String note = Double.isInfinite(value) ? "some of these never happened" : "";
+    return new Verdict.Measured(condition, value, condition.allows(value), note);
+  }
+
+  private static Verdict.Measured noJobs(Condition condition) {
+    return new Verdict.Measured(condition, Double.NaN, true, "no job falls in this window");
+  }
+
+  private Verdict.Measured percentile(
+      Condition condition, IntPredicate picked, IntUnaryOperator ticks) {
+    // One sort orders the values within each type, or within the whole if types do not matter.
+    long[] keys =
+        IntStream.range(0, ledger.sends)
+            .parallel()
+            .filter(picked)
+            .mapToLong(send ->
+                (condition.eachType() ? (long) ledger.type[send] << 32 : 0)
+                    | Math.max(0, ticks.applyAsInt(send)))
+            .toArray();
+    Arrays.parallelSort(keys);
+    Verdict.Measured worst = noJobs(condition);
+    for (int first = 0, end = 0; first < keys.length; first = end) {
+      while (end < keys.length && keys[end] >> 32 == keys[first] >> 32) {
+        end++;
+      }
+      int value = (int) keys[first + rank(end - first, condition.percentile())];
+      Verdict.Measured one = measured(condition, millis(value));
+      if (first == 0 || (one.ok() == worst.ok() ? one.value() > worst.value() : !one.ok())) {
+        worst = one;
+      }
+    }
+    return worst;
+  }
+
+  private static int rank(int count, double percentile) {
+    return Math.max(0, (int) Math.ceil(count * percentile / 100 - 1e-9) - 1);
+  }
+
+  private static double millis(int ticks) {
+    return ticks == Ticks.NEVER ? Double.POSITIVE_INFINITY : ticks / (double) Ticks.PER_MILLI;
+  }
+
+  /** How far the generator fell behind its plan, in milliseconds. */
+  double lagMillis(double percentile) {
+    int[] lags = new int[ledger.sends];
+    Arrays.parallelSetAll(
+        lags,
+        s ->
+            ledger.sentAt[s] == Ticks.NEVER ? Ticks.NEVER : ledger.sentAt[s] - ledger.plannedAt[s]);
+    Arrays.parallelSort(lags);
+    return lags.length == 0 ? 0 : millis(lags[rank(lags.length, percentile)]);
+  }
+
+  /** Jobs due and not finished, at each whole second. */
+  long[] backlog(BitSet groups) {
+    long[] backlog = new long[(int) Math.ceil(ledger.workload.deadlineSeconds()) + 1];
+    for (int job = ledger.jobs.nextSetBit(0); job >= 0; job = ledger.jobs.nextSetBit(job + 1)) {
+      int enters = Math.ceilDiv(ledger.dueAt[job], Ticks.PER_SECOND);
+      int leaves = Math.ceilDiv(ledger.finishedAt[job], Ticks.PER_SECOND);
+      if (enters < Math.min(leaves, backlog.length) && groups.get(ledger.group(job))) {
+        backlog[enters]++;
+        if (leaves < backlog.length) {
+          backlog[leaves]--;
+        }
+      }
+    }
+    Arrays.parallelPrefix(backlog, Long::sum);
+    return backlog;
+  }
+
+  private double mostBacklog(Condition condition) {
+    int first = (int) Math.ceil(condition.fromSeconds());
+    int last = Math.max(first, (int) condition.toSeconds());
+    return Arrays.stream(backlog(condition.groups()), first, last + 1).max().orElseThrow();
+  }
+
+  private double downstreamUse(Condition condition, int from, int to) {
+    Table calls = ledger.records.calls;
+    long passed =
+        IntStream.range(0, calls.rows())
+            .parallel()
+            .filter(row -> calls.get(row, Records.DOWNSTREAM) == condition.downstream())
+            .filter(row -> condition.groups().get(calls.get(row, Records.GROUP)))
+            .filter(row -> within(calls.get(row, Records.PASSED_AT), from, to))
+            .count();
+    Schedule capacity = ledger.workload.downstreams().get(condition.downstream()).capacity();
+    return passed / capacity.integral(condition.fromSeconds(), condition.toSeconds());
+  }
+
+  private Verdict.Measured extraRuns(Condition condition, IntPredicate picked) {
+    long jobs = IntStream.range(0, ledger.sends).parallel().filter(picked).count();
+    double extra =
+        ledger.extraRuns.entrySet().stream()
+            .filter(job -> picked.test(job.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    return jobs == 0 ? noJobs(condition) : measured(condition, extra / jobs);
+  }
+
+  private Verdict.Measured memoryPerJob(Condition condition) {
+    Usage.Retained before = retainedAt(condition.fromSeconds());
+    Usage.Retained after = retainedAt(condition.toSeconds());
+    if (before == null || after == null) {
+      return new Verdict.Measured(
+          condition, Double.NaN, false, "the servers' retained memory could not be read");
+    }
+    long growth =
+        backlogAt(condition, condition.toSeconds()) - backlogAt(condition, condition.fromSeconds());
+    return growth <= 0
+        ? new Verdict.Measured(condition, Double.NaN, false, "the backlog did not grow")
+        : measured(condition, (after.bytes() - before.bytes()) / (double) growth);
+  }
+
+  private long backlogAt(Condition condition, double seconds) {
+    int at = Ticks.ofSeconds(seconds);
+    return ledger.jobs.stream()
+        .filter(job -> ledger.dueAt[job] <= at && at < ledger.finishedAt[job])
+        .filter(job -> condition.groups().get(ledger.group(job)))
+        .count();
+  }
+
+  private Usage.@Nullable Retained retainedAt(double seconds) {
+    return retained.stream().filter(r -> r.seconds() == seconds).findAny().orElse(null);
+  }
+}

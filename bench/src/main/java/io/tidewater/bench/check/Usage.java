@@ -1,0 +1,32 @@
+package io.tidewater.bench.check;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the servers used during a run, summed over all of them.
+ *
+ * @param breaches each bound that was passed, in words
+ * @param copies how many replicas a job has
+ */
+public record Usage(
+    List<Sample> samples,
+    List<Retained> retained,
+    List<String> breaches,
+    int nodes,
+    int copies,
+    long dispatchLimitBytes,
+    long diskQuotaBytes) {
+
+  /** CPU and written bytes count from the run's start. Null means that it could not be read. */
+  public record Sample(
+      double seconds,
+      long dispatchBytes,
+      long diskBytes,
+      @Nullable Long rssBytes,
+      @Nullable Long cpuMicros,
+      @Nullable Long writtenBytes) {}
+
+  /** Live heap and off-heap memory, read for the moment that a condition names. */
+  public record Retained(double seconds, long bytes) {}
+}

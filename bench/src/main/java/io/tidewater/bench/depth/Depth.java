@@ -1,0 +1,210 @@
+package io.tidewater.bench.depth;
+
+import io.tidewater.bench.run.Endpoint;
+import io.tidewater.bench.run.Inspector;
+import io.tidewater.bench.run.ServerMeter;
+import io.tidewater.client.Worker;
+import io.tidewater.protocol.NodeStats;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Measures enqueue, repeated IDs and drain with few jobs waiting and then with many, and between
+ * them the memory that a waiting job takes and the time that a restart does.
+ */
+public final class Depth {
+  public static final int SHALLOW_JOBS = 50_000;
+  private static final int SHALLOW_ROUNDS = 6;
+  private static final int REPEATS = 300_000;
+  private static final Duration STALL_MAX = Duration.ofSeconds(60);
+
+  /** {@code arrivalsPerSecond} is how fast new jobs come while the deep backlog drains. */
+  public record Settings(int jobs, int payloadBytes, int types, int arrivalsPerSecond) {}
+
+  /** Something to time. */
+  public interface Work {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private record Cost(long jobs, long nanos, long cpuMicros) {
+    Cost plus(Cost other) {
+      return new Cost(jobs + other.jobs, nanos + other.nanos, cpuMicros + other.cpuMicros);
+    }
+  }
+
+  private final Settings settings;
+  private final ServerMeter meter;
+  private final Backlog backlog;
+  private final Inspector inspector;
+  private final PrintWriter out;
+  private final Map<String, Cost> costs = new LinkedHashMap<>();
+  private long peakDispatchBytes;
+  private boolean withinBounds = true;
+
+  private Depth(
+      Settings settings, ServerMeter meter, Backlog backlog, Inspector inspector, PrintWriter out) {
+    this.settings = settings;
+    this.meter = meter;
+    this.backlog = backlog;
+    this.inspector = inspector;
+    this.out = out;
+  }
+
+  /** Returns the report. {@code restart} kills every node, and returns once all serve again. */
+  public static ObjectNode run(
+      Settings settings, Endpoint endpoint, ServerMeter meter, Work restart, PrintWriter out)
+      throws IOException, InterruptedException {
+    try (Backlog backlog = new Backlog(endpoint, settings.payloadBytes(), settings.types());
+        Inspector inspector = new Inspector(endpoint, Backlog.QUEUE)) {
+      return new Depth(settings, meter, backlog, inspector, out).run(restart);
+    }
+  }
+
+  private ObjectNode run(Work restart) throws IOException, InterruptedException {
+    int shallow = Math.min(SHALLOW_JOBS, settings.jobs() / 10);
+    for (int round = 0; round < 2 * SHALLOW_ROUNDS; round++) {
+      if (round == SHALLOW_ROUNDS) {
+        costs.clear(); // The first half only warms up.
+      }
+      time("shallow_enqueue", shallow, () -> backlog.enqueue(shallow));
+      time("shallow_repeat", shallow, () -> backlog.repeat(shallow, shallow));
+      drain("shallow_drain", 0);
+    }
+    backlog.enqueue(shallow);
+    Long memoryBefore = meter.retainedBytes();
+    int tenth = (settings.jobs() - shallow) / 10;
+    int waiting = shallow + 10 * tenth;
+    for (int part = 1; part <= 10; part++) {
+      Cost cost = time(part == 10 ? "deep_enqueue" : "fill", tenth, () -> backlog.enqueue(tenth));
+      say(
+          "%,d waiting; filling at %,.0f/s"
+              .formatted(shallow + part * tenth, cost.jobs() * 1e9 / cost.nanos()));
+    }
+    int repeats = Math.min(REPEATS, waiting);
+    time("deep_repeat", repeats, () -> backlog.repeat(repeats, waiting));
+    Long memoryAfter = meter.retainedBytes();
+    ObjectNode report = JsonMapper.shared().createObjectNode();
+    report.put("jobs_waiting", waiting).put("payload_bytes", settings.payloadBytes());
+    report.put("backlog_bytes", (long) waiting * settings.payloadBytes());
+    List<NodeStats> nodes = inspector.nodes();
+    report.put("disk_bytes", nodes.stream().mapToLong(NodeStats::diskBytes).sum());
+    report.put(
+        "dispatch_limit_bytes", nodes.stream().mapToLong(NodeStats::dispatchLimitBytes).sum());
+    report.put("server_rss_bytes", meter.rssBytes());
+    report.put(
+        "memory_bytes_per_job_per_replica",
+        memoryBefore == null || memoryAfter == null
+            ? null
+            : (Double) ((memoryAfter - memoryBefore) / (10.0 * tenth) / inspector.copies()));
+    say("killing and restarting every node");
+    long killedAt = System.nanoTime();
+    restart.run();
+    backlog.repeat(100, waiting);
+    report.put("restart_s", (System.nanoTime() - killedAt) / 1e9);
+    drain("deep_drain", settings.arrivalsPerSecond());
+    return finish(report);
+  }
+
+  private void drain(String name, int arrivalsPerSecond) throws IOException, InterruptedException {
+    long before = backlog.drained.get();
+    List<Worker> workers = new ArrayList<>();
+    Cost cost =
+        measure(() -> {
+          workers.addAll(backlog.startWorkers());
+          awaitDrained(arrivalsPerSecond);
+          workers.forEach(Worker::close);
+        });
+    costs.merge(
+        name, new Cost(backlog.drained.get() - before, cost.nanos(), cost.cpuMicros()), Cost::plus);
+  }
+
+  /** Arrivals stop once as many jobs have run as were waiting at first. */
+  private void awaitDrained(int arrivalsPerSecond) throws InterruptedException {
+    int atFirst = backlog.enqueued();
+    long start = System.nanoTime();
+    long progressAt = start;
+    long seconds = 0;
+    for (long drained = -1; drained < backlog.enqueued(); Thread.sleep(1)) {
+      long now = System.nanoTime();
+      if (backlog.drained.get() > drained) {
+        drained = backlog.drained.get();
+        progressAt = now;
+      } else if (now - progressAt > STALL_MAX.toNanos()) {
+        break;
+      }
+      if (drained < atFirst) {
+        backlog.enqueueWithoutWaiting(
+            (int) ((now - start) / 1e9 * arrivalsPerSecond) - (backlog.enqueued() - atFirst));
+      }
+      if ((now - start) / 1_000_000_000 > seconds) {
+        checkBounds();
+        if (++seconds % 5 == 0) {
+          say("%,d left to drain".formatted(backlog.enqueued() - drained));
+        }
+      }
+    }
+    backlog.awaitAnswers();
+  }
+
+  private Cost time(String name, int jobs, Work work) throws IOException, InterruptedException {
+    Cost spent = measure(work);
+    Cost cost = new Cost(jobs, spent.nanos(), spent.cpuMicros());
+    costs.merge(name, cost, Cost::plus);
+    return cost;
+  }
+
+  private Cost measure(Work work) throws IOException, InterruptedException {
+    long cpuMicros = Objects.requireNonNull(meter.cpuMicros());
+    long start = System.nanoTime();
+    work.run();
+    Cost cost =
+        new Cost(
+            0, System.nanoTime() - start, Objects.requireNonNull(meter.cpuMicros()) - cpuMicros);
+    checkBounds();
+    return cost;
+  }
+
+  private void checkBounds() throws InterruptedException {
+    List<NodeStats> nodes = inspector.nodes();
+    peakDispatchBytes =
+        Math.max(peakDispatchBytes, nodes.stream().mapToLong(NodeStats::dispatchBytes).sum());
+    withinBounds &=
+        nodes.stream()
+            .allMatch(n ->
+                n.dispatchBytes() <= n.dispatchLimitBytes() && n.diskBytes() <= n.diskQuotaBytes());
+  }
+
+  private ObjectNode finish(ObjectNode report) {
+    costs.forEach((name, cost) ->
+        report
+            .putObject(name)
+            .put("per_s", Math.round(cost.jobs() * 1e9 / cost.nanos()))
+            .put(
+                "server_cpu_us_per_job", Math.round(10.0 * cost.cpuMicros() / cost.jobs()) / 10.0));
+    long undelivered = backlog.enqueued() - backlog.drained.get();
+    long wrong = backlog.wrongAnswers.sum();
+    report.put("dispatch_bytes", peakDispatchBytes).put("within_bounds", withinBounds);
+    report
+        .put("enqueued", backlog.enqueued())
+        .put("undelivered", undelivered)
+        .put("wrong_answers", wrong);
+    report.put("corrupted", backlog.corrupted.sum()).put("extra_runs", backlog.extraRuns.sum());
+    return report.put(
+        "passed",
+        withinBounds
+            && undelivered + wrong + backlog.corrupted.sum() + backlog.extraRuns.sum() == 0);
+  }
+
+  private void say(String line) {
+    out.println(line);
+    out.flush();
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidewater.bench.run;
+
+import io.tidewater.bench.check.Usage;
+import io.tidewater.bench.log.Records;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** All that some machines saw of a run. Those of several machines merge into one. */
+public record Recording(Header header, Records records) {
+  private static final long MAGIC = 0x5457_4245_4e43_4831L;
+
+  /** Only the first machine watches the servers, so only its {@code usage} has samples. */
+  public record Header(Trial trial, long startMillis, int machine, int machines, Usage usage) {}
+
+  public void writeTo(Path file) throws IOException {
+    try (var out = new DataOutputStream(Files.newOutputStream(file))) {
+      byte[] json = JsonMapper.shared().writeValueAsBytes(header);
+      out.writeLong(MAGIC);
+      out.writeInt(json.length);
+      out.write(json);
+      records.writeTo(out);
+    }
+  }
+
+  /** Reads one file from each machine of a run. */
+  public static Recording merge(List<Path> files) throws IOException {
+    Records records = new Records();
+    TreeMap<Integer, Header> headers = new TreeMap<>();
+    for (Path file : files) {
+      Header header = read(file, records);
+      Header other = headers.isEmpty() ? header : headers.firstEntry().getValue();
+      if (!Arrays.equals(header.trial().workloadJson(), other.trial().workloadJson())
+          || header.trial().run() != other.trial().run()
+          || header.trial().scale() != other.trial().scale()
+          || header.trial().seed() != other.trial().seed()
+          || header.machines() != other.machines()) {
+        throw new IOException(file + " is not from the same run as " + files.getFirst());
+      }
+      if (headers.put(header.machine(), header) != null) {
+        throw new IOException("part " + (header.machine() + 1) + " is given twice: " + file);
+      }
+    }
+    Header first = headers.firstEntry().getValue();
+    for (int machine = 0; machine < first.machines(); machine++) {
+      if (!headers.containsKey(machine)) {
+        throw new IOException("part " + (machine + 1) + "/" + first.machines() + " is missing");
+      }
+    }
+    return new Recording(first, records);
+  }
+
+  private static Header read(Path file, Records into) throws IOException {
+    try (var in = new DataInputStream(Files.newInputStream(file))) {
+      if (in.readLong() != MAGIC) {
+        throw new IOException(file + " is not a file of bench records");
+      }
+      Header header = JsonMapper.shared().readValue(in.readNBytes(in.readInt()), Header.class);
+      into.appendFrom(in);
+      return header;
+    } catch (java.io.EOFException | JacksonException e) {
+      throw new IOException(file + " is cut short or damaged", e);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidewater.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tidewater.bench.Workloads;
+import io.tidewater.bench.check.Tally.Kind;
+import io.tidewater.bench.log.Records;
+import io.tidewater.bench.log.Records.Answer;
+import io.tidewater.bench.plan.Arrivals;
+import io.tidewater.bench.plan.Catalog;
+import io.tidewater.bench.plan.Payloads;
+import io.tidewater.bench.plan.Send;
+import io.tidewater.bench.plan.Ticks;
+import io.tidewater.bench.plan.Traits;
+import io.tidewater.bench.workload.Workload;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Made-up histories with known figures: each send takes 2 ms, and each run 1 ms. */
+class MetricsTest {
+  private static final int MILLI = Ticks.PER_MILLI;
+  private static final Leftovers NOTHING_LEFT =
+      new Leftovers() {
+        @Override
+        public List<Found> deadLetters() {
+          return List.of();
+        }
+
+        @Override
+        public List<Found> unfinished(List<Integer> originals) {
+          return List.of();
+        }
+      };
+
+  /** Milliseconds that a job waits, or -1 if it never runs. */
+  private interface Waits {
+    int of(Send send, Traits job);
+  }
+
+  private static Verdict history(Workload workload, int lagMillis, Waits waits) {
+    Records records = new Records();
+    Catalog catalog = new Catalog(workload);
+    new Arrivals(workload)
+        .forEachRemaining(send -> {
+          int at = Ticks.ofSeconds(send.atSeconds());
+          records.sends.append(
+              send.number(), at + lagMillis * MILLI, at + 2 * MILLI, Answer.SAVED.code);
+          int start = at + MILLI * waits.of(send, catalog.traitsOf(send));
+          if (start >= at) {
+            records.runs.append(send.number(), 0, 1, start, start + MILLI, 0, start + MILLI);
+            records.calls.append(0, 0, start);
+          }
+        });
+    List<Usage.Retained> retained =
+        List.of(new Usage.Retained(0, 5_000), new Usage.Retained(4, 101_000));
+    Usage usage = new Usage(List.of(), retained, List.of(), 3, 3, 0, 0);
+    return Verdict.of(new Ledger(workload, records), new Payloads(1, 1, 1), NOTHING_LEFT, usage, 0);
+  }
+
+  private static List<Double> values(String conditions, Waits waits) {
+    Workload workload =
+        Workloads.with("/groups/0/types", "50", "/downstreams/db", "2000", "/pass", conditions);
+    return history(workload, 0, waits).conditions().stream().map(Verdict.Measured::value).toList();
+  }
+
+  @Test
+  void percentilesKeepToTheirWindow() {
+    String conditions =
+        """
+        [{'metric': 'enqueue_ms', 'p': 100, 'max': 1},
+         {'metric': 'wait_ms', 'p': 89, 'max': 1}, {'metric': 'wait_ms', 'p': 91, 'max': 1},
+         {'metric': 'wait_ms', 'p': 100, 'max': 1, 'window_s': [1, 9]},
+         {'metric': 'finish_ms', 'p': 0, 'max': 1, 'window_s': [0, 1]}]
+        """;
+    assertThat(values(conditions, (send, _) -> send.atSeconds() < 1 ? 700 : 5))
+        .containsExactly(2.0, 5.0, 700.0, 5.0, 701.0);
+  }
+
+  @Test
+  void eachTypeFindsOneStarvedType() {
+    String conditions =
+        "[{'metric': 'wait_ms', 'p': 50, 'max': 9}, {'metric': 'wait_ms', 'p': 50, 'max': 9, 'each_type': true}]";
+    assertThat(values(conditions, (_, job) -> job.type() == 17 ? 900 : 5))
+        .containsExactly(5.0, 900.0);
+  }
+
+  @Test
+  void whatNeverHappenedIsInfinitelyLate() {
+    assertThat(
+            values(
+                "[{'metric': 'wait_ms', 'p': 100, 'max': 9}]",
+                (send, _) -> send.number() == 9 ? -1 : 5))
+        .containsExactly(Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void backlogDownstreamUseAndMemoryFollowFromTheWaits() {
+    String conditions =
+        """
+        [{'metric': 'backlog', 'max': 1, 'window_s': [0, 2]},
+         {'metric': 'downstream_use', 'downstream': 'db', 'min': 1, 'window_s': [0, 6]},
+         {'metric': 'memory_per_job', 'max': 1, 'window_s': [0, 4]}]
+        """;
+    List<Double> values = values(conditions, (_, _) -> 3_000);
+    assertThat(values.get(0)).isCloseTo(2_000, withinPercentage(6));
+    assertThat(values.get(1)).isCloseTo(0.25, withinPercentage(6));
+    assertThat(values.get(2)).isCloseTo(32, withinPercentage(6));
+  }
+
+  @Test
+  void aLaggingGeneratorVoidsTheRun() {
+    assertThat(history(Workloads.with(), 5, (_, _) -> 9).passed()).isTrue();
+    Verdict lagging = history(Workloads.with(), 6, (_, _) -> 9);
+    assertThat(lagging.isVoid()).isTrue();
+    assertThat(lagging.passed()).isFalse();
+  }
+
+  @Test
+  void aCopySentAfterConfirmedCompletionMustBeANewJob() {
+    Workload workload =
+        Workloads.with("/groups/0/repeat", "{'share': 0.1, 'copies': 1, 'after_ms': 100}");
+    Tally swallowed =
+        history(workload, 0, (send, _) -> send.number() == send.original() ? 5 : -1).tally();
+    assertThat(swallowed.count(Kind.LOST)).isCloseTo(990, withinPercentage(10));
+    assertThat(history(workload, 0, (_, _) -> 5).rulesHeld()).isTrue();
+    assertThat(
+            history(workload, 0, (send, _) -> send.number() == send.original() ? 200 : -1)
+                .rulesHeld())
+        .isTrue();
+  }
+}
