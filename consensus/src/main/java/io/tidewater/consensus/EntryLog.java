@@ -134,7 +134,8 @@ final class EntryLog {
 
   void truncateAfter(long index) {
     while (last > index) {
-      data[slot(last--)] = null;
+      data[slot(last)] = null;
+      last--;
     }
     forgotten = Math.min(forgotten, last);
     memberships.tailMap(index, false).clear();

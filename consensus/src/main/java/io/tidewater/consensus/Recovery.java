@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,7 @@ final class Recovery {
         : OptionalLong.empty();
   }
 
-  TreeMap<Integer, Store> stores() {
+  NavigableMap<Integer, Store> stores() {
     TreeMap<Integer, Store> stores = new TreeMap<>();
     replays.forEach((group, replay) -> stores.put(group, replay.toStore(group, damagedBefore)));
     return stores;

@@ -8,8 +8,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,7 @@ final class Wal {
 
   final Ring ring;
   final long lineage;
-  final TreeMap<Integer, Store> stores;
+  final NavigableMap<Integer, Store> stores;
   private final Platform platform;
   private final RunningTime time;
   private final BatchWriter writer;
