@@ -39,6 +39,14 @@ public interface Index {
   /** Visits a range of {@code ROWS} in order, as of one moment, while the visitor returns true. */
   void scan(byte[] from, byte[] toExclusive, Predicate<Row> visitor) throws IOException;
 
+  /**
+   * False only if no finished write has put a row with this prefix, a shard and a hash, in {@code
+   * IDS}. Alone among these methods it never blocks, so a state machine may call it.
+   */
+  default boolean mayHaveId(byte[] prefix) {
+    return true;
+  }
+
   /** The rows of {@code IDS} that start with any of the prefixes. */
   List<Row> findIds(List<byte[]> prefixes) throws IOException;
 
