@@ -27,7 +27,9 @@ public final class BulkOperation {
   private boolean dryRun;
   private double ratePerSecond = Double.POSITIVE_INFINITY;
   private LongConsumer progress = total -> {};
+  private volatile @Nullable String cursor;
   private volatile boolean stopping;
+  private boolean resting;
 
   BulkOperation(Engine engine, ShardRequest.Operation operation, ShardRequest.Selection selection) {
     this.engine = engine;
@@ -50,6 +52,12 @@ public final class BulkOperation {
     return this;
   }
 
+  /** Goes on from where an earlier run of the same operation stopped. */
+  public BulkOperation from(@Nullable String earlierCursor) {
+    cursor = earlierCursor;
+    return this;
+  }
+
   /** Is told the count after each step, on the client's I/O thread. */
   public BulkOperation onProgress(LongConsumer listener) {
     progress = listener;
@@ -64,7 +72,7 @@ public final class BulkOperation {
   /** The future gives the number of jobs, once it has ended or been stopped. */
   public CompletableFuture<Long> start() {
     if (started.compareAndSet(false, true)) {
-      engine.run(() -> step(null));
+      engine.run(this::step);
     }
     return result;
   }
@@ -72,6 +80,16 @@ public final class BulkOperation {
   /** Ends it after the present step. Safe on any thread. */
   public void stop() {
     stopping = true;
+    engine.run(() -> {
+      if (resting) {
+        result.complete(count());
+      }
+    });
+  }
+
+  /** Where to go on {@link #from}. Once the result is in, null means that nothing is left. */
+  public @Nullable String cursor() {
+    return cursor;
   }
 
   /** The number of jobs so far. Safe on any thread. */
@@ -79,9 +97,9 @@ public final class BulkOperation {
     return count.get();
   }
 
-  private void step(@Nullable String cursor) {
-    if (stopping || result.isDone()) {
-      result.complete(count());
+  private void step() {
+    resting = false;
+    if (result.isDone()) {
       return;
     }
     double rate = dryRun ? Double.POSITIVE_INFINITY : ratePerSecond;
@@ -91,12 +109,14 @@ public final class BulkOperation {
         .core()
         .sweep(new Sweep(operation, selection, dryRun), limit, cursor)
         .thenAccept(page -> {
+          cursor = page.cursor();
           progress.accept(count.addAndGet(page.count()));
-          if (page.cursor() == null) {
+          if (cursor == null || stopping) {
             result.complete(count());
           } else {
             long dueNanos = startNanos + (long) (page.count() * 1e9 / rate);
-            engine.after(dueNanos - System.nanoTime(), () -> step(page.cursor()));
+            resting = true;
+            engine.after(dueNanos - System.nanoTime(), this::step);
           }
         })
         .exceptionally(thrown -> {

@@ -68,8 +68,7 @@ public final class Leases {
    */
   public Request lease(
       String queue, List<String> types, int max, long waitMillis, long leaseMillis) {
-    Demand demand =
-        new Demand(Objects.requireNonNull(queue, "queue"), List.copyOf(types), max, leaseMillis);
+    Demand demand = new Demand(Objects.requireNonNull(queue, "queue"), types, max, leaseMillis);
     Request request = new Request();
     engine.run(() -> request.start(demand, waitMillis));
     return request;

@@ -82,6 +82,11 @@ final class Runs implements Subscription.Listener {
   }
 
   @Override
+  public void putOff(String reason) {
+    LOG.warn("A dispatcher has put this worker off: {}", reason);
+  }
+
+  @Override
   public void confirmed(Lease lease, Outcome outcome, Outcome.Status status) {
     try {
       if (listener != null) {

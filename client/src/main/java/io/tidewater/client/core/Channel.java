@@ -54,6 +54,10 @@ final class Channel implements Dialer.Listener {
     return calls.isEmpty();
   }
 
+  boolean isOpen() {
+    return opened && !ended;
+  }
+
   boolean hasEnded() {
     return ended;
   }

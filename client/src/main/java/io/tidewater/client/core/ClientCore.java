@@ -88,7 +88,7 @@ public final class ClientCore {
     controlCalls = new ControlCalls(cluster, timeoutMillis);
     mapWatch = new MapWatch(cluster, timeoutMillis);
     polls = new Polls(cluster, timedOutcomes);
-    sweeps = new Sweeps(shardCalls, controlCalls);
+    sweeps = new Sweeps(cluster, shardCalls, controlCalls);
     parts.addAll(
         List.of(
             polls, enqueues, workerOutcomes, timedOutcomes, shardCalls, controlCalls, mapWatch));
@@ -212,7 +212,7 @@ public final class ClientCore {
 
   private void unclaimed(Reply reply) {
     if (reply instanceof WorkerReply.Deliveries deliveries) {
-      timedOutcomes.release(deliveries.jobs());
+      polls.giveBack(deliveries.jobs());
     }
   }
 }

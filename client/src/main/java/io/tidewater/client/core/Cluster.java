@@ -123,12 +123,22 @@ final class Cluster {
         place -> topology.dispatchersOf(queue, spread));
   }
 
-  /** The first two of {@link #dispatchersOf} that are up. */
-  List<Peer> liveDispatchersOf(String queue, int spread) {
+  /**
+   * Where to ask for jobs: the first two of {@link #dispatchersOf} that are up, so that a failover
+   * needs nothing of the asker. All of a wide queue's dispatchers have jobs, so there it is one.
+   *
+   * @param referral a dispatcher to which another has sent the asker, or 0
+   */
+  List<Peer> liveDispatchersOf(String queue, int spread, int referral) {
+    Peer referred = peer(referral);
+    if (referred != null && referred.isUsable()) {
+      return List.of(referred);
+    }
+    int wanted = topology.widthOf(queue) > 1 ? 1 : 2;
     List<Peer> live = new ArrayList<>(2);
     for (int node : dispatchersOf(queue, spread)) {
       Peer peer = peer(node);
-      if (peer != null && peer.isUsable() && live.add(peer) && live.size() == 2) {
+      if (peer != null && peer.isUsable() && live.add(peer) && live.size() == wanted) {
         break;
       }
     }

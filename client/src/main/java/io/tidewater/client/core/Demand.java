@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param leaseMillis 0 for the policy's
  */
 public record Demand(String queue, List<String> types, int count, long leaseMillis) {
+  /** Sorted, because a dispatcher keeps one copy of equal lists. */
+  public Demand {
+    types = types.stream().sorted().toList();
+  }
+
   /** What is wrong with it, naming the field, or null. */
   public @Nullable String check() {
     String problem = Limits.checkName("queue", queue);

@@ -8,16 +8,22 @@ import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * A worker's subscriptions at dispatchers: the first two that are up. Each may fill all its slots,
- * since as a rule only one of them has jobs.
+ * A worker's subscriptions at dispatchers. Each may fill all its slots, since as a rule only one of
+ * them has jobs.
  */
 final class Feeds {
   private static final long RETRY_MILLIS = 200;
+  private static final long RETRY_WHEN_FULL_MILLIS = 5_000;
+  private static final long RATION_MILLIS = 1_000;
+  private static final long RATION_REVIEW_MILLIS = 10;
+  private static final String MEMORY_FULL = "dispatch_memory_full";
 
   interface Owner {
     void delivered(List<WorkerReply.Delivery> jobs);
@@ -26,6 +32,9 @@ final class Feeds {
     void accepted();
 
     void rejected(Failure failure);
+
+    /** A dispatcher has no room for the subscription, and will be asked again. */
+    void putOff(String reason);
 
     /** The leases from this dispatcher that it will count as slots in use. */
     List<LeaseToken> busyAt(int dispatcher);
@@ -38,13 +47,18 @@ final class Feeds {
   private final Demand demand;
   private final Owner owner;
   private final int spread;
-  private final Scheduler.Alarm review;
+  private final Scheduler.Alarm retry;
+  private final Scheduler.Alarm rationReview;
   private final List<Feed> feeds = new ArrayList<>();
 
-  /** Dispatchers that sent more than could start, and are offered only what is really free. */
-  private final Set<Integer> rationed = new HashSet<>();
+  /**
+   * Dispatchers that sent more than could start, and until when they are offered only what is free.
+   */
+  private final Map<Integer, Long> rationed = new HashMap<>();
 
   private final Set<Integer> refusing = new HashSet<>();
+  private List<Integer> ranking = List.of();
+  private int referral;
   private boolean stopping;
 
   Feeds(Cluster cluster, Demand demand, Owner owner) {
@@ -52,24 +66,36 @@ final class Feeds {
     this.demand = demand;
     this.owner = owner;
     spread = cluster.random.nextInt();
-    review =
+    retry =
         cluster.scheduler.alarm(() -> {
           refusing.clear();
+          reconcile();
+        });
+    rationReview =
+        cluster.scheduler.alarm(() -> {
+          rationed.values().removeIf(until -> until <= cluster.scheduler.now());
           reconcile();
         });
   }
 
   void reconcile() {
-    List<Peer> wanted = stopping ? List.of() : cluster.liveDispatchersOf(demand.queue(), spread);
+    List<Integer> present = cluster.dispatchersOf(demand.queue(), spread);
+    if (!present.equals(ranking) || cluster.topology().widthOf(demand.queue()) == 1) {
+      ranking = present;
+      referral = 0;
+    }
+    List<Peer> wanted =
+        stopping ? List.of() : cluster.liveDispatchersOf(demand.queue(), spread, referral);
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.
       if (!wanted.contains(feed.peer) && (stopping || feed.peer.health() == Peer.Health.UP)) {
         feed.resize(0);
       }
     }
-    rationed.removeIf(node -> owner.busyUnknownTo(node) == 0);
+    rationed.keySet().removeIf(node -> owner.busyUnknownTo(node) == 0);
     for (Peer peer : wanted) {
-      int slots = demand.count() - (rationed.contains(peer.id) ? owner.busyUnknownTo(peer.id) : 0);
+      int slots =
+          demand.count() - (rationed.containsKey(peer.id) ? owner.busyUnknownTo(peer.id) : 0);
       Feed feed =
           feeds.stream().filter(f -> f.slots > 0 && f.peer.equals(peer)).findAny().orElse(null);
       if (feed != null) {
@@ -81,18 +107,19 @@ final class Feeds {
   }
 
   void ration(int dispatcher) {
-    rationed.add(dispatcher);
+    rationed.put(dispatcher, cluster.scheduler.now() + RATION_MILLIS);
   }
 
   void slotFreed() {
     if (!rationed.isEmpty()) {
-      review.ringWithin(RETRY_MILLIS / 10);
+      rationReview.ringWithin(RATION_REVIEW_MILLIS);
     }
   }
 
   void stop() {
     stopping = true;
-    review.cancel();
+    retry.cancel();
+    rationReview.cancel();
     reconcile();
     feeds.forEach(feed -> feed.peer.probe());
   }
@@ -146,13 +173,13 @@ final class Feeds {
     void resize(int newSlots) {
       if (slots != 0 && slots != newSlots) {
         slots = newSlots;
-        followUp(subscribe(id(), List.of()));
+        followUp(subscribe(id(), List.of(), List.of()));
       }
     }
 
     @Override
     Message request(long requestId) {
-      return subscribe(requestId, owner.busyAt(peer.id));
+      return subscribe(requestId, demand.types(), owner.busyAt(peer.id));
     }
 
     @Override
@@ -163,13 +190,25 @@ final class Feeds {
       }
       forget();
       feeds.remove(this);
-      if (reply instanceof Refusal.Rejected rejected) {
+      if (reply instanceof WorkerReply.Move move) {
+        referral = move.node();
+        ration(referral);
+        reconcile();
+      } else if (reply instanceof Refusal.Rejected rejected
+          && rejected.code().equals(MEMORY_FULL)) {
+        owner.putOff(rejected.message());
+        tryAgainIn(RETRY_WHEN_FULL_MILLIS);
+      } else if (reply instanceof Refusal.Rejected rejected) {
         owner.rejected(new Failure(rejected.code(), rejected.message(), false));
       } else if (slots > 0) {
-        refusing.add(peer.id);
-        review.ringWithin(RETRY_MILLIS);
-        peer.probe();
+        tryAgainIn(RETRY_MILLIS);
       }
+    }
+
+    private void tryAgainIn(long millis) {
+      refusing.add(peer.id);
+      retry.ringWithin(millis);
+      peer.probe();
     }
 
     @Override
@@ -177,14 +216,9 @@ final class Feeds {
       feeds.remove(this);
     }
 
-    private Message subscribe(long number, List<LeaseToken> busy) {
+    private Message subscribe(long number, List<String> types, List<LeaseToken> busy) {
       return new WorkerRequest.Subscribe(
-          number,
-          demand.queue(),
-          slots == 0 ? List.of() : demand.types(),
-          slots,
-          demand.leaseMillis(),
-          busy);
+          number, demand.queue(), types, slots, demand.leaseMillis(), busy);
     }
   }
 }

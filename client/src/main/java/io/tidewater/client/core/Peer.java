@@ -74,6 +74,11 @@ final class Peer {
     return health == Health.UP;
   }
 
+  /** Whether the connection that carries subscriptions is open. */
+  boolean isConnected() {
+    return general.isOpen();
+  }
+
   /** What was last wrong with it; empty while it is up. */
   String problem() {
     return health == Health.UP ? "" : address + ": " + problem;
@@ -170,7 +175,8 @@ final class Peer {
     probeIfQuiet();
     long now = scheduler.now();
     if (probe == null) {
-      watch.ringBy(Math.max(quietSinceMillis + QUIET_MILLIS, now + PROBE_GAP_MILLIS));
+      watch.ringBy(
+          Math.max(Math.max(quietSinceMillis + QUIET_MILLIS, probeNotBeforeMillis), now + 1));
       return;
     }
     long patience = PROBE_PATIENCE_MILLIS + 2 * Math.max(roundTripMillisMin, 0);

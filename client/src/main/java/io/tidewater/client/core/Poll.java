@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 public final class Poll {
   private static final long HEAD_START_MILLIS = 100;
 
-  /** How long past its wait a poll allows for answers. */
-  private static final long GRACE_MILLIS = 500;
+  /** How long past its wait a poll allows for answers; a dispatcher may be fetching for 500 ms. */
+  private static final long GRACE_MILLIS = 700;
 
   /** How long past its wait a poll goes on if no dispatcher has answered at all. */
   private static final long OUTAGE_MILLIS = 5_000;
@@ -30,8 +30,10 @@ public final class Poll {
   private final List<Leg> legs = new ArrayList<>(2);
   private final Scheduler.Alarm alarm;
   private long endMillis;
+  private int referral;
   private boolean widened;
   private boolean answered;
+  private boolean ending;
   private boolean done;
 
   Poll(Polls polls, Cluster cluster, Demand demand, long waitMillis) {
@@ -51,43 +53,34 @@ public final class Poll {
 
   /** Ends the wait now. Jobs that are already on their way still make up the result. */
   public void end() {
-    if (!done) {
-      endMillis = Math.min(endMillis, cluster.scheduler.now());
+    if (!done && !ending) {
+      ending = true;
       answered = true;
-      endLegs();
+      endMillis = Math.min(endMillis, cluster.scheduler.now());
       alarm.ringWithin(GRACE_MILLIS);
-      if (legs.stream().noneMatch(leg -> leg.open)) {
-        finish(List.of());
-      }
+      endLegs();
+      advance();
     }
   }
 
-  void begin() {
-    List<Peer> live = done ? List.of() : cluster.liveDispatchersOf(demand.queue(), spread);
-    if (!live.isEmpty()) {
-      Polls.Choice choice = polls.choose(demand.queue(), live);
-      addLeg(choice.dispatcher(), choice.glance() ? 0 : remainingMillis());
-    }
-  }
-
-  /** Has every live dispatcher asked, or ends the poll if they all have been. */
+  /** Asks the dispatchers that are due to be asked, or ends the poll if all have answered. */
   void advance() {
     if (done) {
       return;
     }
-    if (legs.isEmpty() && !widened) {
-      begin();
-      return;
-    }
-    boolean waiting = false;
-    for (Peer dispatcher : cluster.liveDispatchersOf(demand.queue(), spread)) {
-      Leg leg = legs.stream().filter(l -> l.peer.equals(dispatcher)).findAny().orElse(null);
-      if (leg == null && (widened || legs.stream().noneMatch(Leg::isAwaited))) {
-        leg = addLeg(dispatcher, remainingMillis());
+    if (!ending) {
+      List<Peer> live = cluster.liveDispatchersOf(demand.queue(), spread, referral);
+      if (legs.isEmpty() && live.size() > 1) {
+        widened |= polls.isTimeToAskBoth(demand.queue());
+        ask(polls.favourite(demand.queue(), live));
       }
-      waiting |= leg != null && leg.open;
+      for (Peer dispatcher : live) {
+        if (widened || legs.stream().noneMatch(Leg::isAwaited)) {
+          ask(dispatcher);
+        }
+      }
     }
-    if (!waiting && answered && remainingMillis() == 0) {
+    if (answered && remainingMillis() == 0 && legs.stream().noneMatch(Leg::isAwaited)) {
       finish(List.of());
     }
   }
@@ -106,7 +99,7 @@ public final class Poll {
     } else if (now >= endMillis + OUTAGE_MILLIS) {
       fail(new Failure(Failure.UNAVAILABLE, "no dispatcher answers" + cluster.problems(), false));
     } else {
-      // Those that answered early, such as by a glance, are asked again for the rest of the wait.
+      // One that turned the poll away is asked again for the rest of the wait.
       legs.removeIf(leg -> !leg.open && (remainingMillis() > 0 || !answered));
       legs.forEach(leg -> leg.peer.probeIfQuiet());
       alarm.ringBy(Math.max(endMillis + GRACE_MILLIS, now + HEAD_START_MILLIS));
@@ -114,11 +107,15 @@ public final class Poll {
     }
   }
 
-  private Leg addLeg(Peer dispatcher, long waitMillis) {
-    Leg leg = new Leg(dispatcher, waitMillis);
+  private void ask(Peer dispatcher) {
+    for (Leg leg : legs) {
+      if (leg.peer.equals(dispatcher)) {
+        return;
+      }
+    }
+    Leg leg = new Leg(dispatcher);
     legs.add(leg);
     dispatcher.start(leg);
-    return leg;
   }
 
   private long remainingMillis() {
@@ -129,7 +126,7 @@ public final class Poll {
     if (close()) {
       cluster.scheduler.defer(() -> {
         if (!result.complete(jobs)) {
-          polls.release(jobs);
+          polls.giveBack(jobs);
         }
       });
     }
@@ -158,13 +155,11 @@ public final class Poll {
 
   private final class Leg extends Call {
     private final Peer peer;
-    private final long waitMillis;
     private boolean open = true;
 
-    Leg(Peer peer, long waitMillis) {
+    Leg(Peer peer) {
       super(Kind.PATIENT);
       this.peer = peer;
-      this.waitMillis = waitMillis;
     }
 
     boolean isAwaited() {
@@ -178,7 +173,7 @@ public final class Poll {
           demand.queue(),
           demand.types(),
           demand.count(),
-          waitMillis,
+          remainingMillis(),
           demand.leaseMillis());
     }
 
@@ -188,10 +183,14 @@ public final class Poll {
       if (reply instanceof Refusal.Rejected rejected) {
         fail(new Failure(rejected.code(), rejected.message(), false));
       } else if (reply instanceof WorkerReply.Deliveries got && !got.jobs().isEmpty()) {
-        polls.delivered(demand.queue(), peer);
+        polls.favour(got.jobs());
         finish(got.jobs());
       } else {
-        answered |= reply instanceof WorkerReply.Deliveries;
+        if (reply instanceof Refusal.Redirect redirect) {
+          referral = redirect.leader();
+        } else {
+          answered = true;
+        }
         alarm.ringWithin(HEAD_START_MILLIS);
         advance();
       }

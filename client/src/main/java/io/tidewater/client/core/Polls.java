@@ -10,17 +10,14 @@ import java.util.Set;
 
 /** The open polls, and which dispatcher each queue's jobs have lately come from. */
 final class Polls implements Part {
-  /** Shards may be feeding both dispatchers, so the one out of favour is tried this often. */
-  private static final long GLANCE_MILLIS = 100;
+  /** Shards may be feeding both dispatchers, so now and then a poll gives neither a head start. */
+  private static final long ASK_BOTH_MILLIS = 1_000;
 
   private static final int QUEUES_MAX = 4_096;
 
-  /** A glance does not wait. */
-  record Choice(Peer dispatcher, boolean glance) {}
-
   private static final class Habit {
     private int dispatcher;
-    private long glanceAtMillis;
+    private long askBothAtMillis;
   }
 
   private final Cluster cluster;
@@ -40,40 +37,46 @@ final class Polls implements Part {
       poll.fail(new Failure(Failure.INVALID, problem, false));
     } else {
       open.add(poll);
-      poll.begin();
+      poll.advance();
     }
     return poll;
   }
 
-  Choice choose(String queue, List<Peer> live) {
+  /** The one of two dispatchers that last had jobs. */
+  Peer favourite(String queue, List<Peer> live) {
     Habit habit = habits.get(queue);
-    if (habit == null || live.size() == 1 || cluster.topology().widthOf(queue) > 1) {
-      return new Choice(live.get(0), false);
-    }
-    int favoured = live.get(1).id == habit.dispatcher ? 1 : 0;
-    long now = cluster.scheduler.now();
-    if (now < habit.glanceAtMillis) {
-      return new Choice(live.get(favoured), false);
-    }
-    habit.glanceAtMillis = now + GLANCE_MILLIS;
-    return new Choice(live.get(1 - favoured), true);
+    return live.get(habit != null && live.get(1).id == habit.dispatcher ? 1 : 0);
   }
 
-  void delivered(String queue, Peer dispatcher) {
+  boolean isTimeToAskBoth(String queue) {
+    Habit habit = habits.get(queue);
+    if (habit == null || cluster.scheduler.now() < habit.askBothAtMillis) {
+      return false;
+    }
+    habit.askBothAtMillis = cluster.scheduler.now() + ASK_BOTH_MILLIS;
+    return true;
+  }
+
+  void favour(List<WorkerReply.Delivery> jobs) {
+    String queue = jobs.get(0).job().queue();
     Habit habit = habits.get(queue);
     if (habit == null) {
       if (habits.size() >= QUEUES_MAX) {
         habits.clear();
       }
       habit = new Habit();
-      habit.glanceAtMillis = cluster.scheduler.now() + GLANCE_MILLIS;
+      habit.askBothAtMillis = cluster.scheduler.now() + ASK_BOTH_MILLIS;
       habits.put(queue, habit);
     }
-    habit.dispatcher = dispatcher.id;
+    habit.dispatcher = jobs.get(0).lease().dispatcher();
   }
 
-  void release(List<WorkerReply.Delivery> jobs) {
-    settlements.release(jobs);
+  /** Their dispatcher lost a race, and goes first in the next so that its jobs do not starve. */
+  void giveBack(List<WorkerReply.Delivery> jobs) {
+    if (!jobs.isEmpty()) {
+      favour(jobs);
+      settlements.release(jobs);
+    }
   }
 
   void remove(Poll poll) {

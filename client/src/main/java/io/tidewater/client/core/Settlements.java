@@ -127,9 +127,8 @@ final class Settlements extends Courier<Settlements.Pending> {
     Map<Integer, Report> filling = new LinkedHashMap<>();
     for (Pending pending : fresh) {
       Peer dispatcher = cluster.peer(pending.outcome.lease().dispatcher());
-      // A silent dispatcher is told too, so that it frees the slot if it wakes.
-      if (dispatcher == null
-          || (!dispatcher.isUsable() && dispatcher.health() == Peer.Health.DOWN)) {
+      // A dispatcher is told while its connection lasts, even a silent one: only that frees a slot.
+      if (dispatcher == null || !(dispatcher.isUsable() || dispatcher.isConnected())) {
         carry(pending);
         continue;
       }

@@ -25,6 +25,9 @@ public final class Subscription implements Part {
     /** The policy's longest run is over, and the lease is no longer renewed. */
     default void overran(Lease lease) {}
 
+    /** A dispatcher has no room for this worker, and will be asked again. */
+    default void putOff(String reason) {}
+
     /** The outcome is durable ({@code OK}), or came too late ({@code STALE}). */
     default void confirmed(Lease lease, Outcome outcome, Outcome.Status status) {}
   }
@@ -225,20 +228,21 @@ public final class Subscription implements Part {
     }
 
     @Override
+    public void putOff(String reason) {
+      scheduler.defer(() -> listener.putOff(reason));
+    }
+
+    @Override
     public List<LeaseToken> busyAt(int dispatcher) {
       return Stream.concat(running.stream(), excess.stream())
-          .filter(lease -> isKnownTo(dispatcher, lease))
+          .filter(lease -> lease.dispatcher() == dispatcher)
           .map(lease -> lease.delivery().lease())
           .toList();
     }
 
     @Override
     public int busyUnknownTo(int dispatcher) {
-      return (int) running.stream().filter(lease -> !isKnownTo(dispatcher, lease)).count();
-    }
-
-    private boolean isKnownTo(int dispatcher, Lease lease) {
-      return lease.dispatcher() == dispatcher && !lease.isLost() && !lease.overran;
+      return (int) running.stream().filter(lease -> lease.dispatcher() != dispatcher).count();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
@@ -7,6 +8,7 @@ import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -19,13 +21,15 @@ final class Sweeps {
   private static final int REQUESTS_PER_STEP_MAX = 256;
   private static final long BYTES_PER_STEP_MAX = 4 << 20;
 
-  /** {@code hash} is the first of a shard, and {@code cursor} that shard's own. */
+  /** {@code hash} is the first that is left to do, and {@code cursor} that shard's own. */
   private record Position(long hash, byte[] cursor) {}
 
+  private final Cluster cluster;
   private final ShardCalls shards;
   private final ControlCalls control;
 
-  Sweeps(ShardCalls shards, ControlCalls control) {
+  Sweeps(Cluster cluster, ShardCalls shards, ControlCalls control) {
+    this.cluster = cluster;
     this.shards = shards;
     this.control = control;
   }
@@ -39,7 +43,8 @@ final class Sweeps {
               : "cursor is not from an earlier page";
       return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
     }
-    return new Step(sweep, limit).from(position);
+    Step step = new Step(sweep, limit);
+    return position.cursor.length == 0 ? step.fromHash(position.hash) : step.from(position);
   }
 
   private static @Nullable Position parse(String cursor) {
@@ -54,6 +59,7 @@ final class Sweeps {
   private final class Step {
     private final Sweep sweep;
     private final int limit;
+    private final List<JobKey> keys;
     private final List<JobView> jobs = new ArrayList<>();
     private int count;
     private long bytes;
@@ -62,6 +68,19 @@ final class Sweeps {
     Step(Sweep sweep, int limit) {
       this.sweep = sweep;
       this.limit = limit;
+      keys =
+          sweep.selection().keys().stream().sorted(Comparator.comparingLong(JobKey::hash)).toList();
+    }
+
+    /** With keys, shards that have none of them are passed over. */
+    CompletableFuture<Sweep.Page> fromHash(long hash) {
+      return keys.isEmpty()
+          ? from(new Position(hash, START))
+          : keys.stream()
+              .filter(key -> key.hash() >= hash)
+              .findFirst()
+              .map(key -> from(new Position(key.hash(), START)))
+              .orElseGet(() -> page(null));
     }
 
     CompletableFuture<Sweep.Page> from(Position position) {
@@ -76,8 +95,25 @@ final class Sweeps {
 
     private ShardRequest request(long requestId, int shard, Position position) {
       ShardRequest.Selection all = sweep.selection();
+      long last = Objects.requireNonNull(cluster.topology().shardOf(position.hash)).lastHash();
+      List<JobKey> own =
+          keys.stream().filter(key -> key.hash() >= position.hash && key.hash() <= last).toList();
+      // No keys would mean every job, which a cursor from another sweep must not bring about.
+      ShardRequest.Selection part =
+          new ShardRequest.Selection(
+              all.queue(),
+              all.type(),
+              all.fromMillis(),
+              all.toMillis(),
+              own.isEmpty() ? keys : own);
       return new ShardRequest.Sweep(
-          requestId, shard, sweep.operation(), all, sweep.dryRun(), limit - count, position.cursor);
+          requestId,
+          shard,
+          sweep.operation(),
+          part,
+          sweep.dryRun(),
+          limit - count,
+          position.cursor);
     }
 
     private CompletableFuture<Sweep.Page> after(Position position, ShardReply.Page page) {
@@ -92,7 +128,7 @@ final class Sweeps {
           .refreshMap()
           .thenCompose(topology -> {
             long last = Objects.requireNonNull(topology.shardOf(position.hash)).lastHash();
-            return last == Long.MAX_VALUE ? page(null) : from(new Position(last + 1, START));
+            return last == Long.MAX_VALUE ? page(null) : fromHash(last + 1);
           });
     }
 

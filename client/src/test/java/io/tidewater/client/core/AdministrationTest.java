@@ -1,0 +1,128 @@
+package io.tidewater.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.NullUnmarked;
+import org.junit.jupiter.api.Test;
+
+@NullUnmarked
+final class AdministrationTest {
+  private static final Sweep DELETE_ALL =
+      new Sweep(
+          ShardRequest.Operation.DELETE_DEAD,
+          new ShardRequest.Selection("", "", 0, Long.MAX_VALUE, List.of()),
+          false);
+
+  private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  void aSweepResumesFromItsCursorAndFindsAShardSplitOffMeanwhile() {
+    CompletableFuture<Sweep.Page> one = cluster.core.sweep(DELETE_ALL, 10, null);
+    page(cluster.expect(ShardRequest.Sweep.class, 10), 10, List.of(), new byte[] {42});
+    cluster.publish(2, Map.of());
+    CompletableFuture<Sweep.Page> two = cluster.core.sweep(DELETE_ALL, 10, one.join().cursor());
+    Arrival<ShardRequest.Sweep> parent = cluster.expect(ShardRequest.Sweep.class, 10);
+    assertThat(parent.message().cursor()).containsExactly(42);
+    page(parent, 3, List.of(), new byte[0]);
+    Arrival<ShardRequest.Sweep> child = cluster.expect(ShardRequest.Sweep.class, 10);
+    assertThat(List.of(child.message().shard(), child.message().limit())).containsExactly(2, 7);
+    page(child, 4, List.of(), new byte[0]);
+    assertThat(two).isCompletedWithValue(new Sweep.Page(7, List.of(), null));
+  }
+
+  @Test
+  void aSweepByKeyAsksOnlyTheShardsThatHaveOne() {
+    cluster.publish(3, Map.of());
+    List<JobKey> keys = List.of(new JobKey(Long.MAX_VALUE, 1), new JobKey(5, 1));
+    ShardRequest.Selection selection = new ShardRequest.Selection("", "", 0, Long.MAX_VALUE, keys);
+    CompletableFuture<Sweep.Page> done =
+        cluster.core.sweep(new Sweep(ShardRequest.Operation.REDRIVE, selection, false), 10, null);
+    for (JobKey key : List.of(keys.get(1), keys.get(0))) {
+      Arrival<ShardRequest.Sweep> step = cluster.expect(ShardRequest.Sweep.class, 10);
+      assertThat(step.message().selection().keys()).containsExactly(key);
+      page(step, 1, List.of(), new byte[0]);
+    }
+    assertThat(done).isCompletedWithValue(new Sweep.Page(2, List.of(), null));
+  }
+
+  @Test
+  void aCursorFromNowhereIsRefused() {
+    assertThatThrownBy(() -> cluster.core.sweep(DELETE_ALL, 10, "!").join())
+        .hasMessageContaining("cursor");
+  }
+
+  @Test
+  void aLostCancelIsRepeatedOnlyForTheSameJob() {
+    CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel("a");
+    found(cluster.expect(ShardRequest.Lookup.class, 10), 1);
+    cluster.expect(ShardRequest.Cancel.class, 10).link().breakOff();
+    found(cluster.expect(ShardRequest.Lookup.class, 100), 1);
+    cluster.expect(ShardRequest.Cancel.class, 10).link().breakOff();
+    found(cluster.expect(ShardRequest.Lookup.class, 200), 2);
+    assertThat(cluster.take(ShardRequest.Cancel.class)).isEmpty();
+    assertThatThrownBy(() -> cancel.getNow(null)).matches(thrown -> Failure.of(thrown).mayBeDone());
+  }
+
+  @Test
+  void aControlRequestLeavesASilentNode() {
+    CompletableFuture<ControlReply> verdict =
+        cluster.core.control(id -> new ControlRequest.OkToStop(id, List.of(1)));
+    int silent = cluster.expect(ControlRequest.OkToStop.class, 10).node();
+    cluster.paused.add(silent);
+    Arrival<ControlRequest.OkToStop> again = cluster.expect(ControlRequest.OkToStop.class, 320);
+    again.answer(new ControlReply.StopVerdict(again.message().requestId(), List.of()));
+    cluster.run(1);
+    assertThat(verdict).isCompleted();
+  }
+
+  @Test
+  void foundingIsNeverRepeated() {
+    CompletableFuture<ControlReply> init =
+        cluster.core.control(id -> new ControlRequest.Init(id, 3, 3));
+    cluster.expect(ControlRequest.Init.class, 10).link().breakOff();
+    cluster.run(1_000);
+    assertThat(cluster.take(ControlRequest.Init.class)).isEmpty();
+    assertThatThrownBy(() -> init.getNow(null)).matches(thrown -> Failure.of(thrown).mayBeDone());
+  }
+
+  @Test
+  void connectingFailsAsSoonAsEverySeedHasAndNamesThem() {
+    cluster.dead.addAll(List.of(1, 2, 3));
+    CompletableFuture<Topology> connected = cluster.core.topology();
+    cluster.run(400);
+    assertThatThrownBy(() -> connected.getNow(null))
+        .hasMessageContaining("n:3: connection refused");
+  }
+
+  private void found(Arrival<ShardRequest.Lookup> lookup, long sequence) {
+    Job job = FakeCluster.delivery(1, sequence).job();
+    page(
+        lookup,
+        1,
+        List.of(
+            new JobView(
+                new JobKey(JobKey.hashOf("a"), sequence), job, JobView.State.WAITING, 0, 0, "")),
+        new byte[0]);
+  }
+
+  private void page(
+      Arrival<? extends Request> arrival, int count, List<JobView> jobs, byte[] cursor) {
+    arrival.answer(new ShardReply.Page(arrival.message().requestId(), count, jobs, cursor));
+    cluster.run(5);
+  }
+}

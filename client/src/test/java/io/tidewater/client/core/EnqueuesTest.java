@@ -1,0 +1,252 @@
+package io.tidewater.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest.Enqueue;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.NullUnmarked;
+import org.junit.jupiter.api.Test;
+
+@NullUnmarked
+final class EnqueuesTest {
+  private static final EnqueueResult FULL =
+      EnqueueResult.failed(EnqueueResult.Status.QUOTA_EXHAUSTED, "full");
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final Map<String, String> results = new LinkedHashMap<>();
+
+  @Test
+  void aLoneJobGoesAtOnceAndABurstSharesBoundedFrames() {
+    warmUp();
+    enqueue("lone", 10);
+    answer(cluster.expect(Enqueue.class, 1), EnqueueResult.SAVED);
+    IntStream.range(0, 300).forEach(i -> enqueue("burst-" + i, 10_000));
+    cluster.run(1);
+    assertThat(cluster.take(Enqueue.class))
+        .extracting(arrival -> arrival.message().jobs().size())
+        .hasSize(3)
+        .allMatch(jobs -> jobs * 10_000 <= Courier.BATCH_BYTES);
+    assertThat(results).containsEntry("lone", "saved");
+  }
+
+  @Test
+  void aSlowLeaderGetsNoRepeatsAndNoMoreThanItsWindow() {
+    warmUp();
+    IntStream.range(0, 50).forEach(i -> enqueue("job-" + i, 1 << 20));
+    cluster.run(5_000);
+    List<Arrival<Enqueue>> sent = cluster.take(Enqueue.class);
+    assertThat(sent)
+        .hasSize(8)
+        .extracting(arrival -> arrival.message().serials()[0])
+        .doesNotHaveDuplicates();
+    assertThat(sent).allMatch(arrival -> arrival.node() == 1);
+  }
+
+  @Test
+  void aPausedLeaderIsLeftOnlyForANewOneWhichSeesTheSameSerial() {
+    warmUp();
+    enqueue("a", 10);
+    Enqueue first = cluster.expect(Enqueue.class, 1).message();
+    cluster.paused.add(1);
+    cluster.run(400);
+    assertThat(cluster.take(Enqueue.class)).isEmpty();
+    cluster.leaders.put(1, 2);
+    Arrival<Enqueue> again = cluster.expect(Enqueue.class, 60);
+    assertThat(again.node()).isEqualTo(2);
+    assertThat(again.message().sender()).isEqualTo(first.sender());
+    assertThat(again.message().serials()).isEqualTo(first.serials());
+    answer(again, EnqueueResult.SAVED);
+    assertThat(results).containsEntry("a", "saved");
+  }
+
+  @Test
+  void aKilledLeadersJobsReachTheNextInOrder() {
+    warmUp();
+    enqueue("a", 10);
+    cluster.expect(Enqueue.class, 1);
+    cluster.dead.add(1);
+    cluster.run(100);
+    enqueue("b", 10);
+    cluster.leaders.put(1, 3);
+    Arrival<Enqueue> again = cluster.expect(Enqueue.class, 60);
+    assertThat(again.node()).isEqualTo(3);
+    assertThat(again.message().jobs()).extracting(NewJob::id).containsExactly("a", "b");
+  }
+
+  @Test
+  void theFloorStaysAtTheOldestUnansweredJob() {
+    warmUp();
+    enqueue("a", 10);
+    Arrival<Enqueue> a = cluster.expect(Enqueue.class, 1);
+    enqueue("b", 10);
+    answer(cluster.expect(Enqueue.class, 1), EnqueueResult.SAVED);
+    enqueue("c", 10);
+    Enqueue c = cluster.expect(Enqueue.class, 1).message();
+    assertThat(c.floor()).isEqualTo(a.message().serials()[0]);
+    answer(a, EnqueueResult.SAVED);
+    enqueue("d", 10);
+    assertThat(cluster.expect(Enqueue.class, 1).message().floor()).isEqualTo(c.serials()[0]);
+  }
+
+  @Test
+  void aRedirectAndAnUnknownResultAreTriedAgain() {
+    warmUp();
+    enqueue("a", 10);
+    Arrival<Enqueue> first = cluster.expect(Enqueue.class, 1);
+    cluster.leaders.put(1, 2);
+    first.answer(new Refusal.Redirect(first.message().requestId(), 2, 1));
+    Arrival<Enqueue> second = cluster.expect(Enqueue.class, 3);
+    assertThat(second.node()).isEqualTo(2);
+    answer(second, EnqueueResult.failed(EnqueueResult.Status.UNKNOWN, ""));
+    answer(cluster.expect(Enqueue.class, 100), EnqueueResult.duplicateOf("q", "t"));
+    assertThat(results).containsEntry("a", "duplicate");
+  }
+
+  @Test
+  void jobsFollowASplit() {
+    warmUp();
+    IntStream.range(0, 20).forEach(i -> enqueue("job-" + i, 10));
+    Arrival<Enqueue> whole = cluster.expect(Enqueue.class, 1);
+    cluster.publish(2, Map.of());
+    whole.answer(new Refusal.Redirect(whole.message().requestId(), 1, 2));
+    cluster.run(100);
+    List<Arrival<Enqueue>> parts = cluster.take(Enqueue.class);
+    assertThat(parts).hasSize(2).flatExtracting(part -> part.message().jobs()).hasSize(20);
+    parts.forEach(
+        part -> assertThat(part.message().jobs()).allMatch(job -> shardOf(job) == part.node()));
+  }
+
+  @Test
+  void generatedIdsAreUuidsThatShareABatchAndAvoidADeadLeader() {
+    cluster.publish(3, Map.of());
+    cluster.dead.add(2);
+    IntStream.range(0, 20).forEach(i -> enqueue("probe-" + i, 10));
+    cluster.run(500);
+    cluster.take(Enqueue.class).forEach(arrival -> answer(arrival, EnqueueResult.SAVED));
+    Set<Integer> used = new HashSet<>();
+    for (int round = 0; round < 30; round++) {
+      IntStream.range(0, 10).forEach(i -> enqueue("", 10));
+      Arrival<Enqueue> batch = cluster.expect(Enqueue.class, 2);
+      assertThat(batch.message().jobs())
+          .hasSize(10)
+          .allMatch(job -> UUID.fromString(job.id()).version() == 4);
+      used.add(batch.node());
+      answer(batch, EnqueueResult.SAVED);
+    }
+    assertThat(used).containsExactlyInAnyOrder(1, 3);
+  }
+
+  @Test
+  void atTheDeadlineASentJobIsUnknownAndAnUnsentOneIsNotDone() {
+    warmUp();
+    enqueue("sent", 10);
+    cluster.expect(Enqueue.class, 1);
+    cluster.dead.add(1);
+    cluster.run(10);
+    enqueue("unsent", 10);
+    cluster.run(10_001);
+    assertThat(results)
+        .containsEntry("sent", "unknown: unavailable")
+        .containsEntry("unsent", "not done: unavailable");
+  }
+
+  @Test
+  void aRefusalIsDefiniteOnlyIfNoEarlierCopyCanStillArrive() {
+    warmUp();
+    enqueue("plain", 10);
+    answer(cluster.expect(Enqueue.class, 1), FULL);
+    enqueue("astray", 10);
+    cluster.expect(Enqueue.class, 1).link().breakOff();
+    answer(cluster.expect(Enqueue.class, 100), FULL);
+    assertThat(results)
+        .containsEntry("plain", "not done: quota_exhausted")
+        .containsEntry("astray", "unknown: quota_exhausted");
+  }
+
+  @Test
+  void anInvalidJobOrATokenThatIsDeniedFailsAtOnce() {
+    cluster.denial = "unauthorized";
+    enqueue("huge", Limits.PAYLOAD_BYTES_MAX + 1);
+    enqueue("fine", 10);
+    cluster.run(400);
+    assertThat(results)
+        .containsEntry("huge", "not done: invalid")
+        .containsEntry("fine", "not done: unauthorized");
+  }
+
+  @Test
+  void closingAnswersEveryCall() {
+    warmUp();
+    enqueue("sent", 10);
+    cluster.run(1);
+    cluster.core.close();
+    enqueue("late", 10);
+    cluster.run(1);
+    assertThat(results)
+        .containsEntry("sent", "unknown: closed")
+        .containsEntry("late", "not done: closed");
+    assertThat(cluster.links).isEmpty();
+  }
+
+  @Test
+  void anIdleProducerEndsUpWithNoConnectionAndNoTimer() {
+    warmUp();
+    int probes = cluster.probes;
+    cluster.run(70_000);
+    assertThat(cluster.probes).isEqualTo(probes);
+    assertThat(cluster.links).isEmpty();
+    assertThat(cluster.core.nextTickMillis()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  private void warmUp() {
+    enqueue("first", 10);
+    answer(cluster.expect(Enqueue.class, 10), EnqueueResult.SAVED);
+  }
+
+  private int shardOf(NewJob job) {
+    return cluster.topology().shardOf(JobKey.hashOf(job.id())).id();
+  }
+
+  private void answer(Arrival<Enqueue> arrival, EnqueueResult result) {
+    Enqueue request = arrival.message();
+    arrival.answer(
+        new ShardReply.Enqueued(
+            request.requestId(), Collections.nCopies(request.jobs().size(), result)));
+    cluster.run(1);
+  }
+
+  private void enqueue(String id, int bytes) {
+    cluster.core.enqueue(
+        new NewJob(id, FakeCluster.QUEUE, "t", 0, 0, Map.of(), new byte[bytes]),
+        new ClientCore.EnqueueListener() {
+          @Override
+          public void saved(String given, EnqueueResult result) {
+            assertThat(results.put(given, result.status().name().toLowerCase(Locale.ROOT)))
+                .isNull();
+          }
+
+          @Override
+          public void failed(String given, Failure failure) {
+            assertThat(
+                    results.put(
+                        given, (failure.mayBeDone() ? "unknown: " : "not done: ") + failure.code()))
+                .isNull();
+          }
+        });
+  }
+}

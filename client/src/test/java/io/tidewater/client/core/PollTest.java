@@ -1,0 +1,93 @@
+package io.tidewater.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class PollTest {
+  private static final Demand DEMAND = new Demand(FakeCluster.QUEUE, List.of(), 5, 0);
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final int first = cluster.dispatcher(0);
+  private final int standby = cluster.dispatcher(1);
+
+  @Test
+  void theStandbyIsAskedAfterAHeadStartAndTheLosersJobsGoBack() {
+    Poll poll = cluster.core.poll(DEMAND, 20_000);
+    Arrival<WorkerRequest.Poll> early = expectPollAt(first, 10);
+    Arrival<WorkerRequest.Poll> late = expectPollAt(standby, 110);
+    deliver(early, 1);
+    assertThat(poll.jobs().join()).extracting(job -> job.job().id()).containsExactly("job-1");
+    assertThat(cluster.expect(WorkerRequest.EndPoll.class, 1).node()).isEqualTo(standby);
+    deliver(late, 2);
+    assertThat(cluster.expect(WorkerRequest.Report.class, 1).message().outcomes())
+        .containsExactly(
+            Outcome.of(FakeCluster.delivery(standby, 2).lease(), Outcome.Action.RELEASE));
+    cluster.core.poll(DEMAND, 20_000);
+    expectPollAt(standby, 1);
+  }
+
+  @Test
+  void aPollWithoutAWaitIsEmptyOnlyOnceBothHaveSaidSo() {
+    Poll poll = cluster.core.poll(DEMAND, 0);
+    deliver(expectPollAt(first, 10));
+    assertThat(poll.jobs()).isNotDone();
+    deliver(expectPollAt(standby, 2));
+    assertThat(poll.jobs()).isCompletedWithValue(List.of());
+  }
+
+  @Test
+  void endingAPollKeepsWhatWasOnItsWay() {
+    Poll poll = cluster.core.poll(DEMAND, 20_000);
+    Arrival<WorkerRequest.Poll> leg = expectPollAt(first, 10);
+    poll.end();
+    cluster.expect(WorkerRequest.EndPoll.class, 1);
+    deliver(leg, 1);
+    assertThat(poll.jobs().join()).hasSize(1);
+  }
+
+  @Test
+  void aPollFollowsAReferralAndOutlivesItsDispatcher() {
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
+    Poll poll = cluster.core.poll(DEMAND, 20_000);
+    Arrival<WorkerRequest.Poll> leg = cluster.expect(WorkerRequest.Poll.class, 10);
+    int other = leg.node() % 3 + 1;
+    leg.answer(new Refusal.Redirect(leg.message().requestId(), other, 0));
+    expectPollAt(other, 3);
+    cluster.dead.add(other);
+    deliver(cluster.expect(WorkerRequest.Poll.class, 110), 1);
+    assertThat(poll.jobs().join()).hasSize(1);
+  }
+
+  @Test
+  void anOutageIsAFailureAndNotAnEmptyQueue() {
+    cluster.dead.addAll(List.of(1, 2, 3));
+    Poll poll = cluster.core.poll(DEMAND, 1_000);
+    cluster.run(7_000);
+    assertThatThrownBy(() -> poll.jobs().getNow(null)).hasMessageContaining("connection refused");
+  }
+
+  private Arrival<WorkerRequest.Poll> expectPollAt(int node, long withinMillis) {
+    Arrival<WorkerRequest.Poll> leg = cluster.expect(WorkerRequest.Poll.class, withinMillis);
+    assertThat(leg.node()).isEqualTo(node);
+    return leg;
+  }
+
+  private void deliver(Arrival<WorkerRequest.Poll> leg, long... numbers) {
+    List<WorkerReply.Delivery> jobs =
+        Arrays.stream(numbers)
+            .mapToObj(number -> FakeCluster.delivery(leg.node(), number))
+            .toList();
+    leg.answer(new WorkerReply.Deliveries(leg.message().requestId(), jobs));
+    cluster.run(1);
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidewater.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Outcome.Status;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardRequest.Settle;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest.Report;
+import io.tidewater.protocol.message.WorkerRequest.Subscribe;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.NullUnmarked;
+import org.junit.jupiter.api.Test;
+
+@NullUnmarked
+final class SubscriptionTest implements Subscription.Listener {
+  private final FakeCluster cluster = new FakeCluster();
+  private final int first = cluster.dispatcher(0);
+  private final int standby = cluster.dispatcher(1);
+  private final int third = cluster.dispatcher(2);
+  private final List<Lease> started = new ArrayList<>();
+  private final List<Lease> overran = new ArrayList<>();
+  private final List<String> confirmed = new ArrayList<>();
+  private final Map<Integer, Arrival<Subscribe>> feeds = new HashMap<>();
+  private Subscription worker;
+  private long delivered;
+
+  @Override
+  public void start(Lease lease) {
+    started.add(lease);
+  }
+
+  @Override
+  public void overran(Lease lease) {
+    overran.add(lease);
+  }
+
+  @Override
+  public void confirmed(Lease lease, Outcome outcome, Status status) {
+    confirmed.add(outcome.action() + " " + status);
+  }
+
+  @Test
+  void aWorkerSubscribesAtTwoDispatchersAndBatchesItsOutcomes() {
+    subscribe();
+    assertThat(feeds).containsOnlyKeys(first, standby);
+    assertThat(worker.ready()).isCompleted();
+    deliver(first, 2);
+    started.forEach(this::complete);
+    Arrival<Report> report = cluster.expect(Report.class, 1);
+    assertThat(report.node()).isEqualTo(first);
+    assertThat(confirmed).isEmpty();
+    settle(report, Status.OK, Status.STALE);
+    assertThat(confirmed).containsExactly("COMPLETE OK", "COMPLETE STALE");
+  }
+
+  @Test
+  void jobsBeyondTheSlotsWaitBrieflyThenGoBackUntilASlotIsFree() {
+    subscribe();
+    deliver(first, 2);
+    deliver(standby, 1);
+    assertThat(started).hasSize(2);
+    Arrival<Report> release = cluster.expect(Report.class, 110);
+    assertThat(release.message().outcomes())
+        .extracting(Outcome::action)
+        .containsExactly(Action.RELEASE);
+    assertThat(cluster.expect(Subscribe.class, 1).message().slots()).isZero();
+    complete(started.get(0));
+    Arrival<Subscribe> back = cluster.expect(Subscribe.class, 20);
+    assertThat(back.node()).isEqualTo(standby);
+    assertThat(back.message().slots()).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaseIsRenewedUntilTheLongestRunAndNoFurther() {
+    subscribe();
+    deliver(first, 1);
+    long start = cluster.monotonicMillis();
+    long leaseEnd = start + 3_000;
+    while (cluster.monotonicMillis() < start + 15_000) {
+      cluster.run(1);
+      for (Arrival<Report> renewal : cluster.take(Report.class)) {
+        assertThat(cluster.monotonicMillis()).isLessThan(leaseEnd);
+        leaseEnd = cluster.monotonicMillis() + renewal.message().outcomes().get(0).millis();
+        settle(renewal, Status.OK);
+      }
+    }
+    assertThat(leaseEnd - start).isBetween(9_990L, 10_010L);
+    assertThat(overran).isEqualTo(started);
+  }
+
+  @Test
+  void aStaleRenewalMarksTheLeaseLost() {
+    subscribe();
+    deliver(first, 1);
+    settle(cluster.expect(Report.class, 1_010), Status.STALE);
+    cluster.run(5_000);
+    assertThat(started.get(0).isLost()).isTrue();
+    assertThat(cluster.take(Report.class)).isEmpty();
+  }
+
+  @Test
+  void anOutcomeGoesToItsShardAndSaysWhetherItMayHaveLanded() {
+    subscribe();
+    deliver(first, 2);
+    started.forEach(this::complete);
+    settle(cluster.expect(Report.class, 1), Status.ELSEWHERE, Status.UNKNOWN);
+    cluster.run(2);
+    List<Arrival<Settle>> settles = cluster.take(Settle.class);
+    assertThat(settles)
+        .extracting(settle -> settle.message().resent())
+        .containsExactly(false, true);
+    settles.forEach(settle -> settle(settle, Status.OK));
+    assertThat(confirmed).containsExactly("COMPLETE OK", "COMPLETE OK");
+  }
+
+  @Test
+  void aSilentDispatcherIsBypassedAndReplacedUntilItWakes() {
+    cluster.leaders.put(1, standby);
+    subscribe();
+    deliver(first, 1);
+    cluster.paused.add(first);
+    complete(started.get(0));
+    Arrival<Settle> settle = cluster.expect(Settle.class, 320);
+    assertThat(settle.message().resent()).isTrue();
+    assertThat(cluster.expect(Subscribe.class, 5).node()).isEqualTo(third);
+    cluster.paused.clear();
+    Arrival<Subscribe> ended = cluster.expect(Subscribe.class, 5);
+    assertThat(List.of(ended.node(), ended.message().slots())).containsExactly(third, 0);
+  }
+
+  @Test
+  void anOutcomeOutlastsAnOutageLongerThanTheTimeout() {
+    subscribe();
+    deliver(first, 1);
+    cluster.dead.addAll(List.of(1, 2, 3));
+    complete(started.get(0));
+    cluster.run(30_000);
+    cluster.dead.clear();
+    settle(cluster.expect(Settle.class, 1_000), Status.OK);
+    assertThat(confirmed).containsExactly("COMPLETE OK");
+  }
+
+  @Test
+  void aNewConnectionNamesTheLeasesThatStillHoldSlots() {
+    subscribe();
+    deliver(first, 1);
+    feeds.get(first).link().breakOff();
+    cluster.run(100);
+    assertThat(cluster.take(Subscribe.class))
+        .filteredOn(again -> again.node() == first)
+        .flatExtracting(again -> again.message().busy())
+        .containsExactly(started.get(0).delivery().lease());
+  }
+
+  @Test
+  void stoppingGivesBackLateJobsAndWaitsForEveryConfirmation() {
+    subscribe();
+    deliver(first, 1);
+    worker.stop();
+    deliver(first, 1);
+    settle(cluster.expect(Report.class, 2), Status.OK);
+    for (Arrival<Subscribe> end : cluster.take(Subscribe.class)) {
+      end.answer(new WorkerReply.Deliveries(end.message().subscription(), List.of()));
+    }
+    complete(started.get(0));
+    Arrival<Report> last = cluster.expect(Report.class, 2);
+    assertThat(worker.stopped()).isNotDone();
+    settle(last, Status.OK);
+    assertThat(worker.stopped()).isCompleted();
+    assertThat(confirmed).containsExactly("RELEASE OK", "COMPLETE OK");
+  }
+
+  @Test
+  void aWorkerOfAWideQueueUsesOneDispatcherAndMovesWhenTold() {
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
+    subscribe();
+    assertThat(feeds).hasSize(1);
+    Arrival<Subscribe> feed = feeds.values().iterator().next();
+    deliver(feed.node(), 1);
+    int other = feed.node() % 3 + 1;
+    feed.answer(new WorkerReply.Move(feed.message().subscription(), other));
+    Arrival<Subscribe> moved = cluster.expect(Subscribe.class, 5);
+    assertThat(List.of(moved.node(), moved.message().slots())).containsExactly(other, 1);
+  }
+
+  @Test
+  void aForbiddenWorkerFailsButOneWithoutRoomAsksAgain() {
+    subscribe();
+    Arrival<Subscribe> feed = feeds.get(standby);
+    feed.answer(
+        new Refusal.Rejected(feed.message().subscription(), "dispatch_memory_full", "full"));
+    Arrival<Subscribe> again = cluster.expect(Subscribe.class, 6_000);
+    assertThat(worker.stopped()).isNotDone();
+    again.answer(new Refusal.Rejected(again.message().subscription(), "forbidden", "no"));
+    cluster.run(1);
+    assertThat(worker.stopped()).isCompletedExceptionally();
+  }
+
+  @Test
+  void anIdleWorkerProbesEachDispatcherTwiceAMinute() {
+    subscribe();
+    int before = cluster.probes;
+    cluster.run(120_000);
+    assertThat(cluster.probes - before).isBetween(6, 8);
+  }
+
+  private void subscribe() {
+    worker = cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 2, 0), this);
+    cluster.run(10);
+    cluster.take(Subscribe.class).forEach(feed -> feeds.put(feed.node(), feed));
+  }
+
+  private void deliver(int dispatcher, int count) {
+    Arrival<Subscribe> feed = feeds.get(dispatcher);
+    List<WorkerReply.Delivery> jobs =
+        Stream.generate(() -> FakeCluster.delivery(dispatcher, ++delivered)).limit(count).toList();
+    feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), jobs));
+    cluster.run(1);
+  }
+
+  private void complete(Lease lease) {
+    worker.finish(lease, Action.COMPLETE, "", Outcome.BY_POLICY);
+  }
+
+  private void settle(Arrival<? extends Request> arrival, Status... statuses) {
+    arrival.answer(new WorkerReply.Settled(arrival.message().requestId(), List.of(statuses)));
+    cluster.run(1);
+  }
+}
