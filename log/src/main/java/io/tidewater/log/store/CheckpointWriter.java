@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -24,6 +25,8 @@ final class CheckpointWriter {
   final Map<Long, Rows.File> sweptRows = new HashMap<>();
   final List<SpillFile> dropped = new ArrayList<>();
   final List<Long> damaged = new ArrayList<>();
+  final LongArrayList finishedHashes = new LongArrayList();
+  final LongArrayList liveHashes = new LongArrayList();
   @Nullable SpillFile spilled;
   @Nullable SpillFile rewritten;
   Rows.Shard shardRow;
@@ -102,7 +105,7 @@ final class CheckpointWriter {
     RoaringBitmap withStatus = Bitmaps.fromBytes(row.withStatus());
     boolean drop = live.isEmpty() || plan.rewrite().contains(file);
     List<Rows.Stored> slots =
-        drop
+        drop || plan.reloadHashes()
             ? index.slotsBetween(file.first, file.last)
             : index.locate(file.sequencesOf(touched.finished()));
     long liveBytes = row.liveBytes();
@@ -112,9 +115,13 @@ final class CheckpointWriter {
       if (touched.finished().contains(bit)) {
         uncount(slot, withStatus.contains(bit) ? index.readStatus(slot.sequence()) : null);
         changes.add(index.deleteId(slot));
+        finishedHashes.addLong(slot.hash());
         liveBytes -= slot.length();
       } else if (live.contains(bit)) {
-        survivors.add(stored);
+        liveHashes.addLong(slot.hash());
+        if (drop) {
+          survivors.add(stored);
+        }
       }
     }
     sweptRows.put(file.id, row.withLiveBytes(liveBytes));

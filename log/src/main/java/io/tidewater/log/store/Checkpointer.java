@@ -111,10 +111,14 @@ public final class Checkpointer {
       nextRoutineMillis =
           now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
     }
-    if (wanted || !rewrite.isEmpty() || !store.cold.dirty.isEmpty()) {
+    if (wanted || !rewrite.isEmpty() || !store.cold.dirty.isEmpty() || wantsHashes()) {
       store.writingBytes = spillBytes + rewriteBytes;
       start(spill, rewrite);
     }
+  }
+
+  private boolean wantsHashes() {
+    return store.coldHashes.wantsReload(store.cold.total().jobs());
   }
 
   private List<CheckpointPlan.Spill> chooseSpill() {
@@ -157,7 +161,8 @@ public final class Checkpointer {
             store.range(),
             store.holders(),
             store.marks().all());
-    store.cold.dirty.addAll(rewrite);
+    boolean reloadHashes = wantsHashes();
+    store.cold.dirty.addAll(reloadHashes ? store.cold.filesByFirst.values() : rewrite);
     List<CheckpointPlan.Touched> touched =
         store.cold.dirty.stream()
             .map(file -> new CheckpointPlan.Touched(file, file.toRow(), file.unswept.clone()))
@@ -165,7 +170,7 @@ public final class Checkpointer {
     store.cold.dirty.clear();
     CheckpointPlan plan =
         new CheckpointPlan(
-            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite);
+            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite, reloadHashes);
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     platform

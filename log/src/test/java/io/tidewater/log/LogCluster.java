@@ -1,0 +1,206 @@
+package io.tidewater.log;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Three simulated log nodes, and a client that retries until it has an answer. */
+final class LogCluster {
+  private static final List<Integer> NODES = List.of(1, 2, 3);
+  private static final long MIDDLE = Long.MAX_VALUE / 2;
+
+  final World world;
+  final List<Host<LogNode>> hosts = new ArrayList<>();
+
+  private final Set<Integer> groups = new TreeSet<>();
+  private Topology topology = new Topology(ClusterMap.NONE);
+  private int preferredLeader = 1;
+  private long serials;
+
+  LogCluster(long seed, long quotaBytes) {
+    world = new World(seed);
+    for (int id : NODES) {
+      hosts.add(world.addHost(id, platform -> start(new LogNode(platform, quotaBytes))));
+      hosts.getLast().start();
+    }
+    publish(List.of(shard(1, 0, Long.MAX_VALUE)), List.of());
+    found(1);
+  }
+
+  private LogNode start(LogNode node) {
+    node.log.topologyChanged(topology);
+    groups.forEach(shard -> node.groups.put(shard, node.log.open(shard)));
+    node.groups.values().forEach(group -> group.aimFor(NODES, preferredLeader));
+    return node;
+  }
+
+  private static ClusterMap.Shard shard(int id, long firstHash, long lastHash) {
+    return new ClusterMap.Shard(id, firstHash, lastHash, NODES, 1);
+  }
+
+  private void publish(List<ClusterMap.Shard> shards, List<ClusterMap.Split> splits) {
+    List<ClusterMap.Forming> forming =
+        splits.stream()
+            .map(split ->
+                new ClusterMap.Forming(
+                    shard(split.child(), split.firstHash(), split.lastHash()), 0))
+            .toList();
+    topology =
+        new Topology(
+            new ClusterMap(
+                1,
+                topology.map().version() + 1,
+                1,
+                3,
+                List.of(),
+                NODES,
+                shards,
+                Map.of(),
+                Map.of(),
+                forming,
+                splits,
+                List.of(),
+                0,
+                List.of()));
+    onEach(node -> node.log.topologyChanged(topology));
+  }
+
+  /** Splits the one shard in half. Requests then play the control group's part in finishing it. */
+  void startSplit() {
+    found(2);
+    publish(topology.map().shards(), List.of(new ClusterMap.Split(1, 2, MIDDLE, Long.MAX_VALUE)));
+  }
+
+  private void finishSplit() {
+    if (hosts.stream()
+        .anyMatch(host -> host.isUp() && !host.program().log.finishedSplits().isEmpty())) {
+      publish(List.of(shard(1, 0, MIDDLE - 1), shard(2, MIDDLE, Long.MAX_VALUE)), List.of());
+    }
+  }
+
+  private void found(int shard) {
+    groups.add(shard);
+    for (Host<LogNode> host : hosts) {
+      host.execute(node ->
+          node.groups.put(shard, host.id() == 1 ? node.log.found(shard) : node.log.open(shard)));
+    }
+    lead(1);
+  }
+
+  /** Moves every leadership to a node, so that later answers come from its replica. */
+  void lead(int id) {
+    preferredLeader = id;
+    onEach(node -> node.groups.values().forEach(group -> group.aimFor(NODES, id)));
+    world.await(
+        "node " + id + " to lead",
+        () ->
+            host(id).program().groups.values().stream()
+                .allMatch(group -> group.canPropose() && group.voters().size() == 3),
+        60_000);
+  }
+
+  private void onEach(Consumer<LogNode> action) {
+    hosts.stream().filter(Host::isUp).forEach(host -> host.execute(action));
+    world.runFor(20);
+  }
+
+  Host<LogNode> host(int id) {
+    return hosts.get(id - 1);
+  }
+
+  static byte[] payloadOf(String id) {
+    return (id + "|").repeat(100).getBytes(StandardCharsets.UTF_8);
+  }
+
+  EnqueueResult.Status enqueue(String id) {
+    return enqueue(id, ++serials);
+  }
+
+  EnqueueResult.Status enqueue(String id, long serial) {
+    int hash = id.hashCode();
+    NewJob job =
+        new NewJob(
+            id,
+            "q",
+            "type" + Math.floorMod(hash, 7),
+            hash % 5 == 0 ? 3_600_000 : 0,
+            0,
+            Map.of(),
+            payloadOf(id));
+    Reply reply =
+        ask(
+            id,
+            shard ->
+                new ShardRequest.Enqueue(
+                    1, shard, 7, Math.max(1, serial - 10), new long[] {serial}, List.of(job)));
+    return ((ShardReply.Enqueued) reply).results().getFirst().status();
+  }
+
+  long lastSerial() {
+    return serials;
+  }
+
+  List<JobView> lookUp(String id) {
+    return ((ShardReply.Page) ask(id, shard -> new ShardRequest.Lookup(1, shard, id))).jobs();
+  }
+
+  void cancel(String id) {
+    ask(id, shard -> new ShardRequest.Cancel(1, shard, id));
+  }
+
+  long unfinishedOn(int id) {
+    return host(id).program().log.replicas().stream()
+        .mapToLong(NodeStats.Replica::unfinished)
+        .sum();
+  }
+
+  long spilledBytesOn(int id) {
+    return host(id).drive().fileSizes().subMap("spill/", "spill0").values().stream()
+        .mapToLong(size -> size)
+        .sum();
+  }
+
+  private Reply ask(String id, Function<Integer, ShardRequest> request) {
+    for (int tries = 0; tries < 2_000; tries++) {
+      int shard = Objects.requireNonNull(topology.shardOf(JobKey.hashOf(id))).id();
+      Host<LogNode> leader =
+          hosts.stream()
+              .filter(host -> host.isUp() && host.program().groups.get(shard).canPropose())
+              .findFirst()
+              .orElse(null);
+      List<Message> replies = new ArrayList<>();
+      if (leader != null) {
+        Link link = leader.connect(replies::add);
+        link.send(request.apply(shard));
+        world.runUntil(() -> !replies.isEmpty(), 1_000);
+        link.close();
+      }
+      if (!replies.isEmpty() && replies.getFirst() instanceof ShardReply reply) {
+        return reply;
+      }
+      finishSplit();
+      world.runFor(20);
+    }
+    throw new AssertionError("no leader answered about " + id);
+  }
+}

@@ -1,0 +1,101 @@
+package io.tidewater.log;
+
+import io.tidewater.consensus.Consensus;
+import io.tidewater.consensus.ConsensusMessage;
+import io.tidewater.consensus.Group;
+import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.world.Program;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node with only consensus and the log tier, whose relay takes nothing. */
+final class LogNode implements Program {
+  final Consensus consensus;
+  final LogTier log;
+  final Map<Integer, Group> groups = new TreeMap<>();
+
+  LogNode(Platform platform, long quotaBytes) throws IOException {
+    consensus = new Consensus(platform, LogTier.walBytesFor(quotaBytes));
+    log = new LogTier(platform, consensus, quotaBytes, 200_000, _ -> new IdleRelay());
+  }
+
+  @Override
+  public void receive(int from, Message message) {
+    if (message instanceof LogMessage logMessage) {
+      log.receive(from, logMessage);
+    } else {
+      consensus.receive(from, (ConsensusMessage) message);
+    }
+  }
+
+  @Override
+  public void receive(Link client, Message message) {
+    log.receive(client, (ShardRequest) message);
+  }
+
+  @Override
+  public void tick() {
+    consensus.tick();
+    log.tick();
+  }
+
+  @Override
+  public void flush() {
+    log.flush();
+    consensus.flush();
+    log.flush();
+    consensus.flush();
+  }
+
+  private static final class IdleRelay implements ShardLeader.Listener {
+    @Override
+    public void added(JobRef job) {}
+
+    @Override
+    public void changed(@Nullable JobRef before, JobRef after) {}
+
+    @Override
+    public void removed(long sequence, @Nullable JobRef before) {}
+
+    @Override
+    public void evicted(JobRef job) {}
+
+    @Override
+    public boolean isDispatched(long sequence) {
+      return false;
+    }
+
+    @Override
+    public long oldestDueAtMillis(TypeName name) {
+      return 0;
+    }
+
+    @Override
+    public void revoke(long sequence) {}
+
+    @Override
+    public void recallBuffered() {}
+
+    @Override
+    public boolean hasShortLeasesFrom(long hash) {
+      return false;
+    }
+
+    @Override
+    public void revokeFrom(long hash) {}
+
+    @Override
+    public void rescan() {}
+
+    @Override
+    public void stopped() {}
+  }
+}

@@ -1,0 +1,160 @@
+package io.tidewater.log;
+
+import static io.tidewater.protocol.EnqueueResult.Status.DUPLICATE;
+import static io.tidewater.protocol.EnqueueResult.Status.QUOTA_EXHAUSTED;
+import static io.tidewater.protocol.EnqueueResult.Status.SAVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.world.Host;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogTierTest {
+  private static final long QUOTA_BYTES = 8_000_000;
+
+  private final Set<String> live = new TreeSet<>();
+  private final Set<String> finished = new TreeSet<>();
+
+  /**
+   * Enqueues several times the write-ahead log, and finishes a scattered share of all that is live.
+   */
+  private void churn(LogCluster cluster, String prefix, int jobs, double finishedShare) {
+    for (int i = 0; i < jobs; i++) {
+      assertThat(cluster.enqueue(prefix + i)).isEqualTo(SAVED);
+      live.add(prefix + i);
+    }
+    for (String id : List.copyOf(live)) {
+      if (cluster.world.chance(finishedShare)) {
+        cluster.cancel(id);
+        live.remove(id);
+        finished.add(id);
+      }
+    }
+  }
+
+  private void assertHoldsExactlyTheLiveJobs(LogCluster cluster, int node) {
+    cluster.lead(node);
+    for (String id : live) {
+      assertThat(cluster.lookUp(id))
+          .singleElement()
+          .satisfies(view -> assertThat(view.job().payload()).isEqualTo(LogCluster.payloadOf(id)));
+      assertThat(cluster.enqueue(id)).isEqualTo(DUPLICATE);
+    }
+    finished.forEach(id -> assertThat(cluster.lookUp(id)).isEmpty());
+    assertThat(cluster.unfinishedOn(node)).isEqualTo(live.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void spilledJobsSurviveAPowerCutAndAreStillDuplicates(long seed) {
+    LogCluster cluster = new LogCluster(seed, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0.4);
+    assertThat(cluster.spilledBytesOn(2)).isGreaterThan(500_000);
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    assertHoldsExactlyTheLiveJobs(cluster, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aReplicaThatTheLogHasLeftBehindCatchesUp(long seed) {
+    LogCluster cluster = new LogCluster(seed, QUOTA_BYTES);
+    churn(cluster, "a", 1_500, 0.2);
+    cluster.host(3).crash();
+    churn(cluster, "b", 3_000, 0.5);
+    cluster.host(3).start();
+    churn(cluster, "c", 300, 0.1);
+    assertHoldsExactlyTheLiveJobs(cluster, 3);
+  }
+
+  @Test
+  void aWipedReplicaIsRefilled() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0.3);
+    cluster.host(2).powerLoss();
+    cluster.host(2).drive().wipe();
+    cluster.host(2).start();
+    assertHoldsExactlyTheLiveJobs(cluster, 2);
+  }
+
+  @Test
+  void damageInEveryReplicasSpillFilesIsMendedFromTheOthers() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0);
+    for (Host<LogNode> host : cluster.hosts) {
+      List<String> files =
+          List.copyOf(host.drive().fileSizes().subMap("spill/", "spill0").keySet());
+      host.drive().flipBit(files.get(host.id()), 1_000 * host.id());
+    }
+    cluster.world.runFor(20_000);
+    cluster.host(2).crash();
+    cluster.host(2).start();
+    cluster.lead(2);
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> {
+          assertThat(message).isNotInstanceOf(LogMessage.Fetch.class);
+          return true;
+        });
+    assertHoldsExactlyTheLiveJobs(cluster, 2);
+  }
+
+  @Test
+  void diskUseFollowsLiveBytes() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 4_000, 0.95);
+    cluster.world.runFor(20_000);
+    long liveBytes = live.stream().mapToLong(id -> LogCluster.payloadOf(id).length + 50).sum();
+    assertThat(cluster.spilledBytesOn(1)).isBetween(liveBytes / 2, liveBytes * 3 / 2);
+  }
+
+  @Test
+  void atQuotaNewJobsAreRefusedAndRepeatsAreNotUntilSomeFinish() {
+    LogCluster cluster = new LogCluster(1, 2_000_000);
+    cluster.world.checkAlways(
+        () -> assertThat(cluster.host(1).drive().usedBytes()).isLessThanOrEqualTo(2_000_000));
+    int saved = 0;
+    while (saved < 5_000 && cluster.enqueue("a" + saved) == SAVED) {
+      live.add("a" + saved++);
+    }
+    assertThat(cluster.enqueue("one more")).isEqualTo(QUOTA_EXHAUSTED);
+    assertThat(cluster.enqueue("a0")).isEqualTo(DUPLICATE);
+    churn(cluster, "none", 0, 0.3);
+    cluster.world.runFor(1_000);
+    churn(cluster, "b", saved / 10, 0);
+    assertHoldsExactlyTheLiveJobs(cluster, 1);
+  }
+
+  @Test
+  void aResendMakesNoSecondJobEvenAfterTheFirstFinishedUnderAnotherLeader() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    cluster.enqueue("once");
+    cluster.cancel("once");
+    cluster.lead(2);
+    assertThat(cluster.enqueue("once", cluster.lastSerial())).isEqualTo(SAVED);
+    assertThat(cluster.lookUp("once")).isEmpty();
+    assertThat(cluster.enqueue("once")).isEqualTo(SAVED);
+    assertThat(cluster.lookUp("once")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aSplitMovesEachJobToExactlyOneShard(long seed) {
+    LogCluster cluster = new LogCluster(seed, 2 * QUOTA_BYTES);
+    churn(cluster, "a", 4_000, 0.3);
+    cluster.startSplit();
+    churn(cluster, "b", 30, 0.01);
+    cluster.lead(3);
+    churn(cluster, "c", 1_500, 0.1);
+    cluster.world.runFor(2_000);
+    assertThat(cluster.host(3).program().log.replicas())
+        .hasSize(2)
+        .allMatch(replica -> replica.unfinished() > 1_000);
+    assertHoldsExactlyTheLiveJobs(cluster, 2);
+  }
+}
