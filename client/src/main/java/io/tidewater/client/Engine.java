@@ -65,6 +65,7 @@ final class Engine {
             sockets,
             options.servers,
             options.timeoutMillis);
+    core.limitConnections(options.connectionsMax);
   }
 
   /** Only for use inside a task. */

@@ -174,6 +174,7 @@ public final class Tidewater implements AutoCloseable {
     String token = "";
     @Nullable SslContext tls;
     long timeoutMillis = ClientCore.TIMEOUT_MILLIS_MAX;
+    int connectionsMax = ClientCore.CONNECTIONS_DEFAULT;
     private int bufferBytes = 64 << 20;
     private @Nullable Transport transport;
     private @Nullable EventLoop loop;
@@ -222,6 +223,15 @@ public final class Tidewater implements AutoCloseable {
         throw new IllegalArgumentException("bufferBytes must be at least 1, got " + bytes);
       }
       bufferBytes = bytes;
+      return this;
+    }
+
+    /** Past this many connections, the longest idle makes way for a new one. The default is 512. */
+    public Builder connectionsMax(int count) {
+      if (count < 16) {
+        throw new IllegalArgumentException("connectionsMax must be at least 16, got " + count);
+      }
+      connectionsMax = count;
       return this;
     }
 

@@ -36,8 +36,10 @@ final class Channel implements Dialer.Listener {
       return;
     }
     if (link == null) {
+      cluster.channels.makeRoom();
       link = cluster.dial(peer, this);
     }
+    cluster.channels.used(this);
     link.send(message);
   }
 
@@ -52,6 +54,10 @@ final class Channel implements Dialer.Listener {
 
   boolean isIdle() {
     return calls.isEmpty();
+  }
+
+  boolean isDialled() {
+    return link != null && !ended;
   }
 
   boolean isOpen() {
@@ -111,6 +117,7 @@ final class Channel implements Dialer.Listener {
 
   private void end(boolean mayHaveArrived) {
     ended = true;
+    cluster.channels.ended(this);
     List<Call> open = List.copyOf(calls.values());
     calls.clear();
     promptCalls = 0;

@@ -45,6 +45,8 @@ public final class ClientCore {
   /** A shard knows a resend for a minute, so no call goes on for longer. */
   public static final long TIMEOUT_MILLIS_MAX = 60_000;
 
+  public static final int CONNECTIONS_DEFAULT = 512;
+
   /** Hears the result of one enqueue, once. */
   public interface EnqueueListener {
     /** The result is {@code SAVED} or {@code DUPLICATE}. */
@@ -101,6 +103,11 @@ public final class ClientCore {
       chars += 4 + header.getKey().length() + header.getValue().length();
     }
     return 128 + 3 * chars + job.payload().length;
+  }
+
+  /** Replaces {@link #CONNECTIONS_DEFAULT} as the number at which idle connections make way. */
+  public void limitConnections(int count) {
+    cluster.channels.limit(count);
   }
 
   /** Saves a job. An empty ID is replaced by a generated one. */

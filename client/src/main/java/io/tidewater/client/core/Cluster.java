@@ -26,6 +26,7 @@ final class Cluster {
   final Scheduler scheduler;
   final RandomGenerator random;
   final Leaders leaders;
+  final ChannelPool channels = new ChannelPool();
   private final Dialer dialer;
   private final Consumer<Reply> unclaimed;
   private final List<Peer> seeds = new ArrayList<>();

@@ -9,9 +9,11 @@ import io.tidewater.protocol.message.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ abstract class Courier<T extends Errand> implements Part {
   private final long searchRoundMillis;
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
   private final ArrayDeque<Lane> stirred = new ArrayDeque<>();
+  private final Set<Lane> awaitingChannel = new LinkedHashSet<>();
   private List<T> unrouted = new ArrayList<>();
   private Topology routedBy;
 
@@ -98,6 +101,11 @@ abstract class Courier<T extends Errand> implements Part {
     if (!unrouted.isEmpty()) {
       cluster.seekMap();
     }
+    while (!awaitingChannel.isEmpty() && cluster.channels.makeRoom()) {
+      Lane lane = awaitingChannel.iterator().next();
+      awaitingChannel.remove(lane);
+      lane.send();
+    }
     for (Lane lane = stirred.poll(); lane != null; lane = stirred.poll()) {
       lane.isStirred = false;
       lane.send();
@@ -147,6 +155,10 @@ abstract class Courier<T extends Errand> implements Part {
         recallAllBut(leader);
       }
       while (hasQueued() && shard != null && leader != null && hasRoom(shard)) {
+        if (!leader.hasChannelFor(kind) && !cluster.channels.makeRoom()) {
+          awaitingChannel.add(this);
+          return;
+        }
         Batch batch = new Batch(this, leader);
         inFlight.add(batch);
         inFlightBytes += batch.bytes;

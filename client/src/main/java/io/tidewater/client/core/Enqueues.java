@@ -136,7 +136,10 @@ final class Enqueues extends Courier<Enqueues.Pending> {
         job.payload());
   }
 
-  /** An ID on the shard whose batch is filling, else on any healthy shard, else anywhere. */
+  /**
+   * An ID on the shard whose batch is filling, else on a healthy shard for which no connection need
+   * be given up, else on any healthy one, else anywhere.
+   */
   private String pickId() {
     Topology topology = cluster.topology();
     boolean inRun =
@@ -148,9 +151,10 @@ final class Enqueues extends Courier<Enqueues.Pending> {
       if (shard == null || (inRun && shard.id() == runShard)) {
         return id;
       }
-      if (healthy == null && cluster.leaders.seemsHealthy(shard)) {
+      Peer leader = cluster.leaders.healthyLeader(shard);
+      if (leader != null) {
         healthy = id;
-        if (!inRun) {
+        if (!inRun && (leader.hasChannelFor(Call.Kind.BULK) || !cluster.channels.isFull())) {
           runShard = shard.id();
           runBytes = 0;
           return id;

@@ -65,11 +65,10 @@ final class Leaders {
     return null;
   }
 
-  /** Whether nothing speaks against sending the shard a job. */
-  boolean seemsHealthy(ClusterMap.Shard shard) {
-    Route route = routeOf(shard);
-    Peer leader = cluster.peer(route.leader);
-    return leader != null && leader.isUsable();
+  /** The leader if nothing speaks against sending it a job. This starts no search. */
+  @Nullable Peer healthyLeader(ClusterMap.Shard shard) {
+    Peer leader = cluster.peer(routeOf(shard).leader);
+    return leader != null && leader.isUsable() ? leader : null;
   }
 
   /** Whether the last request was turned away, so that one should try the way before the rest. */

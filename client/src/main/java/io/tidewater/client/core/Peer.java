@@ -79,6 +79,11 @@ final class Peer {
     return general.isOpen();
   }
 
+  /** Whether a call of this kind needs no new connection. */
+  boolean hasChannelFor(Call.Kind kind) {
+    return (kind == Call.Kind.BULK ? bulk : general).isDialled();
+  }
+
   /** What was last wrong with it; empty while it is up. */
   String problem() {
     return health == Health.UP ? "" : address + ": " + problem;

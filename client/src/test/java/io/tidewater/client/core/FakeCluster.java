@@ -80,6 +80,7 @@ final class FakeCluster implements Dialer, Clock {
   final Map<Integer, Integer> leaders = new TreeMap<>();
   @Nullable String denial;
   int probes;
+  int dials;
   private final List<Arrival<?>> arrivals = new ArrayList<>();
   private ClusterMap map = ClusterMap.NONE;
   private int nodes = 3;
@@ -165,6 +166,7 @@ final class FakeCluster implements Dialer, Clock {
   public Link dial(String address, long clusterId, int node, Listener listener) {
     FakeLink link = new FakeLink(Integer.parseInt(address.substring(2)), listener);
     links.add(link);
+    dials++;
     return link;
   }
 
