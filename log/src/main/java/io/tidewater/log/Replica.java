@@ -135,10 +135,11 @@ final class Replica implements Machine {
   }
 
   private void serve(int from, LogMessage.PageRequest request) {
-    if (leader == null) {
+    // An elected node cannot start leading until its followers have caught up from it.
+    if (leader == null && request.asker() != shard) {
       return;
     }
-    if (request.giveAway() && leader.isOpen()) {
+    if (request.giveAway() && leader != null && leader.isOpen()) {
       leader.hashRange().giveAway(request.firstHash());
     }
     // A split's page becomes one log entry of the child.

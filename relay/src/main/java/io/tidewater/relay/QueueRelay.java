@@ -169,6 +169,11 @@ final class QueueRelay {
     return active != null && rank(session) > rank(active);
   }
 
+  /** Workers subscribe at the first two dispatchers, and leave one that a join has displaced. */
+  private boolean hasWorkers(@Nullable Session session) {
+    return session != null && rank(session) < 2;
+  }
+
   private int rank(Session session) {
     int rank = candidates.indexOf(session.holder.node());
     return rank < 0 ? Integer.MAX_VALUE : rank;
@@ -196,7 +201,7 @@ final class QueueRelay {
       sessions.stream()
           .filter(session ->
               session.isOpen()
-                  && (active == null || now - session.openedAtMillis >= FAILBACK_MILLIS))
+                  && (!hasWorkers(active) || now - session.openedAtMillis >= FAILBACK_MILLIS))
           .min(Comparator.comparingInt(this::rank))
           .filter(best -> active == null || rank(best) < rank(active))
           .ifPresent(this::activate);

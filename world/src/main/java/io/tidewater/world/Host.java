@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class Host<P extends Program> {
   private final Drive drive;
   private @Nullable Life life;
   private Consumer<Throwable> onStop = _ -> {};
+  private Predicate<RuntimeException> expectedStop = _ -> false;
   private long wallOffsetMillis;
   private long noticedDownAtNanos;
 
@@ -94,6 +96,11 @@ public final class Host<P extends Program> {
   /** Says whom to tell when an injected disk fault or an armed crash stops the host. */
   public void onStop(Consumer<Throwable> listener) {
     onStop = listener;
+  }
+
+  /** Lets these exceptions, too, stop the host instead of ending the run. */
+  public void mayStopOn(Predicate<RuntimeException> expected) {
+    expectedStop = expected;
   }
 
   /** Freezes the program. Its events wait, and its clocks run on. */
@@ -236,6 +243,7 @@ public final class Host<P extends Program> {
       if (life != this) {
         return;
       }
+      world.enter(id);
       try {
         work.run();
       } catch (Drive.Crash crash) {
@@ -243,11 +251,11 @@ public final class Host<P extends Program> {
         end(crash.powerLoss, true);
         onStop.accept(crash);
       } catch (RuntimeException e) {
-        if (!Drive.isInjected(e)) {
+        if (!Drive.isInjected(e) && !expectedStop.test(e)) {
           world.trace("n" + id + " throws " + e);
           throw e;
         }
-        world.count("node stopped by a disk fault");
+        world.count("node stopped itself");
         end(false, false);
         onStop.accept(e);
       }

@@ -45,6 +45,7 @@ public final class World {
   private long nowNanos;
   private long scheduled;
   private long fingerprint;
+  private int runningHost;
 
   public World(long seed) {
     random = new SplittableRandom(seed);
@@ -145,6 +146,15 @@ public final class World {
     if (tracer != null) {
       tracer.accept(String.format(Locale.ROOT, "%10.3f %s", nowNanos / (double) MILLI, line));
     }
+  }
+
+  /** Traces a line under the name of the host whose code is running. */
+  public void traceHere(String line) {
+    trace("n" + runningHost + " " + line);
+  }
+
+  void enter(int host) {
+    runningHost = host;
   }
 
   /** Notes that a rare path was reached. */

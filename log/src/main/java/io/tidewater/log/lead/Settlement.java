@@ -138,6 +138,9 @@ public final class Settlement {
     if (!current) {
       return false;
     }
+    if (!source.holds().test(job.sequence())) {
+      proposals.afterCommit(() -> leader.relay().revoke(job.sequence()));
+    }
     long millis = Math.min(outcome.millis(), Limits.DELAY_MILLIS_MAX);
     int attempt = recorded ? status.attempts() : lease.attempt();
     switch (outcome.action()) {

@@ -170,10 +170,7 @@ public final class ShardLeader {
           client,
           result -> {
             results[at] = result;
-            if (result == Outcome.Status.OK
-                && outcomes.get(at).action() != Outcome.Action.COMPLETE) {
-              relay().revoke(outcomes.get(at).lease().key().sequence());
-            }
+
             if (result == Outcome.Status.ELSEWHERE) {
               call.redirect();
             } else if (--unanswered[0] == 0) {
