@@ -1,0 +1,91 @@
+package io.tidewater.control;
+
+import io.tidewater.platform.Disk;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who this node is and where the others are. The state-machine thread writes it; any thread may
+ * read. A negative number stands for an address, whoever answers there: the seeds are -1, -2 and so
+ * on.
+ */
+public final class AddressBook {
+  private final int self;
+  private final int seedCount;
+  private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
+  private final Map<String, Integer> aliases = new HashMap<>();
+  private int lastAlias;
+  private volatile long clusterId;
+
+  private AddressBook(Identity identity, String address, List<String> seeds) {
+    self = identity.node();
+    clusterId = identity.clusterId();
+    seedCount = seeds.size();
+    addresses.put(self, address);
+    for (String seed : seeds) {
+      addresses.put(--lastAlias, seed);
+      aliases.put(seed, lastAlias);
+    }
+  }
+
+  /**
+   * Reads the node's identity from its data directory, or creates it there. Blocking.
+   *
+   * @param id 0 to take the stored ID, or else a random one
+   */
+  public static AddressBook open(
+      Disk disk, int id, String address, List<String> seeds, RandomGenerator random)
+      throws IOException {
+    return new AddressBook(Identity.establish(disk, id, random), address, seeds);
+  }
+
+  public int self() {
+    return self;
+  }
+
+  /** 0 until the node has joined a cluster. */
+  public long clusterId() {
+    return clusterId;
+  }
+
+  public @Nullable String addressOf(int node) {
+    return addresses.get(node);
+  }
+
+  /** The numbers of the seeds, other than this node. */
+  List<Integer> seeds() {
+    return IntStream.rangeClosed(1, seedCount)
+        .mapToObj(index -> -index)
+        .filter(seed -> !Objects.equals(addressOf(seed), addressOf(self)))
+        .toList();
+  }
+
+  void joined(long cluster) {
+    clusterId = cluster;
+  }
+
+  void learn(int node, String address) {
+    if (node != self) {
+      addresses.put(node, address);
+    }
+  }
+
+  /** A number that reaches this address, without disturbing what is known of that node. */
+  int routeTo(int node, String address) {
+    String known = addresses.putIfAbsent(node, address);
+    return known == null || known.equals(address) ? node : aliasOf(address);
+  }
+
+  int aliasOf(String address) {
+    int alias = aliases.computeIfAbsent(address, _ -> --lastAlias);
+    addresses.put(alias, address);
+    return alias;
+  }
+}

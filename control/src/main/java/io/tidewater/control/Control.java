@@ -1,0 +1,306 @@
+package io.tidewater.control;
+
+import io.tidewater.consensus.Consensus;
+import io.tidewater.consensus.Group;
+import io.tidewater.control.ControlMessage.Heartbeat;
+import io.tidewater.control.ControlMessage.Unwelcome;
+import io.tidewater.control.ControlMessage.Update;
+import io.tidewater.platform.Component;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in the control plane, whether or not it is in the control group. */
+public final class Control implements Component {
+  private static final Logger LOG = LoggerFactory.getLogger(Control.class);
+
+  private final Platform platform;
+  private final AddressBook book;
+  private final Pacing pacing;
+  private final long boot;
+  private final MapCache cache;
+  private final Replicas replicas;
+  private final Heartbeats heartbeats;
+  private final Founding founding;
+  private final Forwarder forwarder;
+  private final MapWatchers watchers;
+  private final StatsTree statsTree;
+  private final Inquiries inquiries;
+
+  /** Nodes that asked to join before this one knew of a cluster. */
+  private final Set<Integer> uninvited = new TreeSet<>();
+
+  private @Nullable Controller controller;
+
+  /** Blocking. No shard is opened before the first {@link #flush}. */
+  public Control(
+      Platform platform,
+      Consensus consensus,
+      AddressBook book,
+      ClusterMap.Member self,
+      Pacing pacing,
+      Tiers tiers)
+      throws IOException {
+    this.platform = platform;
+    this.book = book;
+    this.pacing = pacing;
+    boot = platform.random().nextLong(1, Long.MAX_VALUE);
+    cache = new MapCache(platform, book);
+    replicas = new Replicas(platform, consensus, tiers, cache, boot);
+    heartbeats = new Heartbeats(platform, book, cache, replicas, tiers, self, boot);
+    founding = new Founding(platform, book, cache, replicas, self, uninvited::add);
+    forwarder = new Forwarder(platform, cache, heartbeats);
+    watchers = new MapWatchers(platform, cache, replicas);
+    statsTree = new StatsTree(platform, tiers);
+    inquiries = new Inquiries(platform, cache, statsTree);
+  }
+
+  public Topology topology() {
+    return cache.topology();
+  }
+
+  /** Whether this node is a member of a founded cluster, and its replicas are caught up. */
+  public boolean ready() {
+    return cache.topology().member(platform.self()) != null
+        && replicas.areCaughtUp(heartbeats.leader() != 0);
+  }
+
+  /** This node's replica of the control group, if it has one. */
+  public List<NodeStats.Replica> replicaStats() {
+    ControlMachine control = replicas.control();
+    if (control == null) {
+      return List.of();
+    }
+    Group group = control.group();
+    return List.of(
+        new NodeStats.Replica(
+            ClusterMap.CONTROL_GROUP,
+            control.leadingTerm() != 0,
+            group.leader(),
+            group.term(),
+            0,
+            0,
+            group.trouble()));
+  }
+
+  public void receive(int from, ControlMessage message) {
+    ControlMachine control = replicas.control();
+    Controller leading = controller();
+    switch (message) {
+      case Heartbeat heartbeat -> answer(from, heartbeat, leading);
+      case Update update -> {
+        // A founder that has yet to apply its first entry must not join another cluster.
+        if (book.clusterId() == 0 ? control == null : book.clusterId() == update.clusterId()) {
+          heartbeats.receive(from, update);
+        }
+      }
+      case Unwelcome unwelcome -> {
+        if (unwelcome.boot() == boot && !heartbeats.everLed()) {
+          throw new CannotServeException(unwelcome.reason());
+        }
+      }
+      case ControlMessage.Probe probe -> founding.receive(probe);
+      case ControlMessage.Probed probed -> founding.receive(probed);
+      case ControlMessage.Forward forward -> {
+        if (leading != null) {
+          leading.receive(from, forward);
+        }
+      }
+      case ControlMessage.Answer answer -> forwarder.receive(answer);
+      case ControlMessage.FetchState _ -> {
+        if (control != null && control.map().version() > 0) {
+          platform.network().send(from, control.state());
+        }
+      }
+      case ControlMessage.State state -> {
+        if (control != null && state.map().clusterId() == book.clusterId()) {
+          control.install(state);
+        }
+      }
+      case ControlMessage.Gather gather -> statsTree.receive(from, gather);
+      case ControlMessage.Gathering gathering -> statsTree.receive(gathering);
+      case ControlMessage.Gathered gathered -> statsTree.receive(gathered);
+      case ControlMessage.RiskAccepted accepted -> replicas.acceptRisk(accepted.group());
+    }
+  }
+
+  public void receive(Link client, ControlRequest request) {
+    boolean aboutThisNode =
+        request instanceof ControlRequest.Init
+            || (request instanceof ControlRequest.GetStats stats && !stats.wholeCluster());
+    if (cache.version() == 0 && !aboutThisNode) {
+      client.send(new Refusal.Redirect(request.requestId(), 0, 0));
+      return;
+    }
+    switch (request) {
+      case ControlRequest.FetchMap fetch -> watchers.fetch(client, fetch);
+      case ControlRequest.Init init -> founding.start(client, init);
+      case ControlRequest.GetStats stats -> inquiries.ask(client, stats);
+      case ControlRequest.OkToStop okToStop -> inquiries.ask(client, okToStop);
+      case ControlRequest.AcceptRisk accept -> client.send(acceptRisk(accept));
+      case ControlRequest.ForLeader forLeader -> {
+        Refusal.Rejected invalid = Operations.validate(forLeader);
+        if (invalid != null) {
+          client.send(invalid);
+        } else {
+          forwarder.forward(client, forLeader);
+        }
+      }
+    }
+  }
+
+  public void closed(Link client) {
+    watchers.closed(client);
+  }
+
+  @Override
+  public void tick() {
+    ControlMachine control = replicas.control();
+    if (control != null) {
+      control.tick();
+      discardIfRolledBack(control);
+    }
+    founding.tick();
+    Controller leading = controller();
+    if (leading != null) {
+      leading.tick();
+    }
+    if (cache.version() > 0 && !uninvited.isEmpty()) {
+      uninvited.forEach(node -> platform.network().send(node, invitation(leading)));
+      uninvited.clear();
+    }
+    heartbeats.tick();
+    forwarder.tick();
+    watchers.tick();
+    statsTree.tick();
+  }
+
+  @Override
+  public void flush() {
+    cache.save();
+    replicas.reconcile();
+    Controller leading = controller();
+    if (leading != null) {
+      leading.flush();
+    }
+  }
+
+  /** Exists for one term of this node's leadership. */
+  private @Nullable Controller controller() {
+    ControlMachine control = replicas.control();
+    if (control == null
+        || control.leadingTerm() == 0
+        || control.map().version() == 0
+        || control.map().version() < cache.version()) {
+      controller = null;
+    } else if (controller == null || controller.term() != control.leadingTerm()) {
+      controller = new Controller(platform, book, cache, heartbeats, control, pacing);
+    }
+    return controller;
+  }
+
+  /**
+   * A disk from the time when the founder was the only voter needs nobody's vote in order to lead.
+   */
+  private void discardIfRolledBack(ControlMachine control) {
+    if (control.leadingTerm() != 0
+        && control.map().version() < cache.version()
+        && control.group().voters().size() == 1
+        && cache.map().controlNodes().size() > 1) {
+      LOG.warn("This node's replica of the control group is from before the group grew");
+      replicas.remove(ClusterMap.CONTROL_GROUP);
+    }
+  }
+
+  private Update invitation(@Nullable Controller leading) {
+    return heartbeats.updateSince(
+        cache.version(), knownLeader(leading), /* wantsHeartbeat= */ true);
+  }
+
+  private int knownLeader(@Nullable Controller leading) {
+    if (leading != null) {
+      return platform.self();
+    }
+    return heartbeats.leader() == platform.self() ? 0 : heartbeats.leader();
+  }
+
+  private void answer(int from, Heartbeat heartbeat, @Nullable Controller leading) {
+    ClusterMap.Member sender = heartbeat.member();
+    int leader = knownLeader(leading);
+    if (heartbeat.clusterId() != 0
+        && book.clusterId() != 0
+        && heartbeat.clusterId() != book.clusterId()) {
+      if (leader != 0) {
+        platform
+            .network()
+            .send(
+                book.aliasOf(sender.address()),
+                new Unwelcome(
+                    heartbeat.boot(),
+                    "the data directory belongs to cluster "
+                        + Long.toHexString(heartbeat.clusterId())
+                        + ", but the node at "
+                        + book.addressOf(platform.self())
+                        + " belongs to cluster "
+                        + Long.toHexString(book.clusterId())));
+      }
+      return;
+    }
+    ClusterMap.Member listed = cache.topology().member(sender.id());
+    boolean moved = listed != null && !listed.address().equals(sender.address());
+    if (leading != null) {
+      leading.receive(heartbeat);
+    } else if (moved && leader != 0) {
+      // Only the leader can tell a new address from a second node with the same ID.
+      if (from == sender.id()) {
+        platform.network().send(leader, heartbeat);
+      }
+      return;
+    } else if (heartbeat.boot() != boot) {
+      book.learn(sender.id(), sender.address());
+      int route = book.routeTo(sender.id(), sender.address());
+      if (cache.version() == 0) {
+        uninvited.add(route);
+      } else {
+        platform
+            .network()
+            .send(
+                route,
+                heartbeats.updateSince(
+                    heartbeat.mapVersion(), leader, /* wantsHeartbeat= */ false));
+      }
+    }
+    if (heartbeat.mapVersion() > cache.version()) {
+      heartbeats.sendTo(book.routeTo(sender.id(), sender.address()));
+    }
+  }
+
+  private Reply acceptRisk(ControlRequest.AcceptRisk request) {
+    ClusterMap.Shard group =
+        request.shard() == ClusterMap.CONTROL_GROUP
+            ? cache.map().controlGroup()
+            : cache.topology().shard(request.shard());
+    if (group == null) {
+      return new Refusal.Rejected(
+          request.requestId(), "unknown_shard", "there is no shard " + request.shard());
+    }
+    group
+        .replicas()
+        .forEach(
+            node -> platform.network().send(node, new ControlMessage.RiskAccepted(group.id())));
+    return new ControlReply.Done(request.requestId(), book.clusterId(), cache.version());
+  }
+}

@@ -1,0 +1,122 @@
+package io.tidewater.control;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.MapDelta;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes say to each other about the cluster. */
+public sealed interface ControlMessage extends Message {
+  /**
+   * To the control group's leader, or to whoever may know of one. It also asks to join, and
+   * acknowledges the map.
+   *
+   * @param boot a random number for this life of the node
+   * @param queueRates jobs a second that this node's dispatcher starts, for the busy queues
+   */
+  @Tag(75)
+  record Heartbeat(
+      long clusterId,
+      ClusterMap.Member member,
+      long boot,
+      long mapVersion,
+      int formatVersionMax,
+      boolean ready,
+      long diskBytes,
+      long diskQuotaBytes,
+      List<Led> led,
+      List<Integer> finishedSplits,
+      Map<String, Long> queueRates)
+      implements ControlMessage {}
+
+  /** A group that the sender leads. */
+  record Led(int group, long term, List<Integer> voters) {}
+
+  /**
+   * The answer to a heartbeat, or the leader's news.
+   *
+   * @param version of the sender's map
+   * @param leader of the control group as far as the sender knows, or 0
+   * @param wantsHeartbeat whether to answer at once
+   */
+  @Tag(76)
+  record Update(
+      long clusterId,
+      String address,
+      long version,
+      int leader,
+      boolean wantsHeartbeat,
+      @Nullable ClusterMap whole,
+      List<MapDelta> deltas)
+      implements ControlMessage {
+    @Override
+    public Traffic traffic() {
+      return whole == null ? Traffic.URGENT : Traffic.BULK;
+    }
+  }
+
+  /** That life of the receiver has no place in the sender's cluster. */
+  @Tag(77)
+  record Unwelcome(long boot, String reason) implements ControlMessage {}
+
+  /** Before founding a cluster: does this seed know of one? */
+  @Tag(78)
+  record Probe(long attempt, int seed, String address) implements ControlMessage {}
+
+  /** {@code taken}: the seed belongs to a cluster, or is founding one. */
+  @Tag(79)
+  record Probed(long attempt, int seed, String address, boolean taken) implements ControlMessage {}
+
+  /** A client's request, repeated under the same ID until it is answered. */
+  @Tag(80)
+  record Forward(long id, ControlRequest.ForLeader request) implements ControlMessage {}
+
+  /** Has exactly one of {@code reply} and {@code rejection}. */
+  @Tag(81)
+  record Answer(
+      long id, long mapVersion, @Nullable ControlReply reply, Refusal.@Nullable Rejected rejection)
+      implements ControlMessage {}
+
+  /** From a replica of the control group that is too far behind for the log. */
+  @Tag(82)
+  record FetchState() implements ControlMessage {}
+
+  /** All of the control group's state, as it is also stored. */
+  @Tag(83)
+  record State(Checkpoint checkpoint, ClusterMap map) implements ControlMessage {
+    @Override
+    public Traffic traffic() {
+      return Traffic.BULK;
+    }
+  }
+
+  /**
+   * Asks for the receiver's figures, summed with those of {@code others}, within the time given.
+   */
+  @Tag(84)
+  record Gather(long id, List<Integer> others, boolean withTypes, long budgetMillis)
+      implements ControlMessage {}
+
+  /** The receiver of a {@link Gather} is alive, so nobody need take over its part. */
+  @Tag(85)
+  record Gathering(long id) implements ControlMessage {}
+
+  @Tag(86)
+  record Gathered(long id, Figures figures) implements ControlMessage {
+    @Override
+    public Traffic traffic() {
+      return Traffic.BULK;
+    }
+  }
+
+  /** An operator lets the receiver's replica of this group stop waiting for its peers. */
+  @Tag(87)
+  record RiskAccepted(int group) implements ControlMessage {}
+}

@@ -1,0 +1,203 @@
+package io.tidewater.control;
+
+import io.tidewater.control.ControlMessage.Answer;
+import io.tidewater.control.ControlMessage.Forward;
+import io.tidewater.control.ControlMessage.Heartbeat;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.MapDelta;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The control group's leader, for one term. It proposes one delta at a time, which holds all that
+ * was asked or planned since the last, and sees that every member hears of it.
+ */
+final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+  private static final long PLAN_MILLIS = 1_000;
+  private static final int REQUESTS_PER_DELTA_MAX = 32;
+  private static final int POLICY_BYTES_PER_DELTA = 16 << 10;
+  private static final int REMEMBERED_MAX = 8_192;
+
+  private record Asked(int node, Forward forward) {}
+
+  private record Decided(Asked asked, Function<Topology, Reply> reply) {}
+
+  private final Platform platform;
+  private final AddressBook book;
+  private final MapCache cache;
+  private final Heartbeats heartbeats;
+  private final ControlMachine machine;
+  private final long term;
+  private final Roster roster;
+  private final Operations operations;
+  private final ArrayDeque<Asked> queued = new ArrayDeque<>();
+  private final List<Decided> decided = new ArrayList<>();
+
+  /** So that a repeated request cannot undo a later one. Null until it is answered. */
+  private final LinkedHashMap<Long, @Nullable Answer> remembered = new LinkedHashMap<>();
+
+  private long proposedVersion;
+  private long plannedAtMillis;
+  private long announcedAtMillis;
+
+  Controller(
+      Platform platform,
+      AddressBook book,
+      MapCache cache,
+      Heartbeats heartbeats,
+      ControlMachine machine,
+      Pacing pacing) {
+    this.platform = platform;
+    this.book = book;
+    this.cache = cache;
+    this.heartbeats = heartbeats;
+    this.machine = machine;
+    term = machine.leadingTerm();
+    long nowMillis = platform.clock().monotonicMillis();
+    roster = new Roster(cache.map(), pacing, nowMillis);
+    operations = new Operations(platform.self(), platform.clock(), roster, cache.map());
+    plannedAtMillis = nowMillis;
+    announcedAtMillis = nowMillis - PLAN_MILLIS;
+    LOG.info("Leading the control group in term {}, at map version {}", term, cache.version());
+  }
+
+  long term() {
+    return term;
+  }
+
+  void receive(Heartbeat heartbeat) {
+    ClusterMap.Member sender = heartbeat.member();
+    switch (roster.record(heartbeat, cache.topology(), platform.clock().monotonicMillis())) {
+      case WELCOME -> {
+        book.learn(sender.id(), sender.address());
+        platform
+            .network()
+            .send(
+                sender.id(),
+                heartbeats.updateSince(
+                    heartbeat.mapVersion(), platform.self(), /* wantsHeartbeat= */ false));
+      }
+      case UNDECIDED -> {}
+      case IMPOSTOR ->
+          platform
+              .network()
+              .send(
+                  book.aliasOf(sender.address()),
+                  new ControlMessage.Unwelcome(
+                      heartbeat.boot(),
+                      "ID "
+                          + sender.id()
+                          + " is in use by the node at "
+                          + book.addressOf(sender.id())));
+    }
+  }
+
+  void receive(int from, Forward forward) {
+    Answer answer = remembered.get(forward.id());
+    if (answer != null) {
+      platform.network().send(from, answer);
+    } else if (!remembered.containsKey(forward.id()) && queued.size() < REMEMBERED_MAX / 2) {
+      remembered.put(forward.id(), null);
+      queued.add(new Asked(from, forward));
+      if (remembered.size() > REMEMBERED_MAX) {
+        remembered.pollFirstEntry();
+      }
+    }
+  }
+
+  void tick() {
+    long nowMillis = platform.clock().monotonicMillis();
+    // Each delta goes to every member, so a large cluster takes fewer and larger steps.
+    long stepMillis = cache.map().members().size();
+    if (canPropose()
+        && nowMillis - plannedAtMillis >= (roster.hasNews() ? stepMillis : PLAN_MILLIS)) {
+      plannedAtMillis = nowMillis;
+      Draft draft = new Draft(cache.map());
+      Planner.plan(draft, roster.survey(cache.map(), nowMillis));
+      propose(draft);
+    }
+    if (nowMillis - announcedAtMillis
+        >= Math.max(stepMillis / 10, roster.isAnyoneBehind(cache.map()) ? 0 : 100)) {
+      announcedAtMillis = nowMillis;
+      roster.remind(
+          cache.map(),
+          nowMillis,
+          (node, version) ->
+              platform
+                  .network()
+                  .send(
+                      node,
+                      heartbeats.updateSince(
+                          version, platform.self(), /* wantsHeartbeat= */ true)));
+    }
+  }
+
+  void flush() {
+    if (!decided.isEmpty() && cache.version() >= proposedVersion) {
+      decided.forEach(this::answer);
+      decided.clear();
+    }
+    if (!queued.isEmpty() && canPropose()) {
+      Draft draft = new Draft(cache.map());
+      while (!queued.isEmpty()
+          && decided.size() < REQUESTS_PER_DELTA_MAX
+          && draft.policyBytes() < POLICY_BYTES_PER_DELTA) {
+        Asked asked = queued.remove();
+        decided.add(new Decided(asked, operations.decide(asked.forward().request(), draft)));
+      }
+      if (draft.hasChanges()
+          || decided.stream()
+              .anyMatch(each -> Operations.writes(each.asked().forward().request()))) {
+        // Even a write that changes nothing goes through the log, in case this leader is deposed.
+        proposeEvenIfEmpty(draft);
+      } else {
+        flush();
+      }
+    }
+  }
+
+  private boolean canPropose() {
+    return cache.version() >= proposedVersion && decided.isEmpty() && machine.group().canPropose();
+  }
+
+  private void propose(Draft draft) {
+    if (draft.hasChanges()) {
+      proposeEvenIfEmpty(draft);
+    }
+  }
+
+  private void proposeEvenIfEmpty(Draft draft) {
+    MapDelta delta = draft.delta();
+    draft.reasons().forEach(reason -> LOG.info("Map version {}: {}", delta.version(), reason));
+    proposedVersion = delta.version();
+    roster.proposed(draft, platform.clock().monotonicMillis());
+    machine.propose(delta);
+  }
+
+  private void answer(Decided decision) {
+    Forward forward = decision.asked().forward();
+    Reply reply = decision.reply().apply(cache.topology());
+    Answer answer =
+        reply instanceof Refusal.Rejected rejection
+            ? new Answer(forward.id(), cache.version(), null, rejection)
+            : new Answer(forward.id(), cache.version(), (ControlReply) reply, null);
+    if (Operations.writes(forward.request())) {
+      remembered.replace(forward.id(), answer);
+    } else {
+      remembered.remove(forward.id());
+    }
+    platform.network().send(decision.asked().node(), answer);
+  }
+}

@@ -1,0 +1,221 @@
+package io.tidewater.control;
+
+import static io.tidewater.protocol.ClusterMap.CONTROL_GROUP;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterMap.Forming;
+import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.ClusterMap.Split;
+import io.tidewater.protocol.MapDelta;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The next version of the map while it is being worked out. */
+final class Draft {
+  private final ClusterMap base;
+  private final Map<Integer, Member> members = new TreeMap<>();
+  private final TreeMap<Integer, Shard> groups = new TreeMap<>();
+  private final Map<Integer, Long> founderBoots = new TreeMap<>();
+  private final List<Split> splits;
+  private final Map<String, Integer> widths;
+  private final Map<TypeName, Policy> changedPolicies = new LinkedHashMap<>();
+  private final Set<Integer> changedMembers = new TreeSet<>();
+  private final Set<Integer> changedGroups = new TreeSet<>();
+  private final Set<Integer> regrouped = new TreeSet<>();
+  private final List<Integer> removed = new ArrayList<>();
+  private final List<String> reasons = new ArrayList<>();
+  private int formatVersion;
+  private int lastGroupId;
+  private long policyBytes;
+
+  Draft(ClusterMap base) {
+    this.base = base;
+    base.members().forEach(member -> members.put(member.id(), member));
+    base.groups().forEach(group -> groups.put(group.id(), group));
+    base.forming()
+        .forEach(forming -> founderBoots.put(forming.shard().id(), forming.founderBoot()));
+    splits = new ArrayList<>(base.splits());
+    widths = new TreeMap<>(base.queueWidths());
+    formatVersion = base.formatVersion();
+    lastGroupId = groups.lastKey();
+  }
+
+  ClusterMap base() {
+    return base;
+  }
+
+  Collection<Member> members() {
+    return Collections.unmodifiableCollection(members.values());
+  }
+
+  @Nullable Member findMember(int id) {
+    return members.get(id);
+  }
+
+  Member member(int id) {
+    return Objects.requireNonNull(members.get(id));
+  }
+
+  void put(Member member, String reason) {
+    if (!member.equals(members.put(member.id(), member))) {
+      changedMembers.add(member.id());
+      reasons.add(reason);
+    }
+  }
+
+  void removeMember(int id) {
+    members.remove(id);
+    changedMembers.remove(id);
+    removed.add(id);
+    reasons.add("node " + id + " has left the cluster");
+  }
+
+  /** The control group, the shards and the groups that are forming, in order of ID. */
+  List<Shard> groups() {
+    return List.copyOf(groups.values());
+  }
+
+  /** The groups that own hashes. */
+  List<Shard> shards() {
+    return groups.values().stream().filter(this::ownsHashes).toList();
+  }
+
+  Shard group(int id) {
+    return Objects.requireNonNull(groups.get(id));
+  }
+
+  void put(Shard group, String reason) {
+    Shard before = groups.put(group.id(), group);
+    changedGroups.add(group.id());
+    if (before == null || !before.target().equals(group.target())) {
+      regrouped.add(group.id());
+    }
+    reasons.add(
+        (group.id() == CONTROL_GROUP ? "the control group " : "shard " + group.id() + " ")
+            + reason);
+  }
+
+  /** Whether the group's voters are to change in this draft. */
+  boolean isRegrouped(int id) {
+    return regrouped.contains(id);
+  }
+
+  Set<Integer> regrouped() {
+    return Collections.unmodifiableSet(regrouped);
+  }
+
+  List<Forming> forming() {
+    return founderBoots.entrySet().stream()
+        .map(entry -> new Forming(group(entry.getKey()), entry.getValue()))
+        .toList();
+  }
+
+  /** The first of the replicas founds the group. */
+  Shard form(long firstHash, long lastHash, List<Integer> replicas, long founderBoot) {
+    Shard shard = new Shard(++lastGroupId, firstHash, lastHash, replicas, replicas.getFirst());
+    founderBoots.put(shard.id(), founderBoot);
+    put(shard, "forms on " + replicas);
+    return shard;
+  }
+
+  /** Another must {@link #form} in the same draft, so that the highest ID is never used again. */
+  void abandon(int id) {
+    founderBoots.remove(id);
+    groups.remove(id);
+    changedGroups.remove(id);
+    reasons.add("shard " + id + " failed to form");
+  }
+
+  /** A group that was forming takes its range. */
+  void promote(int id) {
+    founderBoots.remove(id);
+    splits.removeIf(split -> split.child() == id);
+    put(group(id), "owns its range");
+  }
+
+  List<Split> splits() {
+    return List.copyOf(splits);
+  }
+
+  void start(Split split) {
+    splits.add(split);
+    reasons.add("shard " + split.parent() + " splits into shard " + split.child());
+  }
+
+  int widthOf(String queue) {
+    return widths.getOrDefault(queue, 1);
+  }
+
+  void setWidth(String queue, int width) {
+    widths.put(queue, width);
+    widths.remove(queue, 1);
+    reasons.add("a queue now has " + width + " dispatchers");
+  }
+
+  Policy policy(TypeName name) {
+    return changedPolicies.getOrDefault(name, base.policies().getOrDefault(name, Policy.EMPTY));
+  }
+
+  /** The encoded size of the policies that change. */
+  long policyBytes() {
+    return policyBytes;
+  }
+
+  void putPolicy(TypeName name, Policy policy, long bytes) {
+    policyBytes += bytes;
+    changedPolicies.put(name, policy);
+  }
+
+  int formatVersion() {
+    return formatVersion;
+  }
+
+  void setFormatVersion(int version) {
+    formatVersion = version;
+    reasons.add("the format version is " + version);
+  }
+
+  boolean hasChanges() {
+    return !reasons.isEmpty() || !changedPolicies.isEmpty();
+  }
+
+  /** Each change in words, for the log. */
+  List<String> reasons() {
+    return List.copyOf(reasons);
+  }
+
+  MapDelta delta() {
+    Shard control = group(CONTROL_GROUP);
+    return new MapDelta(
+        base.clusterId(),
+        base.version() + 1,
+        formatVersion,
+        base.copies(),
+        changedMembers.stream().map(this::member).toList(),
+        control.replicas(),
+        changedGroups.stream().map(this::group).filter(this::ownsHashes).toList(),
+        new LinkedHashMap<>(changedPolicies),
+        new TreeMap<>(widths),
+        forming(),
+        splits(),
+        control.leaving(),
+        base.foundingNodes(),
+        List.copyOf(removed));
+  }
+
+  private boolean ownsHashes(Shard group) {
+    return group.id() != CONTROL_GROUP && !founderBoots.containsKey(group.id());
+  }
+}

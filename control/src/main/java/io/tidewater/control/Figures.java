@@ -1,0 +1,168 @@
+package io.tidewater.control;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.NodeStats.DispatchType;
+import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The stats of some nodes, with their types taken out and summed. */
+public record Figures(
+    List<NodeStats> nodes, List<LogType> logTypes, List<DispatchType> dispatchTypes) {
+  static Figures of(NodeStats stats) {
+    NodeStats bare =
+        new NodeStats(
+            stats.id(),
+            stats.ready(),
+            stats.dispatchBytes(),
+            stats.dispatchLimitBytes(),
+            stats.diskBytes(),
+            stats.diskQuotaBytes(),
+            stats.replicas(),
+            List.of(),
+            List.of());
+    return new Figures(List.of(bare), stats.logTypes(), stats.dispatchTypes());
+  }
+
+  /** The result's nodes are in order of ID, and its types in order of name. */
+  static Figures sum(List<Figures> parts) {
+    return new Figures(
+        parts.stream()
+            .flatMap(part -> part.nodes.stream())
+            .sorted(Comparator.comparingInt(NodeStats::id))
+            .toList(),
+        sumByName(
+            parts.stream().flatMap(part -> part.logTypes.stream()), LogType::name, Figures::add),
+        sumByName(
+            parts.stream().flatMap(part -> part.dispatchTypes.stream()),
+            DispatchType::name,
+            Figures::add));
+  }
+
+  /** {@code asked} are the nodes that should have answered. */
+  ControlReply.Stats toReply(long requestId, ClusterMap map, List<Integer> asked) {
+    Comparator<NodeStats.Replica> byAuthority =
+        Comparator.comparing(NodeStats.Replica::leading)
+            .thenComparingLong(NodeStats.Replica::term)
+            .thenComparingLong(NodeStats.Replica::unfinished);
+    Set<Integer> silent = new TreeSet<>(asked);
+    Map<Integer, NodeStats.Replica> best = new HashMap<>();
+    for (NodeStats node : nodes) {
+      silent.remove(node.id());
+      node.replicas()
+          .forEach(
+              replica -> best.merge(replica.shard(), replica, BinaryOperator.maxBy(byAuthority)));
+    }
+    List<Integer> missing = new ArrayList<>();
+    long unfinished = 0;
+    long dead = 0;
+    for (ClusterMap.Shard shard : map.shards()) {
+      NodeStats.Replica replica = best.get(shard.id());
+      if (replica == null || !replica.leading()) {
+        missing.add(shard.id());
+      }
+      if (replica != null) {
+        unfinished += replica.unfinished();
+        dead += replica.dead();
+      }
+    }
+    return new ControlReply.Stats(
+        requestId, nodes, List.copyOf(silent), missing, unfinished, dead, logTypes, dispatchTypes);
+  }
+
+  /** Why those nodes should not stop together, going by the replicas that are healthy now. */
+  List<String> objectionsToStopping(Set<Integer> stopping, Topology topology) {
+    Map<Integer, Integer> healthyLeft = new HashMap<>();
+    boolean dispatcherLeft = false;
+    for (NodeStats node : nodes) {
+      ClusterMap.Member member = topology.member(node.id());
+      if (member != null && !stopping.contains(node.id())) {
+        dispatcherLeft |= member.dispatch();
+        node.replicas().stream()
+            .filter(replica -> replica.trouble().isEmpty())
+            .forEach(replica -> healthyLeft.merge(replica.shard(), 1, Integer::sum));
+      }
+    }
+    List<String> objections = new ArrayList<>();
+    for (ClusterMap.Shard group : topology.map().groups()) {
+      int left = healthyLeft.getOrDefault(group.id(), 0);
+      int needed = group.replicas().size() / 2 + 1;
+      if (left < needed && !Collections.disjoint(group.replicas(), stopping)) {
+        String name =
+            group.id() == ClusterMap.CONTROL_GROUP ? "the control group" : "shard " + group.id();
+        objections.add(
+            name
+                + " would keep "
+                + left
+                + " of its "
+                + group.replicas().size()
+                + " replicas in good health, and needs "
+                + needed);
+      }
+    }
+    if (!dispatcherLeft) {
+      objections.add("no dispatcher would be left");
+    }
+    return objections;
+  }
+
+  /** Most parts are in order already, and the sort merges such runs in linear time. */
+  private static <T> List<T> sumByName(
+      Stream<T> rows, Function<T, TypeName> name, BinaryOperator<T> add) {
+    List<T> sums = new ArrayList<>();
+    for (T row : rows.sorted(Comparator.comparing(name)).toList()) {
+      boolean repeats = !sums.isEmpty() && name.apply(sums.getLast()).equals(name.apply(row));
+      sums.add(repeats ? add.apply(sums.removeLast(), row) : row);
+    }
+    return sums;
+  }
+
+  private static LogType add(LogType a, LogType b) {
+    return new LogType(
+        a.name(),
+        a.unfinished() + b.unfinished(),
+        a.delayed() + b.delayed(),
+        a.dead() + b.dead(),
+        a.bytes() + b.bytes(),
+        oldest(a.oldestDueAtMillis(), b.oldestDueAtMillis()),
+        a.enqueued() + b.enqueued(),
+        a.completed() + b.completed(),
+        a.failed() + b.failed(),
+        a.removed() + b.removed());
+  }
+
+  private static DispatchType add(DispatchType a, DispatchType b) {
+    int running = a.running() + b.running();
+    long meanRunMicros =
+        running == 0
+            ? Math.max(a.meanRunMicros(), b.meanRunMicros())
+            : (a.meanRunMicros() * a.running() + b.meanRunMicros() * b.running()) / running;
+    boolean firstExplains =
+        b.cause() == NodeStats.Cause.NONE
+            || (a.cause() != NodeStats.Cause.NONE && a.buffered() >= b.buffered());
+    return new DispatchType(
+        a.name(),
+        a.buffered() + b.buffered(),
+        running,
+        meanRunMicros,
+        oldest(a.oldestDueAtMillis(), b.oldestDueAtMillis()),
+        firstExplains ? a.cause() : b.cause());
+  }
+
+  private static long oldest(long a, long b) {
+    return a == 0 || b == 0 ? a + b : Math.min(a, b);
+  }
+}

@@ -1,0 +1,207 @@
+package io.tidewater.control;
+
+import io.tidewater.control.ControlMessage.Probe;
+import io.tidewater.control.ControlMessage.Probed;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.MapDelta;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out {@code init}: once every seed has denied knowing a cluster, founds the control group.
+ */
+final class Founding {
+  private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+  private static final long PROBE_MILLIS = 100;
+  private static final long SEED_WAIT_MILLIS = 5_000;
+  private static final int NODES_MAX = 10_000;
+
+  private static final class Attempt {
+    final long id;
+    final Link client;
+    final ControlRequest.Init request;
+    final long deadlineMillis;
+    final Set<Integer> silentSeeds = new TreeSet<>();
+    final Set<Integer> answered = new TreeSet<>();
+    long probeAtMillis = Long.MIN_VALUE;
+    boolean proposed;
+
+    Attempt(long id, Link client, ControlRequest.Init request, long deadlineMillis) {
+      this.id = id;
+      this.client = client;
+      this.request = request;
+      this.deadlineMillis = deadlineMillis;
+    }
+  }
+
+  private final Platform platform;
+  private final AddressBook book;
+  private final MapCache cache;
+  private final Replicas replicas;
+  private final ClusterMap.Member self;
+  private final IntConsumer invite;
+  private @Nullable Attempt attempt;
+
+  /** {@code invite} tells a node that there is now a cluster to join. */
+  Founding(
+      Platform platform,
+      AddressBook book,
+      MapCache cache,
+      Replicas replicas,
+      ClusterMap.Member self,
+      IntConsumer invite) {
+    this.platform = platform;
+    this.book = book;
+    this.cache = cache;
+    this.replicas = replicas;
+    this.self = self;
+    this.invite = invite;
+  }
+
+  void start(Link client, ControlRequest.Init request) {
+    long id = request.requestId();
+    if (request.copies() != 1 && request.copies() != 3 && request.copies() != 5) {
+      client.send(
+          new Refusal.Rejected(id, "invalid", "copies must be 1, 3 or 5, got " + request.copies()));
+    } else if (request.expectedNodes() < 0 || request.expectedNodes() > NODES_MAX) {
+      client.send(
+          new Refusal.Rejected(
+              id,
+              "invalid",
+              "the number of expected nodes must be from 0 to "
+                  + NODES_MAX
+                  + ", got "
+                  + request.expectedNodes()));
+    } else if (isTaken()) {
+      client.send(
+          new Refusal.Rejected(
+              id,
+              "already_initialized",
+              "node " + self.id() + " already belongs to a cluster, or is founding one"));
+    } else {
+      attempt =
+          new Attempt(
+              platform.random().nextLong(),
+              client,
+              request,
+              platform.clock().monotonicMillis() + SEED_WAIT_MILLIS);
+      attempt.silentSeeds.addAll(book.seeds());
+    }
+  }
+
+  void receive(Probe probe) {
+    // A seed may be this very node under another name.
+    boolean taken = isTaken() && (attempt == null || attempt.id != probe.attempt());
+    platform
+        .network()
+        .send(
+            book.aliasOf(probe.address()),
+            new Probed(probe.attempt(), probe.seed(), self.address(), taken));
+  }
+
+  void receive(Probed answer) {
+    if (attempt == null
+        || attempt.id != answer.attempt()
+        || !attempt.silentSeeds.remove(answer.seed())) {
+      return;
+    }
+    attempt.answered.add(answer.seed());
+    if (answer.taken()) {
+      refuse(
+          attempt,
+          "already_initialized",
+          "the node at " + answer.address() + " already belongs to a cluster, or is founding one");
+    }
+  }
+
+  void tick() {
+    ControlMachine control = replicas.control();
+    if (attempt == null) {
+      if (control != null
+          && control.leadingTerm() != 0
+          && cache.version() == 0
+          && book.clusterId() == 0) {
+        // An earlier life stopped halfway through an init that nobody else has heard of.
+        replicas.remove(ClusterMap.CONTROL_GROUP);
+      }
+    } else if (cache.version() > 0) {
+      finish(attempt);
+    } else if (!attempt.silentSeeds.isEmpty()) {
+      probe(attempt);
+    } else if (control == null) {
+      replicas.foundControl();
+    } else if (!attempt.proposed && control.group().canPropose()) {
+      attempt.proposed = true;
+      control.propose(firstDelta(attempt.request));
+    }
+  }
+
+  private boolean isTaken() {
+    return attempt != null || book.clusterId() != 0 || !replicas.isEmpty();
+  }
+
+  private void probe(Attempt current) {
+    long nowMillis = platform.clock().monotonicMillis();
+    if (nowMillis >= current.deadlineMillis) {
+      refuse(
+          current,
+          "seed_unreachable",
+          "every seed must confirm that it knows no cluster, but there is no answer from "
+              + current.silentSeeds.stream()
+                  .map(seed -> String.valueOf(book.addressOf(seed)))
+                  .collect(Collectors.joining(", ")));
+    } else if (nowMillis >= current.probeAtMillis) {
+      current.probeAtMillis = nowMillis + PROBE_MILLIS;
+      for (int seed : current.silentSeeds) {
+        platform.network().send(seed, new Probe(current.id, seed, self.address()));
+      }
+    }
+  }
+
+  private MapDelta firstDelta(ControlRequest.Init request) {
+    return new MapDelta(
+        platform.random().nextLong(1, Long.MAX_VALUE),
+        1,
+        StoredFile.FORMAT_VERSION_MAX,
+        request.copies(),
+        List.of(self),
+        List.of(self.id()),
+        List.of(),
+        Map.of(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        request.expectedNodes(),
+        List.of());
+  }
+
+  private void finish(Attempt current) {
+    if (!current.proposed) {
+      refuse(current, "already_initialized", "node " + self.id() + " has joined a cluster");
+      return;
+    }
+    attempt = null;
+    LOG.info("Founded cluster {}", Long.toHexString(book.clusterId()));
+    current.client.send(
+        new ControlReply.Done(current.request.requestId(), book.clusterId(), cache.version()));
+    current.answered.forEach(invite::accept);
+  }
+
+  private void refuse(Attempt current, String code, String message) {
+    attempt = null;
+    current.client.send(new Refusal.Rejected(current.request.requestId(), code, message));
+  }
+}

@@ -1,0 +1,176 @@
+package io.tidewater.control;
+
+import io.tidewater.control.ControlMessage.Heartbeat;
+import io.tidewater.control.ControlMessage.Update;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node's tie to the control group: it finds the leader, reports to it, and gets the map back. */
+final class Heartbeats {
+  private static final long RETRY_MILLIS = 200;
+  private static final int MISSES_MAX = 3;
+  private static final int MISSES_BEFORE_ASKING_ANYONE = 12;
+  private static final int SEEDS_ASKED_AT_START = 3;
+  private static final long BUSY_QUEUE_JOBS_PER_SECOND = 100;
+
+  private final Platform platform;
+  private final AddressBook book;
+  private final MapCache cache;
+  private final Replicas replicas;
+  private final Tiers tiers;
+  private final ClusterMap.Member self;
+  private final long boot;
+  private final List<Integer> seeds;
+  private @Nullable Heartbeat last;
+  private long sentAtMillis;
+  private long dueAtMillis;
+  private int leader;
+  private int unanswered;
+  private long turns;
+  private boolean everLed;
+
+  Heartbeats(
+      Platform platform,
+      AddressBook book,
+      MapCache cache,
+      Replicas replicas,
+      Tiers tiers,
+      ClusterMap.Member self,
+      long boot) {
+    this.platform = platform;
+    this.book = book;
+    this.cache = cache;
+    this.replicas = replicas;
+    this.tiers = tiers;
+    this.self = self;
+    this.boot = boot;
+    seeds = book.seeds();
+    dueAtMillis = platform.clock().monotonicMillis();
+  }
+
+  /** Longer in a large cluster, so that the leader hears at most 200 heartbeats a second. */
+  static long intervalMillis(ClusterMap map) {
+    return Math.max(1_000, 5L * map.members().size());
+  }
+
+  /** The control group's leader, if one has been heard of lately; else 0. */
+  int leader() {
+    return leader;
+  }
+
+  /** Whether a leader of this node's cluster has answered it in this life. */
+  boolean everLed() {
+    return everLed;
+  }
+
+  /** Something waits for the leader, so find out soon whether it is still there. */
+  void hurry() {
+    dueAtMillis = Math.min(dueAtMillis, sentAtMillis + RETRY_MILLIS);
+  }
+
+  void receive(int from, Update update) {
+    if (cache.topology().member(from) == null) {
+      book.learn(from, update.address());
+    }
+    long versionBefore = cache.version();
+    cache.offer(update.whole(), update.deltas());
+    boolean behind = cache.version() < update.version();
+    boolean fromLeader = update.leader() == from;
+    if (fromLeader && cache.version() <= update.version()) {
+      leader = from;
+      everLed = true;
+      unanswered = 0;
+      dueAtMillis = sentAtMillis + intervalMillis(cache.map());
+      if (!behind) {
+        cache.confirm();
+      }
+    } else if (leader == from) {
+      leader = 0;
+    }
+    if (behind || update.wantsHeartbeat() || (fromLeader && cache.version() > versionBefore)) {
+      sendTo(book.routeTo(from, update.address()));
+    } else if (leader == 0 && update.leader() != 0 && !fromLeader) {
+      sendTo(update.leader());
+    }
+  }
+
+  void tick() {
+    long nowMillis = platform.clock().monotonicMillis();
+    if (last == null) {
+      seeds.stream().limit(SEEDS_ASKED_AT_START).forEach(this::sendTo);
+    }
+    if (nowMillis >= dueAtMillis || hasNews()) {
+      if (unanswered >= MISSES_MAX) {
+        leader = 0;
+      }
+      unanswered++;
+      sendTo(leader != 0 ? leader : nextContact());
+      long backoffMillis = RETRY_MILLIS * Math.max(1, unanswered / 5);
+      dueAtMillis = nowMillis + Math.min(backoffMillis, intervalMillis(cache.map()));
+    }
+  }
+
+  void sendTo(int node) {
+    NodeStats stats = tiers.stats(false);
+    Map<String, Long> busyQueues = new TreeMap<>(tiers.queueRates());
+    busyQueues.values().removeIf(rate -> rate < BUSY_QUEUE_JOBS_PER_SECOND);
+    sentAtMillis = platform.clock().monotonicMillis();
+    last =
+        new Heartbeat(
+            book.clusterId(),
+            self,
+            boot,
+            cache.version(),
+            StoredFile.FORMAT_VERSION_MAX,
+            stats.ready(),
+            stats.diskBytes(),
+            stats.diskQuotaBytes(),
+            replicas.led(),
+            tiers.finishedSplits(),
+            busyQueues);
+    platform.network().send(node, last);
+  }
+
+  /** What a node with that version of the map needs to hear from this one. */
+  Update updateSince(long version, int knownLeader, boolean wantsHeartbeat) {
+    MapCache.Changes changes = cache.since(version);
+    return new Update(
+        book.clusterId(),
+        self.address(),
+        cache.version(),
+        knownLeader,
+        wantsHeartbeat,
+        changes.whole(),
+        changes.deltas());
+  }
+
+  private boolean hasNews() {
+    return leader != 0
+        && last != null
+        && replicas.areAwaited()
+        && !(last.led().equals(replicas.led())
+            && last.finishedSplits().equals(tiers.finishedSplits()));
+  }
+
+  /** Takes turns among the control nodes, the seeds and, in case all those have left, the rest. */
+  private int nextContact() {
+    ClusterMap map = cache.map();
+    List<List<Integer>> kinds = new ArrayList<>(List.of(map.controlNodes(), seeds));
+    if (unanswered > MISSES_BEFORE_ASKING_ANYONE && !map.members().isEmpty()) {
+      kinds.add(List.of(map.members().get(platform.random().nextInt(map.members().size())).id()));
+    }
+    kinds.removeIf(List::isEmpty);
+    if (kinds.isEmpty()) {
+      return self.id();
+    }
+    long turn = turns++;
+    List<Integer> contacts = kinds.get(Math.floorMod(turn, kinds.size()));
+    return contacts.get(Math.floorMod(turn / kinds.size(), contacts.size()));
+  }
+}

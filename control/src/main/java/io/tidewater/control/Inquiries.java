@@ -1,0 +1,108 @@
+package io.tidewater.control;
+
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Answers clients' questions that need nodes' stats. Questions that come together share a
+ * gathering.
+ */
+final class Inquiries {
+  private static final int WAITING_MAX = 1_024;
+
+  private record Scope(boolean wholeCluster, boolean withTypes) {}
+
+  private record Question(Link client, Function<Figures, Reply> answer) {}
+
+  private final Platform platform;
+  private final MapCache cache;
+  private final StatsTree tree;
+
+  /** Has a key while a gathering runs. Later questions wait for the next, so none gets old news. */
+  private final Map<Scope, List<Question>> waiting = new HashMap<>();
+
+  Inquiries(Platform platform, MapCache cache, StatsTree tree) {
+    this.platform = platform;
+    this.cache = cache;
+    this.tree = tree;
+  }
+
+  void ask(Link client, ControlRequest.GetStats request) {
+    Scope scope = new Scope(request.wholeCluster(), request.withTypes());
+    ask(
+        scope,
+        request,
+        client,
+        figures -> figures.toReply(request.requestId(), cache.map(), nodesIn(scope)));
+  }
+
+  void ask(Link client, ControlRequest.OkToStop request) {
+    for (int node : request.nodes()) {
+      if (cache.topology().member(node) == null) {
+        client.send(Operations.unknownNode(request.requestId(), node));
+        return;
+      }
+    }
+    Set<Integer> stopping = new HashSet<>(request.nodes());
+    ask(
+        new Scope(true, false),
+        request,
+        client,
+        figures ->
+            new ControlReply.StopVerdict(
+                request.requestId(), figures.objectionsToStopping(stopping, cache.topology())));
+  }
+
+  private void ask(Scope scope, Request request, Link client, Function<Figures, Reply> answer) {
+    Question question = new Question(client, answer);
+    List<Question> next = waiting.get(scope);
+    if (next == null) {
+      gather(scope, List.of(question));
+    } else if (next.size() < WAITING_MAX) {
+      next.add(question);
+    } else {
+      client.send(new Refusal.Redirect(request.requestId(), 0, cache.version()));
+    }
+  }
+
+  private void gather(Scope scope, List<Question> questions) {
+    waiting.put(scope, new ArrayList<>());
+    List<Integer> others =
+        nodesIn(scope).stream().filter(node -> node != platform.self() && !isDown(node)).toList();
+    tree.gather(
+        others,
+        scope.withTypes(),
+        figures -> {
+          questions.forEach(question -> question.client().send(question.answer().apply(figures)));
+          List<Question> next = waiting.remove(scope);
+          if (next != null && !next.isEmpty()) {
+            gather(scope, next);
+          }
+        });
+  }
+
+  private boolean isDown(int node) {
+    ClusterMap.Member member = cache.topology().member(node);
+    // The mark is only as fresh as the control group, so a small cluster asks everyone anyway.
+    return member != null && member.down() && cache.map().members().size() > StatsTree.FAN_OUT;
+  }
+
+  private List<Integer> nodesIn(Scope scope) {
+    return scope.wholeCluster()
+        ? cache.map().members().stream().map(ClusterMap.Member::id).toList()
+        : List.of(platform.self());
+  }
+}

@@ -1,0 +1,129 @@
+package io.tidewater.control;
+
+import io.tidewater.protocol.ClusterMap.Shard;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Evens out the share of the hashes that each node leads. */
+final class LeaderPlan {
+  /** A node with too much may have no lighter neighbour, but a neighbour that has one. */
+  private static final int CHAIN_MAX = 4;
+
+  private record Handover(Shard shard, int to) {}
+
+  private final Draft draft;
+  private final Survey survey;
+  private final Map<Integer, Double> loads = new TreeMap<>();
+  private final Map<Integer, List<Shard>> movable = new TreeMap<>();
+
+  private LeaderPlan(Draft draft, Survey survey) {
+    this.draft = draft;
+    this.survey = survey;
+  }
+
+  static void plan(Draft draft, Survey survey) {
+    LeaderPlan plan = new LeaderPlan(draft, survey);
+    for (Shard group : draft.groups()) {
+      plan.loads.merge(group.preferredLeader(), Placement.shareOf(group), Double::sum);
+    }
+    plan.relieveUnwillingLeaders();
+    if (survey.isCalm()) {
+      plan.balance();
+    }
+  }
+
+  private void relieveUnwillingLeaders() {
+    for (Shard shard : draft.shards()) {
+      if (!draft.member(shard.preferredLeader()).takesWork()) {
+        shard.target().stream()
+            .filter(node ->
+                canLead(node)
+                    && (shard.leaving().isEmpty() || !node.equals(shard.replicas().getLast())))
+            .min(Comparator.comparingDouble(this::loadOf))
+            .ifPresent(node -> carryOut(new Handover(shard, node)));
+      }
+    }
+  }
+
+  private void balance() {
+    Set<Integer> splitting = ShardPlan.parents(draft);
+    for (Shard shard : draft.shards()) {
+      if (MovePlan.isSteady(shard, draft, survey) && !splitting.contains(shard.id())) {
+        movable.computeIfAbsent(shard.preferredLeader(), _ -> new ArrayList<>()).add(shard);
+      }
+    }
+    double lightest =
+        draft.members().stream()
+            .filter(member -> member.log() && canLead(member.id()))
+            .mapToDouble(member -> loadOf(member.id()))
+            .min()
+            .orElse(0);
+    for (int node : List.copyOf(movable.keySet())) {
+      for (Shard shard : List.copyOf(movable.getOrDefault(node, List.of()))) {
+        double bar = loadOf(node) - Placement.shareOf(shard) - Placement.ROUNDING;
+        List<Handover> chain = new ArrayList<>();
+        if (lightest < bar && extend(chain, shard, bar, new HashSet<>(List.of(node)))) {
+          chain.forEach(this::carryOut);
+          break;
+        }
+      }
+    }
+  }
+
+  /**
+   * Finds a node below the bar to take the shard, or to take an equal one from a node that does.
+   * The sum of the squared loads then falls, so balancing ends.
+   */
+  private boolean extend(List<Handover> chain, Shard shard, double bar, Set<Integer> visited) {
+    List<Integer> takers =
+        shard.target().stream()
+            .filter(node -> canLead(node) && !visited.contains(node))
+            .sorted(Comparator.comparingDouble(this::loadOf))
+            .toList();
+    visited.addAll(takers);
+    for (int node : takers) {
+      chain.add(new Handover(shard, node));
+      if (loadOf(node) < bar) {
+        return true;
+      }
+      for (Shard next : movable.getOrDefault(node, List.of())) {
+        boolean equal =
+            Math.abs(Placement.shareOf(next) - Placement.shareOf(shard)) < Placement.ROUNDING;
+        if (equal && chain.size() < CHAIN_MAX && extend(chain, next, bar, visited)) {
+          return true;
+        }
+      }
+      chain.removeLast();
+    }
+    return false;
+  }
+
+  private void carryOut(Handover handover) {
+    Shard shard = handover.shard();
+    loads.merge(shard.preferredLeader(), -Placement.shareOf(shard), Double::sum);
+    loads.merge(handover.to(), Placement.shareOf(shard), Double::sum);
+    movable.getOrDefault(shard.preferredLeader(), new ArrayList<>()).remove(shard);
+    draft.put(
+        new Shard(
+            shard.id(),
+            shard.firstHash(),
+            shard.lastHash(),
+            shard.replicas(),
+            handover.to(),
+            shard.leaving()),
+        "is to be led by node " + handover.to());
+  }
+
+  private boolean canLead(int node) {
+    return draft.member(node).takesWork() && survey.isResponsive(node);
+  }
+
+  private double loadOf(int node) {
+    return loads.getOrDefault(node, 0.0);
+  }
+}

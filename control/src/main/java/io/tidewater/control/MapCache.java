@@ -1,0 +1,162 @@
+package io.tidewater.control;
+
+import io.tidewater.platform.Background;
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.MapDelta;
+import io.tidewater.protocol.Topology;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of the map: the latest that it has heard of, and the latest on its disk. */
+final class MapCache {
+  static final StoredFile<Saved> FILE = new StoredFile<>("map", Saved.class);
+
+  private static final int HISTORY_MAX = 256;
+  private static final long RETRY_MILLIS = 1_000;
+
+  record Saved(int node, ClusterMap map) {}
+
+  /** What brings an older map up to date. */
+  record Changes(@Nullable ClusterMap whole, List<MapDelta> deltas) {
+    static final Changes NONE = new Changes(null, List.of());
+  }
+
+  private final Platform platform;
+  private final AddressBook book;
+  private final ArrayDeque<MapDelta> history = new ArrayDeque<>();
+  private Topology topology = new Topology(ClusterMap.NONE);
+  private ClusterMap durable;
+  private boolean writing;
+  private long writeAtMillis = Long.MIN_VALUE;
+
+  /**
+   * A replica is opened only once a map that lists it is on disk, so a later map that does not list
+   * it proves that it has left. Damage to the file breaks that chain until the leader has spoken.
+   */
+  private boolean chainBroken;
+
+  MapCache(Platform platform, AddressBook book) throws IOException {
+    this.platform = platform;
+    this.book = book;
+    Saved saved = FILE.read(platform.disk());
+    chainBroken = saved == null && FILE.exists(platform.disk());
+    durable = saved == null ? ClusterMap.NONE : saved.map();
+    if (saved != null) {
+      adopt(durable);
+    }
+  }
+
+  Topology topology() {
+    return topology;
+  }
+
+  ClusterMap map() {
+    return topology.map();
+  }
+
+  long version() {
+    return map().version();
+  }
+
+  ClusterMap durable() {
+    return durable;
+  }
+
+  void offer(@Nullable ClusterMap whole, List<MapDelta> deltas) {
+    ClusterMap next = map();
+    if (whole != null && whole.version() > next.version()) {
+      next = whole;
+      history.clear();
+    }
+    for (MapDelta delta : deltas) {
+      if (delta.follows(next)) {
+        next = delta.applyTo(next);
+        history.add(delta);
+      }
+    }
+    while (history.size() > HISTORY_MAX) {
+      history.remove();
+    }
+    if (next.version() > version()) {
+      adopt(next);
+    }
+  }
+
+  /** The control group's leader has nothing later than this map. */
+  void confirm() {
+    chainBroken = false;
+  }
+
+  Changes since(long knownVersion) {
+    if (knownVersion >= version()) {
+      return Changes.NONE;
+    }
+    if (knownVersion <= 0 || version() - knownVersion > history.size()) {
+      return new Changes(map(), List.of());
+    }
+    return new Changes(
+        null, history.stream().filter(delta -> delta.version() > knownVersion).toList());
+  }
+
+  /** Starts a write if the disk is behind. Changes that arrive meanwhile share the next one. */
+  void save() {
+    if (writing
+        || chainBroken
+        || durable.version() == version()
+        || platform.clock().monotonicMillis() < writeAtMillis) {
+      return;
+    }
+    writing = true;
+    Disk disk = platform.disk();
+    Saved saved = new Saved(platform.self(), map());
+    int format = saved.map().formatVersion();
+    boolean identityChanges = durable.formatVersion() != format;
+    platform
+        .background()
+        .run(
+            Background.Pool.READ,
+            () -> {
+              FILE.write(disk, format, saved);
+              if (identityChanges) {
+                Identity.FILE.write(
+                    disk, format, new Identity(saved.node(), saved.map().clusterId()));
+              }
+              return saved.map();
+            },
+            written -> {
+              writing = false;
+              durable = written;
+            },
+            failure -> {
+              StoredFile.tolerateFullDisk(failure);
+              writing = false;
+              writeAtMillis = platform.clock().monotonicMillis() + RETRY_MILLIS;
+            });
+  }
+
+  private void adopt(ClusterMap next) {
+    if (next.formatVersion() > StoredFile.FORMAT_VERSION_MAX) {
+      throw new CannotServeException(StoredFile.tooNew("the cluster", next.formatVersion()));
+    }
+    if (next.removed().contains(platform.self())) {
+      throw new CannotServeException(
+          "node "
+              + platform.self()
+              + " was removed from the cluster; to add this machine again,"
+              + " start it on an empty data directory with another ID");
+    }
+    for (ClusterMap.Member member : next.members()) {
+      // An address heard from the node itself stands until the map has something new to say.
+      ClusterMap.Member before = topology.member(member.id());
+      if (before == null || !before.address().equals(member.address())) {
+        book.learn(member.id(), member.address());
+      }
+    }
+    book.joined(next.clusterId());
+    topology = new Topology(next);
+  }
+}

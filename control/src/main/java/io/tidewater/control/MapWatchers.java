@@ -1,0 +1,79 @@
+package io.tidewater.control;
+
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Answers clients that ask for the map, at once or when it next changes. */
+final class MapWatchers {
+  private static final long WAIT_MILLIS_MAX = 60_000;
+  private static final long SCAN_MILLIS = 100;
+
+  private record Watcher(ControlRequest.FetchMap request, long deadlineMillis) {}
+
+  private final Platform platform;
+  private final MapCache cache;
+  private final Replicas replicas;
+  private final Map<Link, Watcher> watchers = new LinkedHashMap<>();
+  private long scannedVersion;
+  private long scanAtMillis = Long.MAX_VALUE;
+
+  MapWatchers(Platform platform, MapCache cache, Replicas replicas) {
+    this.platform = platform;
+    this.cache = cache;
+    this.replicas = replicas;
+  }
+
+  void fetch(Link client, ControlRequest.FetchMap request) {
+    if (request.waitMillis() <= 0 || request.knownVersion() < cache.version()) {
+      answer(client, request);
+      return;
+    }
+    long deadlineMillis =
+        platform.clock().monotonicMillis() + Math.min(request.waitMillis(), WAIT_MILLIS_MAX);
+    scanAtMillis = Math.min(scanAtMillis, deadlineMillis);
+    Watcher replaced = watchers.put(client, new Watcher(request, deadlineMillis));
+    if (replaced != null) {
+      answer(client, replaced.request());
+    }
+  }
+
+  void closed(Link client) {
+    watchers.remove(client);
+  }
+
+  void tick() {
+    long nowMillis = platform.clock().monotonicMillis();
+    if (scannedVersion == cache.version() && nowMillis < scanAtMillis) {
+      return;
+    }
+    scannedVersion = cache.version();
+    scanAtMillis = Long.MAX_VALUE;
+    for (var each = watchers.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<Link, Watcher> entry = each.next();
+      Watcher watcher = entry.getValue();
+      if (watcher.deadlineMillis() <= nowMillis
+          || watcher.request().knownVersion() < scannedVersion) {
+        answer(entry.getKey(), watcher.request());
+        each.remove();
+      } else {
+        scanAtMillis =
+            Math.min(scanAtMillis, Math.max(watcher.deadlineMillis(), nowMillis + SCAN_MILLIS));
+      }
+    }
+  }
+
+  private void answer(Link client, ControlRequest.FetchMap request) {
+    MapCache.Changes changes = cache.since(request.knownVersion());
+    client.send(
+        new ControlReply.MapUpdate(
+            request.requestId(),
+            platform.self(),
+            changes.whole(),
+            changes.deltas(),
+            replicas.leaders()));
+  }
+}

@@ -1,0 +1,217 @@
+package io.tidewater.control;
+
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterMap.Duty;
+import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What the control group's leader makes of an operator's requests. */
+final class Operations {
+  /** Every node and client holds every policy, and gets them all in one frame. */
+  private static final long POLICY_BYTES_MAX = 3 << 20;
+
+  private static final Codec<NamedPolicy> POLICIES = Codec.of(NamedPolicy.class);
+
+  private record NamedPolicy(TypeName name, Policy policy) {}
+
+  private final int self;
+  private final Clock clock;
+  private final Roster roster;
+  private long policyBytes;
+
+  Operations(int self, Clock clock, Roster roster, ClusterMap map) {
+    this.self = self;
+    this.clock = clock;
+    this.roster = roster;
+    for (Map.Entry<TypeName, Policy> entry : map.policies().entrySet()) {
+      policyBytes += bytesOf(entry.getKey(), entry.getValue());
+    }
+  }
+
+  /** The checks that need no map, which the node that takes the request makes. */
+  static Refusal.@Nullable Rejected validate(ControlRequest.ForLeader request) {
+    String problem =
+        switch (request) {
+          case ControlRequest.ChangePolicy change -> change.change().check(change.name());
+          case ControlRequest.GetPolicy read -> PolicyChange.DELETE.check(read.name());
+          default -> null;
+        };
+    return problem == null ? null : new Refusal.Rejected(request.requestId(), "invalid", problem);
+  }
+
+  static boolean writes(ControlRequest.ForLeader request) {
+    return !(request instanceof ControlRequest.GetPolicy
+        || request instanceof ControlRequest.ListNodes);
+  }
+
+  static ControlReply.PolicyState policyState(long requestId, Topology topology, TypeName name) {
+    return new ControlReply.PolicyState(
+        requestId,
+        topology.map().version(),
+        topology.map().policies().getOrDefault(name, Policy.EMPTY),
+        topology.policyOf(name.queue(), name.type()));
+  }
+
+  static Refusal.Rejected unknownNode(long requestId, int node) {
+    return new Refusal.Rejected(
+        requestId, "unknown_node", "node " + node + " is not a member of the cluster");
+  }
+
+  /** Makes the request's change in the draft. The reply is worked out once that is committed. */
+  Function<Topology, Reply> decide(ControlRequest.ForLeader request, Draft draft) {
+    long id = request.requestId();
+    Refusal.Rejected rejection =
+        switch (request) {
+          case ControlRequest.ChangePolicy change -> changePolicy(change, draft);
+          case ControlRequest.SetDuty duty -> setDuty(duty, draft);
+          case ControlRequest.RaiseFormat raise -> raiseFormat(raise, draft);
+          case ControlRequest.GetPolicy _, ControlRequest.ListNodes _ -> null;
+        };
+    if (rejection != null) {
+      return _ -> rejection;
+    }
+    return topology ->
+        switch (request) {
+          case ControlRequest.ChangePolicy change -> policyState(id, topology, change.name());
+          case ControlRequest.GetPolicy read -> policyState(id, topology, read.name());
+          case ControlRequest.ListNodes _ -> listNodes(id, topology.map());
+          case ControlRequest.SetDuty _, ControlRequest.RaiseFormat _ ->
+              new ControlReply.Done(id, topology.map().clusterId(), topology.map().version());
+        };
+  }
+
+  private Refusal.@Nullable Rejected changePolicy(
+      ControlRequest.ChangePolicy request, Draft draft) {
+    Policy before = draft.policy(request.name());
+    Policy after = request.change().applyTo(before);
+    long bytes = bytesOf(request.name(), after);
+    long growth = bytes - bytesOf(request.name(), before);
+    if (growth > 0 && policyBytes + growth > POLICY_BYTES_MAX) {
+      return new Refusal.Rejected(
+          request.requestId(),
+          "too_many_policies",
+          "all policies together may take "
+              + POLICY_BYTES_MAX
+              + " bytes; delete some, or set a queue's default");
+    }
+    policyBytes += growth;
+    draft.putPolicy(request.name(), after, bytes);
+    return null;
+  }
+
+  private static Refusal.@Nullable Rejected setDuty(ControlRequest.SetDuty request, Draft draft) {
+    Member member = draft.findMember(request.node());
+    if (member == null) {
+      boolean repeated =
+          request.duty() == Duty.REMOVING && draft.base().removed().contains(request.node());
+      return repeated ? null : unknownNode(request.requestId(), request.node());
+    }
+    if (request.duty() == Duty.REMOVING) {
+      List<Member> others =
+          draft.members().stream()
+              .filter(other -> other.id() != member.id() && other.duty() != Duty.REMOVING)
+              .toList();
+      long logNodes = others.stream().filter(Member::log).count();
+      if (member.log() && logNodes < draft.base().copies()) {
+        return new Refusal.Rejected(
+            request.requestId(),
+            "too_few_nodes",
+            "that would leave "
+                + logNodes
+                + " log nodes for "
+                + draft.base().copies()
+                + " copies; add a node first");
+      }
+      if (others.isEmpty() || (member.dispatch() && others.stream().noneMatch(Member::dispatch))) {
+        return new Refusal.Rejected(
+            request.requestId(),
+            "too_few_nodes",
+            "that would leave no dispatcher; add a node first");
+      }
+    }
+    draft.put(
+        member.with(request.duty(), member.down()),
+        "node " + member.id() + " is " + request.duty());
+    return null;
+  }
+
+  private Refusal.@Nullable Rejected raiseFormat(ControlRequest.RaiseFormat request, Draft draft) {
+    int wanted = request.formatVersion();
+    if (wanted < draft.formatVersion()) {
+      return new Refusal.Rejected(
+          request.requestId(),
+          "invalid",
+          "the format version is " + draft.formatVersion() + " and never goes down");
+    }
+    for (Member member : draft.members()) {
+      ControlMessage.Heartbeat last = roster.lastHeartbeat(member.id());
+      if (wanted > draft.formatVersion() && (last == null || last.formatVersionMax() < wanted)) {
+        return new Refusal.Rejected(
+            request.requestId(),
+            "node_too_old",
+            "node "
+                + member.id()
+                + " is not known to read format version "
+                + wanted
+                + "; upgrade or remove it first");
+      }
+    }
+    draft.setFormatVersion(wanted);
+    return null;
+  }
+
+  private ControlReply.Nodes listNodes(long requestId, ClusterMap map) {
+    Map<Integer, Integer> replicas = new HashMap<>();
+    for (ClusterMap.Shard group : map.groups()) {
+      if (group.id() != ClusterMap.CONTROL_GROUP) {
+        group.replicas().forEach(node -> replicas.merge(node, 1, Integer::sum));
+      }
+    }
+    List<ControlReply.NodeView> views = new ArrayList<>();
+    for (Member member : map.members()) {
+      ControlMessage.Heartbeat last = roster.lastHeartbeat(member.id());
+      boolean responsive = roster.isResponsive(member.id(), map, clock.monotonicMillis());
+      boolean control = map.controlNodes().contains(member.id());
+      int held = replicas.getOrDefault(member.id(), 0);
+      if (last == null) {
+        views.add(new ControlReply.NodeView(member, false, false, control, held, 0, 0, 0, 0));
+      } else {
+        long led =
+            last.led().stream()
+                .filter(each -> responsive && each.group() != ClusterMap.CONTROL_GROUP)
+                .count();
+        views.add(
+            new ControlReply.NodeView(
+                member,
+                responsive,
+                responsive && last.ready(),
+                control,
+                held,
+                (int) led,
+                last.diskBytes(),
+                last.diskQuotaBytes(),
+                last.formatVersionMax()));
+      }
+    }
+    return new ControlReply.Nodes(requestId, map.formatVersion(), self, views);
+  }
+
+  private static long bytesOf(TypeName name, Policy policy) {
+    return policy.equals(Policy.EMPTY) ? 0 : POLICIES.encode(new NamedPolicy(name, policy)).length;
+  }
+}

@@ -1,0 +1,17 @@
+package io.tidewater.control;
+
+/**
+ * How patient the control group is. A simulation shortens these in order to reach every path.
+ *
+ * @param downMillis the silence after which a node's replicas are replaced: long enough for a
+ *     restart, which costs far less than copying them
+ * @param massOutageMillis the same when many nodes vanish together, as those tend to return
+ *     together
+ * @param calmMillis how long after a join to start balancing, since nodes are added in batches
+ * @param shardBytesMax the size at which a shard is split even though there are enough of them
+ * @param splits whether shards are split at all
+ */
+public record Pacing(
+    long downMillis, long massOutageMillis, long calmMillis, long shardBytesMax, boolean splits) {
+  public static final Pacing DEFAULT = new Pacing(30_000, 15 * 60_000, 2_000, 128L << 30, false);
+}

@@ -1,0 +1,26 @@
+package io.tidewater.control;
+
+/** Decides the next step toward a healthy, balanced cluster. It is a pure function. */
+final class Planner {
+  private Planner() {}
+
+  /** The steps are in order of urgency, since each uses up what copying the nodes can bear. */
+  static void plan(Draft draft, Survey survey) {
+    MemberPlan.plan(draft, survey);
+    MovePlan.finishMoves(draft, survey);
+    Placement placement = new Placement(draft, survey);
+    MovePlan moves = new MovePlan(draft, survey, placement);
+    ShardPlan shards = new ShardPlan(draft, survey, placement);
+    moves.sizeControlGroup();
+    moves.replaceLostReplicas();
+    shards.foundFirstShards();
+    shards.advanceFormingShards();
+    if (draft.base().coversAllHashes()) {
+      if (!survey.pacing().splits() || !shards.startSplits()) {
+        moves.balance();
+      }
+      LeaderPlan.plan(draft, survey);
+      WidthPlan.plan(draft, survey);
+    }
+  }
+}

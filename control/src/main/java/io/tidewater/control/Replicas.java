@@ -1,0 +1,216 @@
+package io.tidewater.control;
+
+import static io.tidewater.protocol.ClusterMap.CONTROL_GROUP;
+
+import io.tidewater.consensus.Consensus;
+import io.tidewater.consensus.Group;
+import io.tidewater.consensus.Machine;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the replicas on this node in step with the map. */
+final class Replicas {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
+  private final Platform platform;
+  private final Consensus consensus;
+  private final Tiers tiers;
+  private final MapCache cache;
+  private final long boot;
+  private final Map<Integer, Group> open = new TreeMap<>();
+  private final Set<Integer> unopened;
+  private Map<Integer, ClusterMap.Shard> listed = new TreeMap<>();
+  private @Nullable ControlMachine control;
+  private @Nullable ControlMachine formerControl;
+  private long seenVersion = -1;
+  private long seenDurableVersion = -1;
+  private boolean founded;
+
+  Replicas(Platform platform, Consensus consensus, Tiers tiers, MapCache cache, long boot)
+      throws IOException {
+    this.platform = platform;
+    this.consensus = consensus;
+    this.tiers = tiers;
+    this.cache = cache;
+    this.boot = boot;
+    unopened = new TreeSet<>(tiers.shardsOnDisk());
+    unopened.addAll(consensus.groupsOnDisk());
+    if (unopened.remove(CONTROL_GROUP)) {
+      ControlMessage.State stored = ControlMachine.FILE.read(platform.disk());
+      if (stored == null && ControlMachine.FILE.exists(platform.disk())) {
+        // The log may not reach back to the start, so the replica returns as an empty one.
+        consensus.remove(CONTROL_GROUP);
+        platform.disk().delete("control/state");
+      } else {
+        openControl(stored == null ? ControlMachine.EMPTY : stored);
+      }
+    }
+  }
+
+  @Nullable ControlMachine control() {
+    return control;
+  }
+
+  boolean isEmpty() {
+    return open.isEmpty() && unopened.isEmpty();
+  }
+
+  void foundControl() {
+    open.put(
+        CONTROL_GROUP,
+        consensus.found(CONTROL_GROUP, group -> attach(group, ControlMachine.EMPTY)));
+  }
+
+  void remove(int id) {
+    LOG.info("Removing this node's replica of group {}", id);
+    open.remove(id);
+    unopened.remove(id);
+    seenDurableVersion = -1;
+    if (id != CONTROL_GROUP) {
+      tiers.removeShard(id);
+    } else if (control != null) {
+      consensus.remove(id);
+      control.close();
+      formerControl = control;
+      control = null;
+    }
+  }
+
+  void acceptRisk(int id) {
+    if (open.containsKey(id)) {
+      LOG.warn("An operator lets group {} stop waiting for its peers", id);
+      consensus.acceptRisk(id);
+    }
+  }
+
+  /** Nearly free unless the map has changed. */
+  void reconcile() {
+    if (seenVersion != cache.version()) {
+      seenVersion = cache.version();
+      listed = groupsHere(cache.map());
+      founded = cache.map().coversAllHashes();
+      if (seenVersion > 0) {
+        tiers.topologyChanged(cache.topology());
+      }
+    } else if (seenDurableVersion == cache.durable().version()) {
+      return;
+    }
+    if (cache.durable().version() > 0) {
+      Stream.concat(open.keySet().stream(), unopened.stream())
+          .filter(id -> !listed.containsKey(id))
+          .toList()
+          .forEach(this::remove);
+    }
+    seenDurableVersion = cache.durable().version();
+    Set<Integer> durablyListed = groupsHere(cache.durable()).keySet();
+    for (ClusterMap.Shard shard : listed.values()) {
+      if (!open.containsKey(shard.id()) && durablyListed.contains(shard.id())) {
+        openReplica(shard);
+      }
+      Group group = open.get(shard.id());
+      if (group != null) {
+        group.aimFor(shard.target(), shard.preferredLeader());
+      }
+    }
+  }
+
+  /** Whether the control group waits to hear that one of the groups here has changed. */
+  boolean areAwaited() {
+    for (ClusterMap.Shard shard : listed.values()) {
+      if (!shard.leaving().isEmpty() || (shard.id() != CONTROL_GROUP && !ownsHashes(shard))) {
+        return true;
+      }
+    }
+    return !founded;
+  }
+
+  List<ControlMessage.Led> led() {
+    List<ControlMessage.Led> led = new ArrayList<>();
+    open.forEach((id, group) -> {
+      if (group.leader() == platform.self()) {
+        led.add(new ControlMessage.Led(id, group.term(), List.copyOf(group.voters())));
+      }
+    });
+    return led;
+  }
+
+  /** The leaders of the shards here, where they are known. */
+  Map<Integer, Integer> leaders() {
+    Map<Integer, Integer> leaders = new TreeMap<>();
+    open.forEach((id, group) -> {
+      if (id != CONTROL_GROUP && group.leader() != 0) {
+        leaders.put(id, group.leader());
+      }
+    });
+    return leaders;
+  }
+
+  /**
+   * Whether the cluster is founded and each replica here is caught up, leaving aside groups that
+   * are forming or moving.
+   *
+   * @param controlIsUp jobs flow without the control group, so its replica counts only then
+   */
+  boolean areCaughtUp(boolean controlIsUp) {
+    for (ClusterMap.Shard shard : listed.values()) {
+      boolean counts = shard.id() == CONTROL_GROUP ? controlIsUp : ownsHashes(shard);
+      Group group = open.get(shard.id());
+      boolean arrivingOrLeaving =
+          !shard.leaving().isEmpty()
+              && (shard.leaving().contains(platform.self())
+                  || shard.replicas().getLast() == platform.self());
+      if (counts && !arrivingOrLeaving && (group == null || !group.trouble().isEmpty())) {
+        return false;
+      }
+    }
+    return founded;
+  }
+
+  private boolean ownsHashes(ClusterMap.Shard shard) {
+    ClusterMap.Shard owner = cache.topology().shardOf(shard.firstHash());
+    return owner != null && owner.id() == shard.id();
+  }
+
+  private void openReplica(ClusterMap.Shard shard) {
+    int id = shard.id();
+    if (id != CONTROL_GROUP) {
+      boolean founds = cache.map().forming().contains(new ClusterMap.Forming(shard, boot));
+      unopened.remove(id);
+      open.put(id, founds ? tiers.foundShard(id) : tiers.openShard(id));
+    } else if (formerControl != null && formerControl.isWriting()) {
+      seenDurableVersion = -1;
+    } else {
+      openControl(ControlMachine.EMPTY);
+    }
+  }
+
+  private void openControl(ControlMessage.State stored) {
+    open.put(CONTROL_GROUP, consensus.open(CONTROL_GROUP, group -> attach(group, stored)));
+  }
+
+  private Machine attach(Group group, ControlMessage.State stored) {
+    control = new ControlMachine(platform, group, cache, stored);
+    return control;
+  }
+
+  private Map<Integer, ClusterMap.Shard> groupsHere(ClusterMap map) {
+    Map<Integer, ClusterMap.Shard> here = new TreeMap<>();
+    for (ClusterMap.Shard group : map.groups()) {
+      if (group.replicas().contains(platform.self())) {
+        here.put(group.id(), group);
+      }
+    }
+    return here;
+  }
+}

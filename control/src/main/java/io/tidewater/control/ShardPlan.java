@@ -1,0 +1,199 @@
+package io.tidewater.control;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterMap.Forming;
+import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.ClusterMap.Split;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings new shards into being. A group that is forming owns no hashes and so holds no job of its
+ * own. Until its split starts it can be dropped for a fresh one, whatever became of its founder.
+ */
+final class ShardPlan {
+
+  private static final long STRAGGLER_MILLIS = 500;
+
+  private final Draft draft;
+  private final Survey survey;
+  private final Placement placement;
+
+  ShardPlan(Draft draft, Survey survey, Placement placement) {
+    this.draft = draft;
+    this.survey = survey;
+    this.placement = placement;
+  }
+
+  /** The shard that owns the range which a forming group is to take, unless it is a first shard. */
+  static @Nullable Shard parentOf(Shard forming, Draft draft) {
+    for (Shard shard : draft.base().shards()) {
+      if (shard.lastHash() == forming.lastHash()) {
+        return draft.group(shard.id());
+      }
+    }
+    return null;
+  }
+
+  /** The shards that are splitting, or about to. */
+  static Set<Integer> parents(Draft draft) {
+    Set<Integer> parents = new HashSet<>();
+    for (Forming child : draft.forming()) {
+      Shard parent = parentOf(child.shard(), draft);
+      if (parent != null) {
+        parents.add(parent.id());
+      }
+    }
+    return parents;
+  }
+
+  /** One shard for each log node to lead. */
+  void foundFirstShards() {
+    ClusterMap map = draft.base();
+    if (!map.shards().isEmpty() || !map.forming().isEmpty()) {
+      return;
+    }
+    List<Integer> leaders = placement.candidates();
+    if (leaders.size() < Math.max(map.copies(), map.foundingNodes())
+        || (map.foundingNodes() == 0 && survey.calmMillis() < STRAGGLER_MILLIS)) {
+      return;
+    }
+    long width = Long.MAX_VALUE / leaders.size();
+    double share = 1.0 / leaders.size();
+    leaders.forEach(leader -> placement.addLoad(leader, share));
+    for (int i = 0; i < leaders.size(); i++) {
+      long lastHash = i == leaders.size() - 1 ? Long.MAX_VALUE : (i + 1) * width - 1;
+      form(i * width, lastHash, fill(List.of(leaders.get(i)), share));
+    }
+  }
+
+  void advanceFormingShards() {
+    Set<Integer> started = new HashSet<>();
+    for (Split split : draft.splits()) {
+      started.add(split.child());
+      if (survey.finishedSplits().contains(split.child())) {
+        Shard parent = draft.group(split.parent());
+        draft.put(
+            new Shard(
+                parent.id(),
+                parent.firstHash(),
+                split.firstHash() - 1,
+                parent.replicas(),
+                parent.preferredLeader(),
+                parent.leaving()),
+            "gives up half of its range");
+        draft.promote(split.child());
+      }
+    }
+    for (Forming forming : draft.forming()) {
+      Shard shard = forming.shard();
+      if (started.contains(shard.id()) || draft.isRegrouped(shard.id())) {
+        continue;
+      }
+      Shard parent = parentOf(shard, draft);
+      if (!survey.settled().contains(shard.id())) {
+        refoundIfStuck(forming);
+      } else if (parent != null) {
+        draft.start(new Split(parent.id(), shard.id(), shard.firstHash(), shard.lastHash()));
+      } else if (isControlGroupGrown()) {
+        draft.promote(shard.id());
+      }
+    }
+  }
+
+  /**
+   * Splits the widest shards until each log node can lead one, and any shard that has grown too
+   * large. Returns whether the cluster is short of shards: moves had then better wait, since each
+   * split places half a shard where it is needed anyway.
+   */
+  boolean startSplits() {
+    int wanted = placement.candidates().size() - draft.shards().size();
+    if (!survey.isCalm()) {
+      return false;
+    }
+    Set<Integer> parents = parents(draft);
+    int missing = wanted - parents.size();
+    List<Shard> widestFirst = new ArrayList<>(draft.shards());
+    widestFirst.sort(Comparator.comparingDouble(Placement::shareOf).reversed());
+    double widest = Placement.shareOf(widestFirst.getFirst());
+    for (Shard shard : widestFirst) {
+      boolean forGrowth = missing > 0 && Placement.shareOf(shard) > 0.75 * widest;
+      if ((forGrowth || placement.bytesOf(shard) > survey.pacing().shardBytesMax())
+          && !parents.contains(shard.id())
+          && MovePlan.isSteady(shard, draft, survey)
+          && placement.copiesAt(shard.preferredLeader()) == 0
+          && split(shard)) {
+        parents.add(shard.id());
+        missing--;
+      }
+    }
+    return wanted > 0 && !parents.isEmpty();
+  }
+
+  private boolean split(Shard parent) {
+    long bytes = placement.bytesOf(parent) / 2;
+    double share = Placement.shareOf(parent) / 2;
+    parent.target().forEach(node -> placement.addLoad(node, -share));
+    List<Integer> replicas = new ArrayList<>();
+    while (replicas.size() < draft.base().copies()) {
+      int node =
+          placement.pickIdle(
+              replicas,
+              each -> placement.fullness(each, bytes) < MovePlan.ROOMY,
+              MovePlan.REPAIRS_PER_NODE_MAX);
+      if (node == 0) {
+        parent.target().forEach(holder -> placement.addLoad(holder, share));
+        return false;
+      }
+      replicas.add(node);
+    }
+    replicas.forEach(node -> placement.addLoad(node, share));
+    placement.countCopy(parent.preferredLeader(), replicas);
+    long middle = parent.firstHash() + (parent.lastHash() - parent.firstHash()) / 2;
+    form(middle + 1, parent.lastHash(), replicas);
+    return true;
+  }
+
+  private void refoundIfStuck(Forming forming) {
+    Shard shard = forming.shard();
+    int founder = shard.preferredLeader();
+    boolean stuck =
+        survey.overdue().contains(shard.id())
+            || (survey.isResponsive(founder)
+                && survey.node(founder).boot() != forming.founderBoot())
+            || shard.replicas().stream()
+                .anyMatch(node -> survey.silenceOf(node) >= survey.pacing().downMillis() / 3);
+    if (stuck && placement.candidates().size() >= draft.base().copies()) {
+      List<Integer> kept =
+          shard.replicas().stream()
+              .filter(node -> placement.isAvailable(node) && draft.member(node).log())
+              .toList();
+      draft.abandon(shard.id());
+      form(shard.firstHash(), shard.lastHash(), fill(kept, Placement.shareOf(shard)));
+    }
+  }
+
+  /** Otherwise the founder's loss could leave jobs flowing in a cluster that can never change. */
+  private boolean isControlGroupGrown() {
+    return survey.settled().contains(ClusterMap.CONTROL_GROUP)
+        && !draft.isRegrouped(ClusterMap.CONTROL_GROUP);
+  }
+
+  private List<Integer> fill(List<Integer> chosen, double share) {
+    List<Integer> replicas = new ArrayList<>(chosen);
+    while (replicas.size() < draft.base().copies()) {
+      int node = placement.pick(replicas, _ -> true);
+      placement.addLoad(node, share);
+      replicas.add(node);
+    }
+    return replicas;
+  }
+
+  private void form(long firstHash, long lastHash, List<Integer> replicas) {
+    draft.form(firstHash, lastHash, List.copyOf(replicas), survey.node(replicas.getFirst()).boot());
+  }
+}

@@ -1,0 +1,174 @@
+package io.tidewater.control;
+
+import io.tidewater.control.ControlMessage.Gather;
+import io.tidewater.control.ControlMessage.Gathered;
+import io.tidewater.control.ControlMessage.Gathering;
+import io.tidewater.platform.Background;
+import io.tidewater.platform.Platform;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Sums the stats of many nodes in a tree, so that no node adds up more than a few lists of types.
+ * When a node is silent, the next one in its branch takes its place.
+ */
+final class StatsTree {
+  static final int FAN_OUT = 6;
+  private static final long BUDGET_MILLIS = 3_000;
+  private static final long LEVEL_MILLIS = 300;
+  private static final long RESEND_MILLIS = 150;
+  private static final long SILENCE_MILLIS = 450;
+
+  /** One node's part in one gathering. */
+  private static final class Sum {
+    final boolean withTypes;
+    final long deadlineMillis;
+    final Consumer<Figures> done;
+    final List<Figures> parts = new ArrayList<>();
+    int branchesOpen;
+
+    Sum(boolean withTypes, long deadlineMillis, Consumer<Figures> done) {
+      this.withTypes = withTypes;
+      this.deadlineMillis = deadlineMillis;
+      this.done = done;
+    }
+  }
+
+  /** Some nodes whose figures the first of them is to gather. */
+  private static final class Branch {
+    final Sum sum;
+    final List<Integer> nodes;
+    final long askedAtMillis;
+    long resendAtMillis;
+    boolean underWay;
+
+    Branch(Sum sum, List<Integer> nodes, long askedAtMillis) {
+      this.sum = sum;
+      this.nodes = nodes;
+      this.askedAtMillis = askedAtMillis;
+    }
+  }
+
+  private final Platform platform;
+  private final Tiers tiers;
+  private final Map<Long, Branch> branches = new LinkedHashMap<>();
+  private final Set<Long> serving = new HashSet<>();
+
+  StatsTree(Platform platform, Tiers tiers) {
+    this.platform = platform;
+    this.tiers = tiers;
+  }
+
+  /** Later hands over this node's figures, summed with those of the others that answer. */
+  void gather(List<Integer> others, boolean withTypes, Consumer<Figures> done) {
+    start(others, withTypes, BUDGET_MILLIS, done);
+  }
+
+  void receive(int from, Gather request) {
+    platform.network().send(from, new Gathering(request.id()));
+    if (serving.add(request.id())) {
+      start(
+          request.others(),
+          request.withTypes(),
+          request.budgetMillis(),
+          figures -> {
+            serving.remove(request.id());
+            platform.network().send(from, new Gathered(request.id(), figures));
+          });
+    }
+  }
+
+  void receive(Gathering sign) {
+    Branch branch = branches.get(sign.id());
+    if (branch != null) {
+      branch.underWay = true;
+    }
+  }
+
+  void receive(Gathered result) {
+    Branch branch = branches.remove(result.id());
+    if (branch != null) {
+      branch.sum.parts.add(result.figures());
+      closeBranch(branch.sum);
+    }
+  }
+
+  void tick() {
+    if (branches.isEmpty()) {
+      return;
+    }
+    long nowMillis = platform.clock().monotonicMillis();
+    for (Map.Entry<Long, Branch> entry : List.copyOf(branches.entrySet())) {
+      Branch branch = entry.getValue();
+      long waitedMillis = nowMillis - branch.askedAtMillis;
+      boolean broken =
+          waitedMillis >= RESEND_MILLIS && platform.network().isBroken(branch.nodes.getFirst());
+      boolean late = nowMillis >= branch.sum.deadlineMillis;
+      if (late || (!branch.underWay && (broken || waitedMillis >= SILENCE_MILLIS))) {
+        branches.remove(entry.getKey());
+        if (!late) {
+          // Silent nodes often come in runs, such as a zone, so the rest fan out afresh.
+          fanOut(branch.sum, branch.nodes.subList(1, branch.nodes.size()));
+        }
+        closeBranch(branch.sum);
+      } else if (nowMillis >= branch.resendAtMillis) {
+        ask(entry.getKey(), branch);
+      }
+    }
+  }
+
+  private void start(
+      List<Integer> others, boolean withTypes, long budgetMillis, Consumer<Figures> done) {
+    Sum sum = new Sum(withTypes, platform.clock().monotonicMillis() + budgetMillis, done);
+    sum.branchesOpen++;
+    fanOut(sum, others);
+    sum.parts.add(Figures.of(tiers.stats(withTypes)));
+    closeBranch(sum);
+  }
+
+  private void fanOut(Sum sum, List<Integer> nodes) {
+    int size = Math.ceilDiv(nodes.size(), FAN_OUT);
+    for (int first = 0; first < nodes.size(); first += size) {
+      long id = platform.random().nextLong();
+      Branch branch =
+          new Branch(
+              sum,
+              nodes.subList(first, Math.min(first + size, nodes.size())),
+              platform.clock().monotonicMillis());
+      branches.put(id, branch);
+      sum.branchesOpen++;
+      ask(id, branch);
+    }
+  }
+
+  private void ask(long id, Branch branch) {
+    long nowMillis = platform.clock().monotonicMillis();
+    // Even a node that is under way is asked again, as its answer may have been lost.
+    branch.resendAtMillis = nowMillis + RESEND_MILLIS;
+    platform
+        .network()
+        .send(
+            branch.nodes.getFirst(),
+            new Gather(
+                id,
+                List.copyOf(branch.nodes.subList(1, branch.nodes.size())),
+                branch.sum.withTypes,
+                branch.sum.deadlineMillis - nowMillis - LEVEL_MILLIS));
+  }
+
+  private void closeBranch(Sum sum) {
+    if (--sum.branchesOpen > 0) {
+      return;
+    }
+    if (sum.withTypes) {
+      platform.background().run(Background.Pool.READ, () -> Figures.sum(sum.parts), sum.done);
+    } else {
+      sum.done.accept(Figures.sum(sum.parts));
+    }
+  }
+}

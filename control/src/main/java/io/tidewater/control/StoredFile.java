@@ -1,0 +1,101 @@
+package io.tidewater.control;
+
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.protocol.wire.Codec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A small file that is replaced whole: a CRC32C of the rest, the format version, and one record.
+ */
+final class StoredFile<T> {
+  /** The newest cluster-wide format that this program reads. */
+  static final int FORMAT_VERSION_MAX = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(StoredFile.class);
+  private static final String FOLDER = "control";
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final String name;
+  private final Codec<T> codec;
+
+  StoredFile(String name, Class<T> type) {
+    this.name = name;
+    this.codec = Codec.of(type);
+  }
+
+  boolean exists(Disk disk) throws IOException {
+    return disk.list(FOLDER).contains(name);
+  }
+
+  /** Null if the file is missing or damaged. */
+  @Nullable T read(Disk disk) throws IOException {
+    if (!exists(disk)) {
+      return null;
+    }
+    ByteBuffer bytes;
+    try (DiskFile file = disk.open(path())) {
+      bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      file.read(0, bytes);
+    }
+    if (bytes.capacity() < HEADER_BYTES || bytes.getInt(0) != checksum(bytes)) {
+      LOG.warn("{} is damaged, and will be fetched again", path());
+      return null;
+    }
+    int format = bytes.getInt(Integer.BYTES);
+    if (format > FORMAT_VERSION_MAX) {
+      throw new IOException(tooNew("the data directory", format));
+    }
+    byte[] body = new byte[bytes.capacity() - HEADER_BYTES];
+    bytes.get(HEADER_BYTES, body);
+    return codec.decode(body);
+  }
+
+  /** Atomic and durable. Writes of one file must not overlap. */
+  void write(Disk disk, int format, T value) throws IOException {
+    byte[] body = codec.encode(value);
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.length);
+    bytes.putInt(0).putInt(format).put(body).putInt(0, checksum(bytes)).flip();
+    String temporary = path() + ".new";
+    disk.delete(temporary);
+    try (DiskFile file = disk.open(temporary)) {
+      file.write(0, bytes);
+      file.sync();
+    }
+    disk.rename(temporary, path());
+    disk.syncFolder(FOLDER);
+  }
+
+  /** A full disk only delays a write. After any other failure the node must stop. */
+  static void tolerateFullDisk(IOException failure) {
+    if (!(failure instanceof DiskFullException)) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  static String tooNew(String what, int format) {
+    return what
+        + " has format version "
+        + format
+        + ", but this program reads only up to "
+        + FORMAT_VERSION_MAX
+        + "; run a newer Tidewater";
+  }
+
+  private String path() {
+    return FOLDER + "/" + name;
+  }
+
+  private static int checksum(ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.slice(Integer.BYTES, bytes.capacity() - Integer.BYTES));
+    return (int) crc.getValue();
+  }
+}

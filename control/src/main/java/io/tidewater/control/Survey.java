@@ -1,0 +1,48 @@
+package io.tidewater.control;
+
+import io.tidewater.protocol.ClusterMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The state of the cluster as the planner is told it.
+ *
+ * @param responsive the nodes whose heartbeats arrive, members or not, in order of ID
+ * @param silentMillis for each other member, how long this leader has not heard from it
+ * @param settled groups whose leader reports just the voters that the map wants
+ * @param overdue groups that are unsettled long after they last changed
+ * @param finishedSplits children that hold all of their range
+ * @param queueRates jobs a second, for the busy queues
+ * @param calmMillis since a member last joined or changed
+ * @param watchedMillis since this leader took over
+ */
+record Survey(
+    Map<Integer, Node> responsive,
+    Map<Integer, Long> silentMillis,
+    Set<Integer> settled,
+    Set<Integer> overdue,
+    Set<Integer> finishedSplits,
+    Map<String, Double> queueRates,
+    long calmMillis,
+    long watchedMillis,
+    Pacing pacing) {
+  /** A node as it describes itself. */
+  record Node(ClusterMap.Member member, long boot, long diskBytes, long diskQuotaBytes) {}
+
+  boolean isCalm() {
+    return calmMillis >= pacing.calmMillis();
+  }
+
+  Node node(int id) {
+    return Objects.requireNonNull(responsive.get(id));
+  }
+
+  boolean isResponsive(int node) {
+    return responsive.containsKey(node);
+  }
+
+  long silenceOf(int node) {
+    return silentMillis.getOrDefault(node, 0L);
+  }
+}

@@ -1,0 +1,30 @@
+package io.tidewater.control;
+
+import io.tidewater.consensus.Group;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The rest of the node, as the control plane sees it. */
+public interface Tiers {
+  /** Comes before any shard that the new map lists is opened. */
+  void topologyChanged(Topology topology);
+
+  Set<Integer> shardsOnDisk();
+
+  Group openShard(int shard);
+
+  Group foundShard(int shard);
+
+  void removeShard(int shard);
+
+  /** The children, among the shards led here, that hold all of their range. */
+  List<Integer> finishedSplits();
+
+  /** Jobs a second that this node's dispatcher starts, by queue. */
+  Map<String, Long> queueRates();
+
+  NodeStats stats(boolean withTypes);
+}

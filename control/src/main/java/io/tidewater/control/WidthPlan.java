@@ -1,0 +1,53 @@
+package io.tidewater.control;
+
+import io.tidewater.protocol.ClusterMap;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Gives each queue as few dispatchers as its load needs, so that each has a large pool of slots.
+ */
+final class WidthPlan {
+  /** What one dispatcher is asked to carry at most. */
+  static final double JOBS_PER_SECOND_MAX = 80_000;
+
+  /** What makes another dispatcher worth while, in a cluster that has nodes to spare. */
+  static final double JOBS_PER_SECOND_MIN = 5_000;
+
+  /** As on the smallest cluster, one dispatcher keeps up with the logs of three like nodes. */
+  private static final int NODES_PER_DISPATCHER = 3;
+
+  private static final double NARROWING_HEADROOM = 1.5;
+  private static final long WATCH_BEFORE_NARROWING_MILLIS = 30_000;
+
+  private WidthPlan() {}
+
+  static void plan(Draft draft, Survey survey) {
+    List<ClusterMap.Member> working =
+        draft.members().stream().filter(ClusterMap.Member::takesWork).toList();
+    // A shard feeds one dispatcher for each queue, so any beyond the shards would idle.
+    long limit =
+        Math.min(
+            working.stream().filter(ClusterMap.Member::dispatch).count(), draft.shards().size());
+    Set<String> queues = new TreeSet<>(survey.queueRates().keySet());
+    queues.addAll(draft.base().queueWidths().keySet());
+    for (String queue : queues) {
+      double rate = survey.queueRates().getOrDefault(queue, 0.0);
+      int least = widthFor(rate, working.size(), limit);
+      int most = widthFor(rate * NARROWING_HEADROOM, working.size(), limit);
+      if (draft.widthOf(queue) < least) {
+        draft.setWidth(queue, least);
+      } else if (draft.widthOf(queue) > most
+          && survey.watchedMillis() >= WATCH_BEFORE_NARROWING_MILLIS) {
+        draft.setWidth(queue, most);
+      }
+    }
+  }
+
+  private static int widthFor(double rate, int nodes, long limit) {
+    long needed = (long) Math.ceil(rate / JOBS_PER_SECOND_MAX);
+    long useful = Math.min((long) (rate / JOBS_PER_SECOND_MIN), nodes / NODES_PER_DISPATCHER);
+    return Math.clamp(Math.max(needed, useful), 1, (int) Math.max(1, limit));
+  }
+}

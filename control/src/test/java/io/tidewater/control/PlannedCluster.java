@@ -1,0 +1,150 @@
+package io.tidewater.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.ClusterMap.Shard;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** The planner in a world where whatever it orders is done by its next step. */
+final class PlannedCluster {
+  static final long QUOTA_BYTES = 1L << 40;
+
+  final Map<Integer, Member> running = new TreeMap<>();
+  final Map<Integer, Long> silentMillis = new TreeMap<>();
+  final Map<Integer, Long> boots = new TreeMap<>();
+  final Map<Integer, Long> diskBytes = new TreeMap<>();
+  final Map<String, Double> queueRates = new TreeMap<>();
+  ClusterMap map;
+  boolean ordersComplete = true;
+  int moves;
+  int copiesAtOneNodeMax;
+
+  private final IntFunction<String> zones;
+
+  PlannedCluster(int nodes, int copies, IntFunction<String> zones) {
+    this.zones = zones;
+    add(1, nodes);
+    map =
+        new ClusterMap(
+            7,
+            1,
+            1,
+            copies,
+            List.of(running.get(1)),
+            List.of(1),
+            List.of(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            nodes,
+            List.of());
+  }
+
+  static PlannedCluster founded(int nodes, int zones) {
+    PlannedCluster cluster = new PlannedCluster(nodes, 3, id -> "zone" + id % zones);
+    cluster.settle();
+    cluster.moves = 0;
+    cluster.copiesAtOneNodeMax = 0;
+    return cluster;
+  }
+
+  void add(int firstId, int lastId) {
+    for (int id = firstId; id <= lastId; id++) {
+      running.put(id, new Member(id, "node" + id, "", zones.apply(id), true, true));
+    }
+  }
+
+  void silence(int node, long millis) {
+    running.remove(node);
+    silentMillis.put(node, millis);
+  }
+
+  void setDuty(int node, ClusterMap.Duty duty) {
+    Draft draft = new Draft(map);
+    draft.put(draft.member(node).with(duty, draft.member(node).down()), "");
+    map = draft.delta().applyTo(map);
+  }
+
+  /** Returns whether the planner changed anything. */
+  boolean step() {
+    map.removed().forEach(running::remove);
+    Map<Integer, Survey.Node> responsive = new TreeMap<>();
+    running.forEach((id, member) ->
+        responsive.put(
+            id,
+            new Survey.Node(
+                member, boots.getOrDefault(id, 1L), diskBytes.getOrDefault(id, 0L), QUOTA_BYTES)));
+    Set<Integer> settled = new TreeSet<>();
+    Set<Integer> finished = new TreeSet<>();
+    if (ordersComplete) {
+      map.groups().forEach(group -> settled.add(group.id()));
+      map.splits().forEach(split -> finished.add(split.child()));
+    }
+    Draft draft = new Draft(map);
+    Pacing pacing = new Pacing(30_000, 900_000, 2_000, 128L << 30, true);
+    Planner.plan(
+        draft,
+        new Survey(
+            responsive,
+            silentMillis,
+            settled,
+            Set.of(),
+            finished,
+            queueRates,
+            60_000,
+            60_000,
+            pacing));
+    moves += (int) draft.regrouped().stream().filter(id -> id != ClusterMap.CONTROL_GROUP).count();
+    if (draft.hasChanges()) {
+      map = draft.delta().applyTo(map);
+    }
+    Map<Integer, Integer> receiving = new HashMap<>();
+    map.shards().stream()
+        .filter(shard -> !shard.leaving().isEmpty())
+        .forEach(shard -> receiving.merge(shard.replicas().getLast(), 1, Integer::sum));
+    receiving.values().forEach(count -> copiesAtOneNodeMax = Math.max(copiesAtOneNodeMax, count));
+    return draft.hasChanges();
+  }
+
+  void settle() {
+    for (int steps = 0; step(); steps++) {
+      assertThat(steps).as("steps before the planner rests").isLessThan(300);
+    }
+  }
+
+  /** The share of all hashes that each member holds, as a multiple of an even share. */
+  List<Double> relativeLoads(Function<Shard, List<Integer>> holders) {
+    Map<Integer, Double> loads = new TreeMap<>();
+    map.members().stream().filter(Member::takesWork).forEach(member -> loads.put(member.id(), 0.0));
+    for (Shard shard : map.shards()) {
+      holders
+          .apply(shard)
+          .forEach(node -> loads.merge(node, Placement.shareOf(shard), Double::sum));
+    }
+    double mean = loads.values().stream().mapToDouble(load -> load).average().orElseThrow();
+    return loads.values().stream().map(load -> load / mean).toList();
+  }
+
+  List<Double> replicaLoads() {
+    return relativeLoads(Shard::replicas);
+  }
+
+  List<Double> leaderLoads() {
+    return relativeLoads(shard -> List.of(shard.preferredLeader()));
+  }
+
+  long zonesOf(Shard group) {
+    return group.replicas().stream().map(zones::apply).distinct().count();
+  }
+}

@@ -1,0 +1,229 @@
+package io.tidewater.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterMap.Duty;
+import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlannerTest {
+  @ParameterizedTest(name = "{0} nodes in {1} zones")
+  @CsvSource({"3,1", "3,3", "5,1", "12,3", "60,1", "60,4", "999,3", "1000,1"})
+  void foundingGivesEachNodeOneShardToLeadAndAnEvenLoad(int nodes, int zones) {
+    PlannedCluster cluster = PlannedCluster.founded(nodes, zones);
+
+    assertThat(cluster.map.coversAllHashes()).isTrue();
+    assertThat(cluster.map.shards())
+        .hasSize(nodes)
+        .allSatisfy(shard -> {
+          assertThat(shard.replicas()).hasSize(3).doesNotHaveDuplicates();
+          assertThat(cluster.zonesOf(shard)).isEqualTo(Math.min(3, zones));
+        });
+    assertEven(cluster.leaderLoads(), 0.01);
+    assertEven(cluster.replicaLoads(), 0.01);
+    assertThat(cluster.map.controlNodes()).hasSize(nodes < 20 ? 3 : 5);
+  }
+
+  @Test
+  void noShardFormsBeforeThereAreNodesForEveryCopy() {
+    PlannedCluster cluster = new PlannedCluster(4, 5, _ -> "");
+    cluster.settle();
+    assertThat(cluster.map.groups()).hasSize(1);
+
+    cluster.add(5, 5);
+    cluster.settle();
+    assertThat(cluster.map.groups()).hasSize(6).allMatch(group -> group.replicas().size() == 5);
+  }
+
+  @Test
+  void aShardWhoseFounderRestartedFormsAgainUnderAFreshId() {
+    PlannedCluster cluster = new PlannedCluster(3, 3, _ -> "");
+    cluster.ordersComplete = false;
+    cluster.settle();
+    cluster.boots.put(3, 2L);
+    cluster.settle();
+
+    assertThat(cluster.map.shards()).isEmpty();
+    assertThat(cluster.map.forming())
+        .extracting(forming -> forming.shard().id())
+        .containsExactly(1, 2, 4);
+    assertThat(cluster.map.forming().getLast().founderBoot()).isEqualTo(2);
+  }
+
+  @ParameterizedTest(name = "{0} zones")
+  @ValueSource(ints = {1, 3})
+  void growingFromThreeToTwelveAndBackKeepsTheLoadEven(int zones) {
+    PlannedCluster cluster = PlannedCluster.founded(3, zones);
+    cluster.add(4, 12);
+    cluster.settle();
+    assertThat(cluster.map.shards()).hasSize(12).allMatch(shard -> cluster.zonesOf(shard) == zones);
+    assertThat(cluster.map.coversAllHashes()).isTrue();
+    assertEven(cluster.replicaLoads(), 0.01);
+    assertEven(cluster.leaderLoads(), 0.01);
+
+    IntStream.rangeClosed(1, 9).forEach(node -> cluster.setDuty(node, Duty.REMOVING));
+    cluster.settle();
+    assertThat(cluster.map.members()).extracting(ClusterMap.Member::id).containsExactly(10, 11, 12);
+    assertThat(cluster.map.controlNodes()).containsExactlyInAnyOrder(10, 11, 12);
+    assertEven(cluster.leaderLoads(), 0.01);
+    assertThat(cluster.copiesAtOneNodeMax).isLessThanOrEqualTo(MovePlan.REPAIRS_PER_NODE_MAX);
+  }
+
+  @Test
+  void growthByOneNodeAtATimeLeavesNoNodeFarAboveItsShare() {
+    PlannedCluster cluster = PlannedCluster.founded(3, 1);
+    for (int node = 4; node <= 50; node++) {
+      cluster.add(node, node);
+      cluster.settle();
+      assertThat(Collections.max(cluster.replicaLoads())).as("%d nodes", node).isLessThan(1.55);
+      assertThat(Collections.max(cluster.leaderLoads())).as("%d nodes", node).isLessThan(2.01);
+    }
+  }
+
+  @Test
+  void aShortSilenceMovesNothing() {
+    PlannedCluster cluster = PlannedCluster.founded(6, 3);
+    cluster.silence(2, 29_000);
+    assertThat(cluster.step()).isFalse();
+  }
+
+  @Test
+  void aDeadNodesReplicasAreReplacedWithinItsZone() {
+    PlannedCluster cluster = PlannedCluster.founded(12, 3);
+    cluster.silence(2, 30_000);
+    cluster.settle();
+
+    assertThat(cluster.map.groups())
+        .allSatisfy(group -> {
+          assertThat(group.replicas()).hasSize(3).doesNotContain(2);
+          assertThat(cluster.zonesOf(group)).isEqualTo(3);
+        });
+    assertThat(cluster.moves).isEqualTo(3);
+  }
+
+  @Test
+  void theOldReplicaStaysListedUntilItsGroupHasLetGoOfIt() {
+    PlannedCluster cluster = PlannedCluster.founded(4, 1);
+    cluster.ordersComplete = false;
+    cluster.setDuty(4, Duty.REMOVING);
+    cluster.settle();
+
+    assertThat(cluster.map.shards())
+        .filteredOn(shard -> shard.replicas().contains(4))
+        .hasSize(3)
+        .anyMatch(shard -> shard.leaving().equals(List.of(4)));
+    assertThat(cluster.map.removed()).isEmpty();
+  }
+
+  @Test
+  void aMoveWhoseDestinationDiesFindsAnother() {
+    PlannedCluster cluster = PlannedCluster.founded(8, 1);
+    cluster.ordersComplete = false;
+    cluster.setDuty(8, Duty.DRAINING);
+    cluster.step();
+    Shard moving =
+        cluster.map.shards().stream()
+            .filter(shard -> !shard.leaving().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    int destination = moving.replicas().getLast();
+    cluster.silence(destination, 30_000);
+    cluster.step();
+
+    assertThat(new Draft(cluster.map).group(moving.id()).leaving())
+        .containsExactlyInAnyOrder(8, destination);
+  }
+
+  @Test
+  void losingAZoneOfALargeClusterStartsNoStampede() {
+    PlannedCluster cluster = PlannedCluster.founded(999, 3);
+    List<Integer> zone =
+        IntStream.rangeClosed(1, 999).filter(node -> node % 3 == 0).boxed().toList();
+    zone.forEach(node -> cluster.silence(node, 14 * 60_000));
+    cluster.settle();
+    assertThat(cluster.moves).isZero();
+    assertThat(cluster.map.controlNodes()).hasSize(5).doesNotContainAnyElementsOf(zone);
+    assertThat(cluster.map.shards()).noneMatch(shard -> zone.contains(shard.preferredLeader()));
+
+    zone.forEach(node -> cluster.silence(node, 15 * 60_000));
+    cluster.settle();
+    assertThat(cluster.map.shards())
+        .allMatch(shard -> Collections.disjoint(shard.replicas(), zone));
+    assertThat(cluster.copiesAtOneNodeMax).isBetween(1, MovePlan.REPAIRS_PER_NODE_MAX);
+  }
+
+  @Test
+  void aLeaderThatHearsFewNodesMarksNoneDown() {
+    PlannedCluster cluster = PlannedCluster.founded(12, 1);
+    IntStream.rangeClosed(4, 12).forEach(node -> cluster.silence(node, 3_600_000));
+    assertThat(cluster.step()).isFalse();
+  }
+
+  @Test
+  void replicasSpreadToZonesThatAppearLater() {
+    PlannedCluster cluster = new PlannedCluster(3, 3, id -> "zone" + (id - 1) / 3);
+    cluster.settle();
+    cluster.add(4, 9);
+    cluster.settle();
+    assertThat(cluster.map.groups()).allMatch(group -> cluster.zonesOf(group) == 3);
+  }
+
+  @Test
+  void aNodeShortOfDiskShedsReplicasAndGetsNone() {
+    PlannedCluster cluster = PlannedCluster.founded(6, 1);
+    cluster.diskBytes.put(6, PlannedCluster.QUOTA_BYTES * 9 / 10);
+    cluster.step();
+    assertThat(cluster.map.shards()).anyMatch(shard -> shard.leaving().equals(List.of(6)));
+    assertThat(cluster.map.groups())
+        .noneMatch(group -> !group.leaving().isEmpty() && group.replicas().getLast() == 6);
+  }
+
+  @Test
+  void aShardThatOutgrowsItsBoundIsSplit() {
+    PlannedCluster cluster = PlannedCluster.founded(3, 1);
+    IntStream.rangeClosed(1, 3).forEach(node -> cluster.diskBytes.put(node, 450L << 30));
+    cluster.settle();
+    assertThat(cluster.map.shards()).hasSize(6);
+    assertThat(cluster.map.coversAllHashes()).isTrue();
+  }
+
+  @Test
+  void drainingOneOfThreeNodesTakesItsLeadershipsAndQueuesButNotItsReplicas() {
+    PlannedCluster cluster = PlannedCluster.founded(3, 1);
+    cluster.setDuty(2, Duty.DRAINING);
+    cluster.settle();
+    assertThat(cluster.map.shards())
+        .allMatch(shard -> shard.replicas().contains(2) && shard.preferredLeader() != 2);
+    assertThat(new Topology(cluster.map).dispatchersOf("default", 0))
+        .containsExactlyInAnyOrder(1, 3);
+
+    cluster.setDuty(2, Duty.ACTIVE);
+    cluster.settle();
+    assertEven(cluster.leaderLoads(), 0.01);
+  }
+
+  @Test
+  void aQueueWidensWithItsLoadAndNarrowsOnlyWellBelowIt() {
+    PlannedCluster cluster = PlannedCluster.founded(3, 1);
+    List<Integer> widths = new ArrayList<>();
+    for (double rate : new double[] {70_000, 90_000, 60_000, 45_000}) {
+      cluster.queueRates.put("busy", rate);
+      cluster.settle();
+      widths.add(new Topology(cluster.map).widthOf("busy"));
+    }
+    assertThat(widths).containsExactly(1, 2, 2, 1);
+  }
+
+  private static void assertEven(List<Double> relativeLoads, double tolerance) {
+    assertThat(relativeLoads).allMatch(load -> Math.abs(load - 1) < tolerance);
+  }
+}

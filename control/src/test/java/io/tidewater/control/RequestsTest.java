@@ -1,0 +1,219 @@
+package io.tidewater.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlReply.PolicyState;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.ControlRequest.ChangePolicy;
+import io.tidewater.protocol.message.ControlRequest.FetchMap;
+import io.tidewater.protocol.message.ControlRequest.GetStats;
+import io.tidewater.protocol.message.ControlRequest.OkToStop;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RequestsTest {
+  private static final TypeName MAIL = new TypeName("default", "mail");
+
+  @Test
+  void changesToOnePolicyThroughDifferentNodesMergeAndClear() {
+    TestCluster cluster = TestCluster.founded(1, 5);
+    cluster.send(4, id -> new ChangePolicy(id, MAIL, set(policy(5_000L, null))));
+    cluster.send(5, id -> new ChangePolicy(id, MAIL, set(policy(null, 2.5))));
+    cluster.world.runFor(200);
+    assertThat(cluster.running())
+        .allMatch(node -> policy(5_000L, 2.5).equals(node.map().policies().get(MAIL)));
+
+    var cleared =
+        (PolicyState)
+            cluster.ask(
+                2,
+                id ->
+                    new ChangePolicy(
+                        id,
+                        MAIL,
+                        new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.LEASE_MS))));
+    assertThat(cleared.own()).isEqualTo(policy(null, 2.5));
+    assertThat(cleared.inForce().leaseMillis()).isEqualTo(30_000);
+
+    cluster.ask(4, id -> new ChangePolicy(id, MAIL, PolicyChange.DELETE));
+    assertThat(cluster.node(4).map().policies()).isEmpty();
+  }
+
+  @Test
+  void anInvalidPolicyIsRefusedByTheNameOfItsField() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    var refusal =
+        (Refusal.Rejected)
+            cluster.ask(2, id -> new ChangePolicy(id, MAIL, set(policy(1L, Double.NaN))));
+    assertThat(refusal.message()).startsWith("rate_per_s");
+    assertThat(cluster.map().policies()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("io.tidewater.control.FoundingTest#seeds")
+  void theLastPolicyWrittenReachesEveryNodeWithinASecondOnAPoorNetwork(long seed) {
+    TestCluster cluster = TestCluster.founded(seed, 6);
+    cluster.world.network().setLoss(0.02);
+    cluster.world.network().setDuplication(0.3);
+    cluster.world.network().setReordering(0.1, 30);
+    for (long lease = 1; lease <= 20; lease++) {
+      Policy policy = policy(lease, null);
+      assertThat(cluster.ask(1 + (int) lease % 6, id -> new ChangePolicy(id, MAIL, set(policy))))
+          .isInstanceOf(PolicyState.class);
+    }
+    cluster.world.runFor(1_000);
+    assertThat(cluster.running())
+        .allMatch(node -> policy(20L, null).equals(node.map().policies().get(MAIL)));
+  }
+
+  @Test
+  void aControlReplicaThatMissedMoreThanTheLogHoldsIsSentTheState() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    List<Message> states = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> !(message instanceof ControlMessage.State) || states.add(message));
+    cluster.machine(3).crash();
+    for (int round = 0; round < 200; round++) {
+      Map<String, String> labels = Map.of("round", round + "x".repeat(20_000));
+      var policy = new Policy(null, null, null, null, null, null, null, null, null, labels);
+      assertThat(cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy))))
+          .isInstanceOf(PolicyState.class);
+    }
+    cluster.machine(3).start();
+    cluster.awaitSteady();
+    assertThat(states).isNotEmpty();
+
+    cluster.machine(1).crash();
+    cluster.machine(1).drive().wipe();
+    cluster.machine(2).powerLoss();
+    cluster.machine(1).start();
+    cluster.machine(2).start();
+    cluster.awaitSteady();
+    var state =
+        (PolicyState) cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy(7L, null))));
+    assertThat(state.own().labels()).isEqualTo(Map.of("round", "199" + "x".repeat(20_000)));
+  }
+
+  @Test
+  void withoutTheControlGroupPoliciesCanBeReadButNotChanged() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    cluster.ask(3, id -> new ChangePolicy(id, MAIL, set(policy(5_000L, null))));
+    cluster.machine(1).crash();
+    cluster.machine(2).crash();
+    assertThat(cluster.ask(3, id -> new ChangePolicy(id, MAIL, PolicyChange.DELETE)))
+        .isInstanceOf(Refusal.Redirect.class);
+    assertThat(
+            ((PolicyState) cluster.ask(3, id -> new ControlRequest.GetPolicy(id, MAIL)))
+                .inForce()
+                .leaseMillis())
+        .isEqualTo(5_000);
+  }
+
+  @Test
+  void aWatcherGetsTheNextChangeAsADelta() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    ClusterMap known = cluster.map();
+    List<Reply> replies = cluster.send(3, id -> new FetchMap(id, known.version(), 30_000));
+    cluster.world.runFor(2_000);
+    assertThat(replies).isEmpty();
+
+    cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy(5_000L, null))));
+    cluster.world.runFor(100);
+    var update = (ControlReply.MapUpdate) replies.getFirst();
+    assertThat(update.whole()).isNull();
+    assertThat(update.applyTo(known)).isEqualTo(cluster.map());
+    assertThat(update.leaders()).isEqualTo(Map.of(1, 1, 2, 2, 3, 3));
+  }
+
+  @Test
+  void statsAreSummedInATreeThatRoutesAroundSilentNodes() {
+    TestCluster cluster = TestCluster.founded(1, 60);
+    List<Integer> lost = List.of(2, 3, 13);
+    lost.forEach(node -> cluster.machine(node).pause());
+    cluster.world.runFor(1_500);
+    int[] answersToTheRoot = {0};
+    cluster
+        .world
+        .network()
+        .tap((_, to, message) -> {
+          answersToTheRoot[0] += to == 60 && message instanceof ControlMessage.Gathered ? 1 : 0;
+          return true;
+        });
+    var stats = (ControlReply.Stats) cluster.ask(60, id -> new GetStats(id, true, true));
+
+    assertThat(stats.silent()).isEqualTo(lost);
+    assertThat(stats.nodes()).hasSize(57);
+    assertThat(stats.unfinished()).isEqualTo(60);
+    assertThat(stats.logTypes())
+        .singleElement()
+        .satisfies(type -> {
+          assertThat(type.unfinished()).isEqualTo(60 - stats.shardsMissing().size());
+          assertThat(type.oldestDueAtMillis()).isEqualTo(1_001);
+        });
+    assertThat(answersToTheRoot[0]).isLessThan(15);
+  }
+
+  @Test
+  void aNodeMayStopOnlyWhileEveryGroupWouldKeepAMajority() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    assertThat(objections(cluster, 2)).isEmpty();
+    assertThat(objections(cluster, 2, 3)).hasSize(4);
+    cluster.machine(3).crash();
+    assertThat(objections(cluster, 2))
+        .contains("shard 1 would keep 1 of its 3 replicas in good health, and needs 2");
+    assertThat(objections(cluster, 3)).isEmpty();
+  }
+
+  @Test
+  void theFormatIsRaisedOnlyAsFarAsEveryNodeReads() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    assertThat(
+            cluster.ask(
+                2, id -> new ControlRequest.RaiseFormat(id, StoredFile.FORMAT_VERSION_MAX + 1)))
+        .hasFieldOrPropertyWithValue("code", "node_too_old");
+    assertThat(
+            cluster.ask(2, id -> new ControlRequest.RaiseFormat(id, StoredFile.FORMAT_VERSION_MAX)))
+        .isInstanceOf(ControlReply.Done.class);
+  }
+
+  @Test
+  void theListOfNodesShowsWhoIsSilent() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    cluster.machine(1).powerLoss();
+    cluster.world.runFor(4_000);
+    var list = (ControlReply.Nodes) cluster.ask(3, ControlRequest.ListNodes::new);
+    assertThat(list.nodes())
+        .extracting(ControlReply.NodeView::responsive)
+        .containsExactly(false, true, true);
+    assertThat(list.nodes().stream().mapToInt(ControlReply.NodeView::leaderships).sum())
+        .isEqualTo(3);
+  }
+
+  private static List<String> objections(TestCluster cluster, Integer... nodes) {
+    return ((ControlReply.StopVerdict) cluster.ask(1, id -> new OkToStop(id, List.of(nodes))))
+        .objections();
+  }
+
+  private static Policy policy(@Nullable Long leaseMillis, @Nullable Double ratePerSecond) {
+    return new Policy(null, leaseMillis, null, null, ratePerSecond, null, null, null, null);
+  }
+
+  private static PolicyChange set(Policy policy) {
+    return new PolicyChange(policy, List.of());
+  }
+}

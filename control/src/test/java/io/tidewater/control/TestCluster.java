@@ -1,0 +1,188 @@
+package io.tidewater.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.world.Connection;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Machines in a simulated world. A machine's number is its address, and by default its node's ID.
+ */
+final class TestCluster {
+  static final Pacing PACING = new Pacing(6_000, 60_000, 500, Long.MAX_VALUE, true);
+
+  final World world;
+  final Set<String> founded = new HashSet<>();
+
+  /** What each machine is next started with. */
+  final Map<Integer, Integer> configuredIds = new HashMap<>();
+
+  private final Map<Integer, Host<TestNode>> machines = new TreeMap<>();
+  private final Map<Integer, Integer> runningIds = new HashMap<>();
+  private final Map<String, ClusterMap> versions = new HashMap<>();
+  private long lastRequestId;
+
+  TestCluster(long seed) {
+    world = new World(seed);
+    world.network().useCodec(TestNode.CODEC);
+  }
+
+  /** Every machine has the first three as its seeds. */
+  static TestCluster founded(long seed, int nodes) {
+    TestCluster cluster = new TestCluster(seed);
+    IntStream.rangeClosed(1, nodes).forEach(machine -> cluster.start(machine, 1, 2, 3));
+    assertThat(cluster.ask(1, id -> new ControlRequest.Init(id, 3, nodes)))
+        .isInstanceOf(ControlReply.Done.class);
+    cluster.awaitSteady();
+    return cluster;
+  }
+
+  static String addressOf(int machine) {
+    return "machine:" + machine;
+  }
+
+  Host<TestNode> start(int machine, int... seeds) {
+    List<String> addresses = Arrays.stream(seeds).mapToObj(TestCluster::addressOf).toList();
+    Host<TestNode> host =
+        world.addHost(
+            machine,
+            platform -> {
+              TestNode node =
+                  new TestNode(
+                      this, platform, configuredIds.getOrDefault(machine, machine), addresses);
+              runningIds.put(machine, node.id());
+              return node;
+            });
+    machines.put(machine, host);
+    host.start();
+    return host;
+  }
+
+  Host<TestNode> machine(int machine) {
+    return Objects.requireNonNull(machines.get(machine));
+  }
+
+  TestNode node(int machine) {
+    return machine(machine).program();
+  }
+
+  List<TestNode> running() {
+    return machines.values().stream()
+        .filter(Host::isUp)
+        .map(Host::program)
+        .filter(node -> node.stoppedBecause == null)
+        .toList();
+  }
+
+  /** The latest map on any running node. */
+  ClusterMap map() {
+    return running().stream()
+        .map(TestNode::map)
+        .max(Comparator.comparingLong(ClusterMap::version))
+        .orElseThrow();
+  }
+
+  Reply ask(int machine, LongFunction<ControlRequest> request) {
+    List<Reply> replies = send(machine, request);
+    world.await("machine " + machine + " replies", () -> !replies.isEmpty(), 10_000);
+    return replies.getFirst();
+  }
+
+  /** The list gets the reply when it comes. */
+  List<Reply> send(int machine, LongFunction<ControlRequest> request) {
+    List<Reply> replies = new ArrayList<>();
+    machine(machine)
+        .connect(
+            new Connection.Listener() {
+              @Override
+              public void receive(Message message) {
+                replies.add((Reply) message);
+              }
+
+              @Override
+              public void closed() {}
+            })
+        .send(request.apply(++lastRequestId));
+    return replies;
+  }
+
+  /** Looks every 50 ms, which is far cheaper than after every event. */
+  void await(String what, BooleanSupplier condition, long millisMax) {
+    for (long waited = 0; !condition.getAsBoolean(); waited += 50) {
+      assertThat(waited)
+          .as("ms until %s; the map is %s", what, waited < millisMax ? "" : map())
+          .isLessThan(millisMax);
+      world.runFor(50);
+    }
+  }
+
+  /** Until every running node is ready and has the latest map, in which nothing is under way. */
+  void awaitSteady() {
+    await(
+        "the cluster is steady",
+        () -> {
+          ClusterMap map = map();
+          return map.forming().isEmpty()
+              && map.groups().stream().allMatch(group -> group.leaving().isEmpty())
+              && running().stream().anyMatch(TestNode::leadsControl)
+              && running().stream()
+                  .allMatch(node -> node.ready() && node.map().version() == map.version());
+        },
+        60_000);
+  }
+
+  /** No two nodes may ever hold different maps of one version. */
+  void sawMap(ClusterMap map) {
+    ClusterMap first = versions.putIfAbsent(map.clusterId() + "/" + map.version(), map);
+    assertThat(first == null || first.equals(map)).as("%s equals %s", map, first).isTrue();
+  }
+
+  int idOn(int machine) {
+    return Objects.requireNonNull(runningIds.get(machine));
+  }
+
+  /** As real connections do, it dials by address and checks who answers. */
+  Network networkFor(Platform machine, AddressBook book) {
+    return new Network() {
+      @Override
+      public void send(int node, Message message) {
+        int target = machineOf(node);
+        if (target != 0) {
+          machine.network().send(target, message);
+        }
+      }
+
+      @Override
+      public boolean isBroken(int node) {
+        return machineOf(node) == 0 || machine.network().isBroken(machineOf(node));
+      }
+
+      private int machineOf(int node) {
+        String address = book.addressOf(node);
+        int target = address == null ? 0 : Integer.parseInt(address.substring("machine:".length()));
+        return node < 0 || runningIds.getOrDefault(target, 0) == node ? target : 0;
+      }
+    };
+  }
+}

@@ -1,0 +1,262 @@
+package io.tidewater.server.node;
+
+import io.tidewater.consensus.Consensus;
+import io.tidewater.consensus.ConsensusMessage;
+import io.tidewater.consensus.Group;
+import io.tidewater.control.AddressBook;
+import io.tidewater.control.Control;
+import io.tidewater.control.ControlMessage;
+import io.tidewater.control.Tiers;
+import io.tidewater.dispatch.Dispatcher;
+import io.tidewater.log.LogMessage;
+import io.tidewater.log.LogTier;
+import io.tidewater.platform.Component;
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.DispatchMessage;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.protocol.wire.Codec;
+import io.tidewater.relay.RelayTier;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of one node: its state machines, and which message goes to which. Deterministic. */
+public final class Node implements Component {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final List<Class<? extends Message>> FAMILIES =
+      List.of(
+          Refusal.class,
+          ShardRequest.class,
+          ShardReply.class,
+          WorkerRequest.class,
+          WorkerReply.class,
+          ControlRequest.class,
+          ControlReply.class,
+          ControlMessage.class,
+          RelayMessage.class,
+          DispatchMessage.class,
+          ConsensusMessage.class,
+          LogMessage.class);
+  private static final Codec<Message> CODEC = Codec.ofFamilies(Message.class, FAMILIES);
+
+  private final int self;
+  private final NodeSettings settings;
+  private final Consensus consensus;
+  private final LogTier log;
+  private final RelayTier relays;
+  private final Dispatcher dispatcher;
+  private final Control control;
+  private boolean stopping;
+
+  /** Recovers from the disk, and so blocks. */
+  public Node(Platform platform, NodeSettings settings, AddressBook book) throws IOException {
+    this.self = platform.self();
+    this.settings = settings;
+    consensus = new Consensus(platform, LogTier.walBytesFor(settings.diskQuotaBytes()));
+    relays = new RelayTier(platform);
+    log =
+        new LogTier(
+            platform,
+            consensus,
+            settings.diskQuotaBytes(),
+            settings.logMemoryBytes(),
+            relays::attach);
+    dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
+    var member =
+        new ClusterMap.Member(
+            self,
+            settings.address(),
+            settings.http(),
+            settings.zone(),
+            settings.log(),
+            settings.dispatch());
+    control = new Control(platform, consensus, book, member, settings.pacing(), new LocalTiers());
+    // Opens the replicas that the cached map lists, before any message for them arrives.
+    control.flush();
+  }
+
+  /**
+   * Reads or creates the node's identity. It comes before any other use of the data directory, and
+   * touches nothing if that is another node's or has a newer format.
+   */
+  public static AddressBook identify(Disk disk, NodeSettings settings, RandomGenerator random)
+      throws IOException {
+    return AddressBook.open(disk, settings.id(), settings.address(), settings.seeds(), random);
+  }
+
+  /** Every family of messages that a node sends or takes. */
+  public static List<Class<? extends Message>> families() {
+    return FAMILIES;
+  }
+
+  public static Codec<Message> codec() {
+    return CODEC;
+  }
+
+  public void receive(int from, Message message) {
+    switch (message) {
+      case ConsensusMessage each -> consensus.receive(from, each);
+      case RelayMessage.ToDispatcher each -> dispatcher.receive(from, each);
+      case RelayMessage.ToRelay each -> relays.receive(from, each);
+      case DispatchMessage each -> dispatcher.receive(from, each);
+      case LogMessage each -> log.receive(from, each);
+      case ControlMessage each -> control.receive(from, each);
+      default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
+    }
+  }
+
+  public void receive(Link client, Message message) {
+    switch (message) {
+      case ShardRequest request -> log.receive(client, request);
+      case WorkerRequest request when settings.dispatch() -> dispatcher.receive(client, request);
+      case WorkerRequest request -> turnAway(client, request);
+      case ControlRequest request -> control.receive(client, request);
+      default -> {
+        LOG.debug("A client sent a {}, which is no request", nameOf(message));
+        client.close();
+      }
+    }
+  }
+
+  public void closed(Link client) {
+    dispatcher.closed(client);
+    control.closed(client);
+  }
+
+  @Override
+  public void tick() {
+    consensus.tick();
+    log.tick();
+    control.tick();
+    relays.tick();
+    dispatcher.tick();
+  }
+
+  @Override
+  public void flush() {
+    log.flush();
+    control.flush();
+    consensus.flush();
+    log.flush();
+    relays.flush();
+    dispatcher.flush();
+  }
+
+  /** Caught up and serving. */
+  public boolean ready() {
+    return !stopping && control.ready();
+  }
+
+  /** Has {@link ClusterMap#NONE} until the node has joined a cluster. */
+  public Topology topology() {
+    return control.topology();
+  }
+
+  public NodeStats stats(boolean withTypes) {
+    return new NodeStats(
+        self,
+        ready(),
+        dispatcher.usedBytes(),
+        settings.dispatchMemoryBytes(),
+        log.diskBytes(),
+        settings.diskQuotaBytes(),
+        Stream.concat(control.replicaStats().stream(), log.replicas().stream()).toList(),
+        withTypes ? log.typeStats() : List.of(),
+        withTypes ? dispatcher.typeStats() : List.of());
+  }
+
+  /** Starts to hand over this node's leaderships. Keep driving it until {@link #mayStop}. */
+  public void beginStop() {
+    stopping = true;
+    consensus.handOver();
+  }
+
+  public boolean mayStop() {
+    return stopping && !consensus.leadsAny();
+  }
+
+  /** The worker's map is out of date, as this node has no dispatch role. */
+  private void turnAway(Link worker, WorkerRequest request) {
+    long version = topology().map().version();
+    switch (request) {
+      case WorkerRequest.Subscribe subscribe ->
+          worker.send(new Refusal.Redirect(subscribe.subscription(), 0, version));
+      case WorkerRequest.Poll poll ->
+          worker.send(new Refusal.Redirect(poll.requestId(), 0, version));
+      case WorkerRequest.Report report ->
+          worker.send(
+              new WorkerReply.Settled(
+                  report.requestId(),
+                  Collections.nCopies(report.outcomes().size(), Outcome.Status.ELSEWHERE)));
+      case WorkerRequest.EndPoll _ -> {}
+    }
+  }
+
+  private static String nameOf(Message message) {
+    return message.getClass().getSimpleName();
+  }
+
+  private final class LocalTiers implements Tiers {
+    @Override
+    public void topologyChanged(Topology topology) {
+      log.topologyChanged(topology);
+      relays.topologyChanged(topology);
+      dispatcher.topologyChanged(topology);
+    }
+
+    @Override
+    public Set<Integer> shardsOnDisk() {
+      return log.shardsOnDisk();
+    }
+
+    @Override
+    public Group openShard(int shard) {
+      return log.open(shard);
+    }
+
+    @Override
+    public Group foundShard(int shard) {
+      return log.found(shard);
+    }
+
+    @Override
+    public void removeShard(int shard) {
+      log.remove(shard);
+    }
+
+    @Override
+    public List<Integer> finishedSplits() {
+      return List.copyOf(log.finishedSplits());
+    }
+
+    @Override
+    public Map<String, Long> queueRates() {
+      return dispatcher.jobsPerSecond();
+    }
+
+    @Override
+    public NodeStats stats(boolean withTypes) {
+      return Node.this.stats(withTypes);
+    }
+  }
+}
