@@ -18,7 +18,9 @@ a job that it holds, by number.
 - **Whether a row still counts** is decided by the bitmap in memory, so rows can be deleted late and in batches.
 
 A wrong guess: that with no backlog the index would be empty and cost nothing. Any real workload has a few delayed or dead jobs, so
-every enqueue would go to another thread and back. `ColdHashes` keeps the hashes in memory while there are under 65,536 in a shard.
+every enqueue would go to another thread and back. The first fix kept the exact hashes in memory while a shard had under
+65,536. It gave up in just the case that matters: at 10 million keys a RocksDB miss measured 5 to 8 us, plus two thread hand-offs. A Bloom
+filter of about a byte a job, kept only on the leader, works at every depth, so it replaced that.
 
 ## Resends are a different question
 

@@ -37,11 +37,6 @@ final class CheckpointAdoption {
     store.damaged.addAll(written.damaged);
     written.lanes.values().forEach(cold::putLane);
     cold.recount();
-    if (plan.reloadHashes()) {
-      store.coldHashes.reload(written.liveHashes);
-    } else {
-      written.finishedHashes.forEachOrderedLong(store.coldHashes::remove);
-    }
     for (CheckpointPlan.Touched touched : plan.touched()) {
       SpillFile file = touched.file();
       file.unswept.andNot(touched.finished());
@@ -81,7 +76,6 @@ final class CheckpointAdoption {
     cold.add(file);
     for (CheckpointPlan.Spill spilled : plan.spill()) {
       long sequence = spilled.ref().sequence();
-      store.coldHashes.add(spilled.ref().hash());
       HotJob job = store.hot.remove(sequence);
       if (job == null) {
         file.finish(sequence);

@@ -11,15 +11,13 @@ import org.roaringbitmap.RoaringBitmap;
  * @param statuses cold jobs with new statuses
  * @param touched files with finished jobs or new statuses, and those to rewrite
  * @param rewrite neighbouring files to be replaced by one
- * @param reloadHashes every file is touched, so that the hashes of all cold jobs are read
  */
 record CheckpointPlan(
     Rows.Shard shard,
     List<Spill> spill,
     List<JobRef> statuses,
     List<Touched> touched,
-    List<SpillFile> rewrite,
-    boolean reloadHashes) {
+    List<SpillFile> rewrite) {
   /** Only the final fields of {@code job} may be read in the background. */
   record Spill(HotJob job, JobRef ref, long statusIndex) {}
 

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -25,8 +24,6 @@ final class CheckpointWriter {
   final Map<Long, Rows.File> sweptRows = new HashMap<>();
   final List<SpillFile> dropped = new ArrayList<>();
   final List<Long> damaged = new ArrayList<>();
-  final LongArrayList finishedHashes = new LongArrayList();
-  final LongArrayList liveHashes = new LongArrayList();
   @Nullable SpillFile spilled;
   @Nullable SpillFile rewritten;
   Rows.Shard shardRow;
@@ -105,7 +102,7 @@ final class CheckpointWriter {
     RoaringBitmap withStatus = Bitmaps.fromBytes(row.withStatus());
     boolean drop = live.isEmpty() || plan.rewrite().contains(file);
     List<Rows.Stored> slots =
-        drop || plan.reloadHashes()
+        drop
             ? index.slotsBetween(file.first, file.last)
             : index.locate(file.sequencesOf(touched.finished()));
     long liveBytes = row.liveBytes();
@@ -115,13 +112,9 @@ final class CheckpointWriter {
       if (touched.finished().contains(bit)) {
         uncount(slot, withStatus.contains(bit) ? index.readStatus(slot.sequence()) : null);
         changes.add(index.deleteId(slot));
-        finishedHashes.addLong(slot.hash());
         liveBytes -= slot.length();
       } else if (live.contains(bit)) {
-        liveHashes.addLong(slot.hash());
-        if (drop) {
-          survivors.add(stored);
-        }
+        survivors.add(stored);
       }
     }
     sweptRows.put(file.id, row.withLiveBytes(liveBytes));

@@ -111,14 +111,10 @@ public final class Checkpointer {
       nextRoutineMillis =
           now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
     }
-    if (wanted || !rewrite.isEmpty() || !store.cold.dirty.isEmpty() || wantsHashes()) {
+    if (wanted || !rewrite.isEmpty() || !store.cold.dirty.isEmpty()) {
       store.writingBytes = spillBytes + rewriteBytes;
       start(spill, rewrite);
     }
-  }
-
-  private boolean wantsHashes() {
-    return store.coldHashes.wantsReload(store.cold.total().jobs());
   }
 
   private List<CheckpointPlan.Spill> chooseSpill() {
@@ -161,8 +157,7 @@ public final class Checkpointer {
             store.range(),
             store.holders(),
             store.marks().all());
-    boolean reloadHashes = wantsHashes();
-    store.cold.dirty.addAll(reloadHashes ? store.cold.filesByFirst.values() : rewrite);
+    store.cold.dirty.addAll(rewrite);
     List<CheckpointPlan.Touched> touched =
         store.cold.dirty.stream()
             .map(file -> new CheckpointPlan.Touched(file, file.toRow(), file.unswept.clone()))
@@ -170,7 +165,7 @@ public final class Checkpointer {
     store.cold.dirty.clear();
     CheckpointPlan plan =
         new CheckpointPlan(
-            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite, reloadHashes);
+            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite);
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     platform

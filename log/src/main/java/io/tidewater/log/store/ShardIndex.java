@@ -139,11 +139,21 @@ final class ShardIndex {
     return value == null ? null : STORED_ROW.decode(value);
   }
 
+  /** False if no cold job has any of these hashes. This one read never blocks. */
+  boolean mayHaveAny(long[] hashes) {
+    for (long hash : hashes) {
+      if (index.mayHaveId(idPrefix(hash))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The cold jobs that have these IDs, compared whole. */
   Map<String, List<Rows.Stored>> findIds(List<String> ids, long[] hashes) throws IOException {
     List<byte[]> prefixes = new ArrayList<>(hashes.length);
     for (long hash : hashes) {
-      prefixes.add(ByteBuffer.allocate(Index.ID_PREFIX_BYTES).putInt(shard).putLong(hash).array());
+      prefixes.add(idPrefix(hash));
     }
     List<Index.Row> rows = index.findIds(prefixes);
     if (rows.isEmpty()) {
@@ -288,6 +298,10 @@ final class ShardIndex {
           visitor.accept(codec.decode(row.value()));
           return true;
         });
+  }
+
+  private byte[] idPrefix(long hash) {
+    return ByteBuffer.allocate(Index.ID_PREFIX_BYTES).putInt(shard).putLong(hash).array();
   }
 
   private byte[] idKey(Rows.Slot slot) {

@@ -27,7 +27,6 @@ public final class ShardStore {
   final ColdJobs cold = new ColdJobs();
   final LooseRecords loose = new LooseRecords();
   final TreeSet<Long> damaged = new TreeSet<>();
-  final ColdHashes coldHashes;
   final ReadGate gate;
   final RecordReader reader;
 
@@ -49,7 +48,6 @@ public final class ShardStore {
     this.storage = storage;
     this.shard = shard;
     index = new ShardIndex(storage.platform().index(), shard);
-    coldHashes = new ColdHashes(storage.fileBytesMax() / 1_024);
     gate = new ReadGate(storage.platform().background());
     reader = new RecordReader(storage, shard, loose);
   }
@@ -68,7 +66,6 @@ public final class ShardStore {
     index.forEachLane(cold::putLane);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
     cold.recount();
-    coldHashes.giveUp();
   }
 
   public void listen(@Nullable StoreListener newListener) {
@@ -233,7 +230,7 @@ public final class ShardStore {
         cold.fileBytes(),
         writingBytes,
         cold.fileBytes() - spilled.bytes(),
-        hot.size() + spilled.jobs());
+        hot.size() + spilled.unfinished() + spilled.dead() + spilled.remembered());
   }
 
   public SenderMarks marks() {

@@ -92,7 +92,7 @@ public final class StoreReads {
    */
   public void findIds(
       List<String> ids, long[] hashes, Consumer<Function<String, List<JobRef>>> done) {
-    if (!store.coldHashes.mayContainAny(hashes)) {
+    if (store.cold.filesByFirst.isEmpty() || !store.index.mayHaveAny(hashes)) {
       done.accept(id -> withId(id, Map.of()));
     } else {
       store.gate.run(

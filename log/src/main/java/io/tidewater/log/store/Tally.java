@@ -31,10 +31,6 @@ public record Tally(long plain, long timed, long leased, long dead, long remembe
     return plain + timed + leased;
   }
 
-  long jobs() {
-    return unfinished() + dead + remembered;
-  }
-
   boolean isEmpty() {
     return bytes == 0;
   }
