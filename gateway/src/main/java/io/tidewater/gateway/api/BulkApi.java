@@ -3,7 +3,7 @@ package io.tidewater.gateway.api;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tidewater.gateway.cluster.Sweeps;
+import io.tidewater.client.BulkOperation;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JsonInput;
@@ -12,6 +12,7 @@ import io.tidewater.protocol.message.ShardRequest.Operation;
 import io.tidewater.protocol.message.ShardRequest.Selection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,27 +48,43 @@ enum BulkApi {
   CompletableFuture<Response> run(Call call) {
     Order order = call.request().json(this::read);
     if (order.selection() == null) {
-      return completedFuture(reply(order, new Sweeps.Progress(0, "")));
+      return completedFuture(reply(order, 0, null));
     }
     long startNanos = System.nanoTime();
-    return new Sweeps(
-            call.cluster(), operation, order.selection(), order.dryRun(), order.ratePerSecond())
-        .run(
-            order.cursor(),
-            () ->
-                call.request().isAbandoned()
-                    || (System.nanoTime() - startNanos) / 1_000_000 >= order.runMillis())
-        .thenApply(progress -> reply(order, progress));
+    BulkOperation bulk =
+        call.cluster()
+            .admin()
+            .bulk(operation, order.selection())
+            .dryRun(order.dryRun())
+            .rate(order.ratePerSecond())
+            .from(order.cursor());
+    CompletableFuture<Long> counted = bulk.start();
+    var _ =
+        counted
+            .copy()
+            .completeOnTimeout(0L, order.runMillis(), TimeUnit.MILLISECONDS)
+            .thenRun(bulk::stop);
+    call.request().whenAbandoned(bulk::stop);
+    return counted.thenCompose(count -> {
+      Response reply = reply(order, count, bulk.cursor());
+      // Resting before the reply keeps the rate across a caller's consecutive requests.
+      long restNanos =
+          (long) (count * 1e9 / order.ratePerSecond()) - (System.nanoTime() - startNanos);
+      return bulk.cursor() == null || order.dryRun()
+          ? completedFuture(reply)
+          : new CompletableFuture<Response>()
+              .completeOnTimeout(reply, restNanos, TimeUnit.NANOSECONDS);
+    });
   }
 
-  private Response reply(Order order, Sweeps.Progress progress) {
+  private Response reply(Order order, long count, @Nullable String cursor) {
     return Response.json(out -> {
-      out.writeNumberProperty(countField, progress.count());
+      out.writeNumberProperty(countField, count);
       if (order.dryRun()) {
         out.writeBooleanProperty("dry_run", true);
       }
-      if (!progress.cursor().isEmpty()) {
-        out.writeStringProperty("cursor", progress.cursor());
+      if (cursor != null) {
+        out.writeStringProperty("cursor", cursor);
       }
     });
   }

@@ -3,7 +3,6 @@ package io.tidewater.gateway.sqs;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tidewater.gateway.cluster.Sweeps;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.PolicyChange;
@@ -118,8 +117,10 @@ final class Queues {
   /** Goes on to its end even if the caller hangs up, as an SDK does after a while. */
   static CompletableFuture<Response> purge(SqsCall call) {
     Selection wholeQueue = new Selection(call.queue(), "", 0, Long.MAX_VALUE, List.of());
-    return new Sweeps(call.cluster(), Operation.PURGE, wholeQueue, false, Double.POSITIVE_INFINITY)
-        .run("", () -> false)
+    return call.cluster()
+        .admin()
+        .bulk(Operation.PURGE, wholeQueue)
+        .start()
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 
