@@ -16,8 +16,11 @@ final class Leaders {
   private static final long PAUSE_MILLIS = 25;
   private static final int PAUSES_MAX = 4;
 
-  /** An election takes less, so after this many rounds of asking there is no hurry. */
-  private static final int QUICK_ROUNDS = 40;
+  /** An election takes less, so after this long a search there is no hurry. */
+  private static final long URGENT_MILLIS = 2_000;
+
+  /** For a shard that no request waits for, but that generated IDs should come back to. */
+  private static final long IDLE_ROUND_MILLIS = 250;
 
   private static final int SLOW_ROUND_FACTOR = 5;
 
@@ -25,7 +28,8 @@ final class Leaders {
     private final Scheduler.Alarm nextRound = cluster.scheduler.alarm(Leaders.this::announce);
     private int leader;
     private int setbacks;
-    private int rounds;
+    private long searchingSinceMillis = Scheduler.NEVER;
+    private long askedAtMillis = Long.MIN_VALUE;
     private long pausedUntilMillis = Long.MIN_VALUE;
 
     Route(int leader) {
@@ -49,26 +53,30 @@ final class Leaders {
   /** The leader if it is ready for a request. If not, a search goes on at the given pace. */
   @Nullable Peer find(ClusterMap.Shard shard, long roundMillis) {
     Route route = routeOf(shard);
-    if (route.pausedUntilMillis > cluster.scheduler.now()) {
+    long now = cluster.scheduler.now();
+    if (route.pausedUntilMillis > now) {
       route.nextRound.ringBy(route.pausedUntilMillis);
       return null;
     }
     Peer leader = cluster.peer(route.leader);
     if (leader != null && leader.isUsable()) {
+      route.searchingSinceMillis = Scheduler.NEVER;
       return leader;
     }
-    if (!route.nextRound.isSet()) {
-      boolean slow = ++route.rounds > QUICK_ROUNDS;
-      route.nextRound.ringWithin(slow ? SLOW_ROUND_FACTOR * roundMillis : roundMillis);
+    route.searchingSinceMillis = Math.min(route.searchingSinceMillis, now);
+    long gap =
+        roundMillis * (now - route.searchingSinceMillis > URGENT_MILLIS ? SLOW_ROUND_FACTOR : 1);
+    if (now >= route.askedAtMillis + gap) {
+      route.askedAtMillis = now;
       askReplicas(shard);
     }
+    route.nextRound.ringBy(route.askedAtMillis + gap);
     return null;
   }
 
-  /** The leader if nothing speaks against sending it a job. This starts no search. */
+  /** The leader if nothing speaks against sending it a job. */
   @Nullable Peer healthyLeader(ClusterMap.Shard shard) {
-    Peer leader = cluster.peer(routeOf(shard).leader);
-    return leader != null && leader.isUsable() ? leader : null;
+    return find(shard, IDLE_ROUND_MILLIS);
   }
 
   /** Whether the last request was turned away, so that one should try the way before the rest. */
@@ -77,9 +85,7 @@ final class Leaders {
   }
 
   void served(int shard) {
-    Route route = Objects.requireNonNull(routes.get(shard));
-    route.setbacks = 0;
-    route.rounds = 0;
+    Objects.requireNonNull(routes.get(shard)).setbacks = 0;
   }
 
   /** The node turned a request away, and named this leader or none (0). */

@@ -152,6 +152,28 @@ final class EnqueuesTest {
   }
 
   @Test
+  void generatedIdsComeBackToAShardThatHasANewLeader() {
+    cluster.publish(3, Map.of());
+    cluster.dead.add(2);
+    Set<Integer> shards = new HashSet<>();
+    for (int round = 0; round < 100; round++) {
+      if (round == 50) {
+        // Any job that went to the dead leader runs out of time, and no longer prompts a search.
+        cluster.run(11_000);
+        shards.clear();
+        cluster.leaders.put(2, 3);
+      }
+      enqueue("", 10);
+      cluster.run(20);
+      for (Arrival<Enqueue> batch : cluster.take(Enqueue.class)) {
+        shards.add(batch.message().shard());
+        answer(batch, EnqueueResult.SAVED);
+      }
+    }
+    assertThat(shards).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
   void atTheDeadlineASentJobIsUnknownAndAnUnsentOneIsNotDone() {
     warmUp();
     enqueue("sent", 10);
