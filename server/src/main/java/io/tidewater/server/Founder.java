@@ -1,0 +1,137 @@
+package io.tidewater.server;
+
+import io.netty.handler.ssl.SslContext;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.server.node.Node;
+import io.tidewater.transport.Connection;
+import io.tidewater.transport.Handshake;
+import io.tidewater.transport.Receiver;
+import io.tidewater.transport.Settings;
+import io.tidewater.transport.Transport;
+import io.tidewater.transport.TransportException;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Founds a cluster and waits for its nodes. It speaks to one node at a time, since the client needs
+ * a cluster to exist.
+ */
+public final class Founder implements AutoCloseable {
+  private static final long PAUSE_MILLIS = 50;
+
+  private final Transport transport = new Transport(1);
+  private final Settings settings;
+  private final String token;
+
+  public Founder(@Nullable SslContext tls, String token) {
+    this.settings = Settings.of(Node.codec()).withTls(tls);
+    this.token = token;
+  }
+
+  /**
+   * Returns false, having changed nothing, if the node or one of its seeds has a cluster already.
+   * Nodes that are still starting get until the deadline.
+   */
+  public boolean found(String address, int copies, int expectedNodes, Instant deadline)
+      throws IOException, InterruptedException {
+    while (true) {
+      String problem;
+      try {
+        Message reply = ask(address, new ControlRequest.Init(1, copies, expectedNodes));
+        if (reply instanceof ControlReply.Done) {
+          return true;
+        }
+        if (!(reply instanceof Refusal.Rejected rejected)) {
+          problem = "it did not answer in time";
+        } else if (rejected.code().equals("already_initialized")) {
+          return false;
+        } else if (rejected.code().equals("seed_unreachable")) {
+          problem = rejected.message();
+        } else {
+          throw new IOException(rejected.message());
+        }
+      } catch (TransportException e) {
+        problem = passing(address, e);
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new IOException("cannot found a cluster at " + address + ": " + problem);
+      }
+      Thread.sleep(PAUSE_MILLIS);
+    }
+  }
+
+  /** What keeps the node from serving, or null if it serves. */
+  public @Nullable String whyNotReady(String address) throws IOException, InterruptedException {
+    try {
+      if (!(ask(address, new ControlRequest.GetStats(1, false, false))
+              instanceof ControlReply.Stats stats)
+          || stats.nodes().isEmpty()) {
+        return "it has not joined the cluster";
+      }
+      NodeStats node = stats.nodes().getFirst();
+      return node.ready()
+          ? null
+          : node.replicas().stream()
+              .filter(replica -> !replica.trouble().isEmpty())
+              .map(replica -> "shard " + replica.shard() + ": " + replica.trouble())
+              .findFirst()
+              .orElse("it waits for other nodes");
+    } catch (TransportException e) {
+      return passing(address, e);
+    }
+  }
+
+  /** Describes a failure that may pass, and throws one that will not. */
+  private static String passing(String address, TransportException failure) throws IOException {
+    if (failure.isMisconfiguration()) {
+      throw new IOException(address + ": " + failure.getMessage(), failure);
+    }
+    return String.valueOf(failure.getMessage());
+  }
+
+  private Message ask(String address, Request request)
+      throws TransportException, InterruptedException {
+    CompletableFuture<Message> answer = new CompletableFuture<>();
+    Receiver receiver =
+        new Receiver() {
+          @Override
+          public void received(Connection connection, List<Message> messages, int bytes) {
+            answer.complete(messages.getFirst());
+          }
+
+          @Override
+          public void closed(Connection connection, TransportException cause) {
+            answer.completeExceptionally(cause);
+          }
+        };
+    Connection connection =
+        transport.connect(address, Handshake.Hello.ofClient(0, 0, token), settings, receiver);
+    try {
+      connection.send(request);
+      return answer.get(15, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw (TransportException) Objects.requireNonNull(e.getCause());
+    } catch (TimeoutException e) {
+      throw new TransportException(TransportException.Kind.SILENT, "it did not answer in time");
+    } finally {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}

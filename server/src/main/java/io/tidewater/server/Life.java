@@ -1,0 +1,254 @@
+package io.tidewater.server;
+
+import io.tidewater.client.Tidewater;
+import io.tidewater.control.AddressBook;
+import io.tidewater.gateway.Gateway;
+import io.tidewater.gateway.GatewaySettings;
+import io.tidewater.gateway.http.HttpLimits;
+import io.tidewater.platform.Background;
+import io.tidewater.platform.Component;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.server.net.*;
+import io.tidewater.server.net.Clients;
+import io.tidewater.server.net.Doorman;
+import io.tidewater.server.net.Endpoint;
+import io.tidewater.server.net.NetLimits;
+import io.tidewater.server.net.Peers;
+import io.tidewater.server.node.Node;
+import io.tidewater.server.node.NodeSettings;
+import io.tidewater.server.runtime.*;
+import io.tidewater.server.runtime.NodeLoop;
+import io.tidewater.server.runtime.Pools;
+import io.tidewater.server.runtime.SystemClock;
+import io.tidewater.server.security.*;
+import io.tidewater.server.security.Security;
+import io.tidewater.server.security.Tls;
+import io.tidewater.server.storage.*;
+import io.tidewater.server.storage.DataDirectory;
+import io.tidewater.server.storage.RocksIndex;
+import io.tidewater.transport.Addresses;
+import io.tidewater.transport.Settings;
+import io.tidewater.transport.Transport;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of a node: from opening its index and ports until its state machines stop. */
+final class Life implements Component, Endpoint, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Life.class);
+  private static final long HANDOVER_MILLIS_MAX = 3_000;
+  private static final long CHORE_TICKS = 2_000 / TICK_MILLIS;
+
+  private final NodeLoop loop = new NodeLoop();
+  private final Clock clock = new SystemClock();
+  private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
+  private final DataDirectory disk;
+  private final Security security;
+  private final Peers peers;
+  private final Clients clients;
+  private final RocksIndex index;
+  private final Pools pools;
+  private final Node node;
+  private volatile boolean ready;
+  private long stopByMillis = Long.MAX_VALUE;
+  private long ticks;
+  private boolean choresRunning;
+
+  /** Binds the ports and recovers from the disk. */
+  Life(ServerConfig config, DataDirectory disk, Security security) throws IOException {
+    this.disk = disk;
+    this.security = security;
+    int cores = Runtime.getRuntime().availableProcessors();
+    MemoryPlan memory = config.memory().withinHeap(Runtime.getRuntime().maxMemory());
+    NodeSettings settings = settingsOf(config, memory, disk);
+    var limits =
+        new NetLimits(
+            config.connectionsMax(), memory.socketBytes(), memory.unansweredEnqueueBytes());
+    RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    AddressBook book = Node.identify(disk, settings, random);
+    Settings wire = Settings.of(Node.codec()).withFrameMillisMax(20_000);
+    Tls tls = security.tls();
+    try {
+      // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
+      Transport transport =
+          open(new Transport(Integer.getInteger("tw.io", Math.clamp(cores / 3, 1, 4))));
+      Settings dialling = wire.withTls(tls == null ? null : tls.dialling());
+      peers =
+          new Peers(loop, this, transport, dialling, book, clock, security.clusterSecret(), limits);
+      clients = new Clients(loop, this, limits);
+      var doorman = new Doorman(book, security, peers, clients, limits);
+      Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
+      open(transport.listen(Addresses.parse(config.listen()), listening, doorman));
+      open(new Gateway(gatewayOf(config, memory, cores)));
+      open(disk::closeFiles);
+      index = open(disk.openIndex(memory.indexBytes(), settings.diskQuotaBytes()));
+      pools = open(new Pools(loop, cores));
+      node =
+          new Node(
+              new Platform(book.self(), clock, random, peers, pools, disk, index), settings, book);
+      doorman.startServing();
+      LOG.info("Node {} listens on {} and {}", book.self(), config.advertise(), config.httpUrl());
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private static NodeSettings settingsOf(ServerConfig config, MemoryPlan memory, DataDirectory disk)
+      throws IOException {
+    return new NodeSettings(
+        config.id(),
+        config.advertise(),
+        config.httpUrl(),
+        config.zone(),
+        config.log(),
+        config.dispatch(),
+        config.seeds(),
+        config.diskQuotaBytes() > 0 ? config.diskQuotaBytes() : disk.totalBytes() / 5 * 4,
+        memory.logBytes(),
+        memory.dispatchBytes());
+  }
+
+  private GatewaySettings gatewayOf(ServerConfig config, MemoryPlan memory, int cores) {
+    Tls tls = security.tls();
+    return new GatewaySettings(
+        Addresses.parse(config.httpListen()),
+        Math.clamp(cores / 2, 1, 8),
+        HttpLimits.forHeap(memory.heapBytes()),
+        tls == null ? null : tls.httpPort(),
+        security::tokens,
+        () -> Tidewater.builder(config.advertise()).tls(tls == null ? null : tls.dialling()),
+        () -> ready,
+        this::ownStats);
+  }
+
+  private CompletableFuture<ControlReply.Stats> ownStats() {
+    OwnRequest request = new OwnRequest();
+    loop.execute(() -> node.receive(request, new ControlRequest.GetStats(1, false, true)));
+    return request.reply.thenApply(ControlReply.Stats.class::cast);
+  }
+
+  /** A request from within the process, which needs no token. */
+  private static final class OwnRequest implements Link {
+    final CompletableFuture<Message> reply = new CompletableFuture<>();
+
+    @Override
+    public void send(Message message) {
+      reply.complete(message);
+    }
+
+    @Override
+    public void send(Message message, Runnable gone) {
+      send(message);
+      gone.run();
+    }
+
+    @Override
+    public void close() {
+      reply.cancel(false);
+    }
+  }
+
+  private <T extends AutoCloseable> T open(T resource) {
+    opened.push(resource);
+    return resource;
+  }
+
+  /** Runs the state machines on the calling thread until they have stopped, or one throws. */
+  void run() {
+    loop.run(this);
+  }
+
+  /** Hands leaderships and queues to other nodes, and then ends {@link #run}. Thread-safe. */
+  void stop() {
+    loop.execute(() -> {
+      if (stopByMillis == Long.MAX_VALUE) {
+        stopByMillis = clock.monotonicMillis() + HANDOVER_MILLIS_MAX;
+        node.beginStop();
+      }
+    });
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  @Override
+  public void receive(int from, Message message) {
+    node.receive(from, message);
+  }
+
+  @Override
+  public void receive(Link client, Message message) {
+    node.receive(client, message);
+  }
+
+  @Override
+  public void closed(Link client) {
+    node.closed(client);
+  }
+
+  @Override
+  public void flush() {
+    node.flush();
+  }
+
+  @Override
+  public void tick() {
+    peers.tick();
+    clients.tick();
+    node.tick();
+    ready = node.ready();
+    if (stopByMillis != Long.MAX_VALUE
+        && (node.mayStop() || clock.monotonicMillis() > stopByMillis)) {
+      loop.stop();
+    }
+    if (ticks++ % CHORE_TICKS == 0 && !choresRunning) {
+      choresRunning = true;
+      boolean othersHaveCopies = node.topology().map().copies() > 1;
+      pools.run(Background.Pool.MAINTENANCE, () -> doChores(othersHaveCopies), this::choresDone);
+    }
+  }
+
+  private boolean doChores(boolean othersHaveCopies) throws IOException {
+    if (othersHaveCopies) {
+      disk.deleteDiscarded();
+    }
+    try {
+      index.tidy();
+    } catch (DiskFullException e) {
+      LOG.debug("The index is tidied once the disk has room", e);
+    }
+    return security.reloadTokens();
+  }
+
+  private void choresDone(boolean tokensChanged) {
+    choresRunning = false;
+    if (tokensChanged) {
+      clients.tokensChanged(security.tokens());
+    }
+  }
+
+  @Override
+  public void close() {
+    ready = false;
+    while (!opened.isEmpty()) {
+      try {
+        opened.pop().close();
+      } catch (Exception e) {
+        LOG.warn("Could not close cleanly", e);
+      }
+    }
+  }
+}

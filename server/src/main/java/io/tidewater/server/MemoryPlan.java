@@ -1,0 +1,94 @@
+package io.tidewater.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/**
+ * How a node divides the memory of its process. Page cache comes on top.
+ *
+ * @param dispatchBytes the part of the heap that bounds the dispatch tier
+ */
+public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
+  private static final long MIB = 1 << 20;
+  private static final long TOTAL_BYTES_MIN = 384 * MIB;
+  private static final long DISPATCH_BYTES_MIN = 4 * MIB;
+
+  /** Classes, compiled code, thread stacks and the collector's own tables. */
+  private static final long JVM_BYTES = 128 * MIB;
+
+  /**
+   * Zero leaves a size to its default.
+   *
+   * @param nodesOnMachine how many nodes share the default, which is half the machine's memory
+   */
+  public static MemoryPlan of(long totalBytes, long dispatchBytes, int nodesOnMachine) {
+    long needed = (3 * dispatchBytes + JVM_BYTES) * 4 / 3 + MIB;
+    long total = totalBytes > 0 ? totalBytes : Math.max(defaultBytes(nodesOnMachine), needed);
+    if (total < Math.max(needed, TOTAL_BYTES_MIN)) {
+      throw new IllegalArgumentException(
+          "--memory must be at least %d MiB%s, got %d MiB"
+              .formatted(
+                  Math.ceilDiv(Math.max(needed, TOTAL_BYTES_MIN), MIB),
+                  needed > TOTAL_BYTES_MIN ? " for that --dispatch-memory" : "",
+                  total / MIB));
+    }
+    if (dispatchBytes > 0 && dispatchBytes < DISPATCH_BYTES_MIN) {
+      throw new IllegalArgumentException(
+          "--dispatch-memory must be at least 4 MiB, got " + dispatchBytes + " bytes");
+    }
+    long heap = total * 3 / 4 - JVM_BYTES;
+    return new MemoryPlan(
+        total, heap, dispatchBytes > 0 ? dispatchBytes : Math.min(heap / 8, 256 * MIB));
+  }
+
+  private static long defaultBytes(int nodesOnMachine) {
+    long machine =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(machine / 2 / nodesOnMachine, 480 * MIB, 4096 * MIB);
+  }
+
+  /** This plan for a JVM whose heap somebody else has sized. */
+  MemoryPlan withinHeap(long heapBytesMax) {
+    return new MemoryPlan(totalBytes, Math.min(heapBytes, heapBytesMax), dispatchBytes);
+  }
+
+  long indexBytes() {
+    return totalBytes / 16;
+  }
+
+  /** Socket buffers, which are outside the heap. */
+  long socketBytes() {
+    return totalBytes * 3 / 16;
+  }
+
+  long logBytes() {
+    return heapBytes / 4;
+  }
+
+  /** More would only lengthen the wait in a queue that the disk sets the pace of. */
+  long unansweredEnqueueBytes() {
+    return Math.min(heapBytes / 16, 64 * MIB);
+  }
+
+  /** The options for a JVM that is to run a node within this plan, on so many cores. */
+  public List<String> jvmFlags(int cores) {
+    return List.of(
+        "-Xmx" + heapBytes / MIB + "m",
+        "-Xms" + Math.min(heapBytes, 512 * MIB) / MIB + "m",
+        "-XX:MaxDirectMemorySize=" + socketBytes() / MIB + "m",
+        "-XX:ActiveProcessorCount=" + cores,
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=10",
+        // Payloads of 1 MiB must not each take a region of their own.
+        "-XX:G1HeapRegionSize=4m",
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:+ExitOnOutOfMemoryError",
+        // The statistics file is mapped from a disk, and a pause can wait for its write-back.
+        "-XX:+PerfDisableSharedMem",
+        "-Dio.netty.leakDetection.level=disabled",
+        "--enable-native-access=ALL-UNNAMED",
+        "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow");
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidewater.server;
+
+import io.tidewater.transport.Addresses;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one node is told at its start. Addresses are {@code host:port}.
+ *
+ * @param id 0 draws one at the first start
+ * @param advertise where others reach {@code listen}; its host also names the HTTP port
+ * @param seeds members of the cluster, or of the one about to be founded
+ * @param diskQuotaBytes 0 takes four fifths of the file system
+ * @param connectionsMax for each of the two ports; 0 derives it from the memory
+ * @param tlsFolder holds what {@code tidewater certs} writes
+ * @param insecure allows listening beyond loopback without TLS and tokens
+ */
+public record ServerConfig(
+    Path data,
+    int id,
+    String listen,
+    String advertise,
+    String httpListen,
+    String zone,
+    boolean log,
+    boolean dispatch,
+    List<String> seeds,
+    long diskQuotaBytes,
+    MemoryPlan memory,
+    int connectionsMax,
+    @Nullable Path tlsFolder,
+    @Nullable Path tokensFile,
+    boolean insecure) {
+  private static final long QUOTA_BYTES_MIN = 128 << 20;
+
+  public ServerConfig {
+    seeds.forEach(Addresses::parse);
+    if (id < 0) {
+      throw new IllegalArgumentException("--id must be positive, got " + id);
+    }
+    if (diskQuotaBytes != 0 && diskQuotaBytes < QUOTA_BYTES_MIN) {
+      throw new IllegalArgumentException(
+          "--disk-quota must be at least 128 MiB, got " + diskQuotaBytes + " bytes");
+    }
+    for (String address : List.of(listen, httpListen)) {
+      if (!resolve(address).isLoopbackAddress()
+          && !insecure
+          && (tlsFolder == null || tokensFile == null)) {
+        throw new IllegalArgumentException(
+            ("refusing to listen on %s, which is beyond loopback, without both --tls and --tokens."
+                    + " `tidewater certs` and `tidewater token` make them; --insecure does without")
+                .formatted(address));
+      }
+    }
+    if (Set.of("0.0.0.0", "::").contains(Addresses.parse(advertise).getHostString())) {
+      throw new IllegalArgumentException(
+          "others cannot reach " + advertise + "; give this node's address with --advertise");
+    }
+    if (connectionsMax <= 0) {
+      connectionsMax = (int) Math.min(memory.totalBytes() / (128 << 10), 100_000);
+    }
+  }
+
+  private static InetAddress resolve(String address) {
+    String host = Addresses.parse(address).getHostString();
+    try {
+      return InetAddress.getByName(host);
+    } catch (java.net.UnknownHostException e) {
+      throw new IllegalArgumentException("cannot listen on " + address + ": unknown host", e);
+    }
+  }
+
+  /** The base URL at which others reach the HTTP port. */
+  public String httpUrl() {
+    return (tlsFolder == null ? "http://" : "https://")
+        + advertise.substring(0, advertise.lastIndexOf(':') + 1)
+        + Addresses.parse(httpListen).getPort();
+  }
+}

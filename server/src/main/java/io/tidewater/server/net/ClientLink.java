@@ -1,0 +1,220 @@
+package io.tidewater.server.net;
+
+import io.tidewater.platform.Component;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.access.Tokens;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.server.security.Guard;
+import io.tidewater.transport.Connection;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client as the state-machine thread sees it, with an account of what it is still owed. */
+final class ClientLink implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientLink.class);
+  private static final long UNSENT_BYTES_MAX = 2 << 20;
+  private static final int UNANSWERED_MAX = 50_000;
+  private static final int LARGE_REPLIES_MAX = 4;
+  private static final int WAITING_REQUESTS_MAX = 1_000;
+
+  /** How long a client may read nothing, and how long a closed one's requests stay charged. */
+  private static final long PATIENCE_TICKS = 10_000 / Component.TICK_MILLIS;
+
+  private static final long NOT_OPEN = -1;
+  private static final long LARGE_REPLY = -2;
+
+  private final Clients clients;
+  private final Connection connection;
+  private final ReadGate gate;
+  private final @Nullable Guard guard;
+
+  /** By request: its charge against the enqueue budget, or {@link #LARGE_REPLY}. */
+  private final Long2LongHashMap unanswered = new Long2LongHashMap(NOT_OPEN);
+
+  private final ArrayDeque<Request> waiting = new ArrayDeque<>(0);
+  private int largeReplies;
+  private boolean backedUp;
+  private boolean ended;
+  private long unsentBytesSeen;
+  private int stalledTicks;
+
+  ClientLink(Clients clients, Connection connection, ReadGate gate, Guard.@Nullable Pass pass) {
+    this.clients = clients;
+    this.connection = connection;
+    this.gate = gate;
+    this.guard =
+        pass == null ? null : new Guard(pass, this, clients.endpoint()::receive, clients.loop());
+  }
+
+  /** About the heap that an enqueue takes until it is answered; zero for any other message. */
+  static long chargeOf(Message message) {
+    if (!(message instanceof ShardRequest.Enqueue enqueue)) {
+      return 0;
+    }
+    long bytes = 256;
+    for (NewJob job : enqueue.jobs()) {
+      bytes += 256 + job.id().length() + job.queue().length() + job.type().length();
+      bytes += job.payload().length;
+      for (Map.Entry<String, String> header : job.headers().entrySet()) {
+        bytes += 128 + header.getKey().length() + header.getValue().length();
+      }
+    }
+    return bytes;
+  }
+
+  /** Unlike the rest, this runs on the I/O thread, so that the count of clients does not lag. */
+  void opened() {
+    clients.add(this);
+  }
+
+  void receive(Message message) {
+    if (!(message instanceof Request request)) {
+      deliver(message);
+    } else if (hasLargeReply(request)) {
+      waiting.add(request);
+      startWaiting();
+    } else {
+      start(request, chargeOf(request));
+    }
+    if (!backedUp && isBackedUp()) {
+      backedUp = true;
+      gate.setBackedUp(true);
+      clients.watch(this);
+    }
+  }
+
+  /** A few bytes of these can ask for megabytes, so only a few run at a time. */
+  private static boolean hasLargeReply(Request request) {
+    return switch (request) {
+      case ShardRequest.Lookup _, ShardRequest.Cancel _, ShardRequest.Sweep _ -> true;
+      case ControlRequest.GetStats stats -> stats.withTypes();
+      default -> false;
+    };
+  }
+
+  private void startWaiting() {
+    while (!waiting.isEmpty() && largeReplies < LARGE_REPLIES_MAX && clients.tryStartLargeReply()) {
+      largeReplies++;
+      start(waiting.remove(), LARGE_REPLY);
+    }
+    if (!waiting.isEmpty() || largeReplies > 0) {
+      clients.watch(this);
+    }
+  }
+
+  private void start(Request request, long charge) {
+    if (unanswered.containsKey(request.requestId())) {
+      release(charge);
+      LOG.warn(
+          "Closing {}, which reused the number of an open request", connection.remoteAddress());
+      close();
+    } else {
+      unanswered.put(request.requestId(), charge);
+      deliver(request);
+    }
+  }
+
+  private void deliver(Message message) {
+    if (guard == null) {
+      clients.endpoint().receive(this, message);
+    } else {
+      guard.receive(message);
+    }
+  }
+
+  @Override
+  public void send(Message message) {
+    long charge = answer(message);
+    if (charge == LARGE_REPLY) {
+      connection.send(message, this::largeReplyGone);
+    } else {
+      connection.send(message);
+      release(charge);
+    }
+  }
+
+  @Override
+  public void send(Message message, Runnable gone) {
+    connection.send(message, gone);
+    release(answer(message));
+  }
+
+  private long answer(Message message) {
+    return message instanceof Reply reply ? unanswered.remove(reply.requestId()) : NOT_OPEN;
+  }
+
+  private void largeReplyGone() {
+    release(LARGE_REPLY);
+    startWaiting();
+  }
+
+  private void release(long charge) {
+    if (charge == LARGE_REPLY) {
+      largeReplies--;
+      clients.endLargeReply();
+    } else if (charge > 0) {
+      clients.enqueues().release(charge);
+    }
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  void closed() {
+    ended = true;
+    stalledTicks = 0;
+    waiting.clear();
+    clients.remove(this);
+    clients.watch(this);
+    clients.endpoint().closed(guard == null ? this : guard);
+  }
+
+  void closeUnlessAmong(Tokens tokens) {
+    if (guard != null && !guard.isAmong(tokens)) {
+      close();
+    }
+  }
+
+  private boolean isBackedUp() {
+    return connection.unsentBytes() > UNSENT_BYTES_MAX
+        || unanswered.size() > UNANSWERED_MAX
+        || waiting.size() > WAITING_REQUESTS_MAX;
+  }
+
+  /** Returns whether this link needs further ticks. */
+  boolean tick() {
+    if (ended) {
+      // Its requests still fill memory, so reconnecting must not be a way around the budget.
+      if (++stalledTicks > PATIENCE_TICKS) {
+        List.copyOf(unanswered.values()).forEach(this::release);
+        unanswered.clear();
+      }
+      return !unanswered.isEmpty();
+    }
+    startWaiting();
+    long unsentBytes = connection.unsentBytes();
+    stalledTicks = unsentBytes == 0 || unsentBytes < unsentBytesSeen ? 0 : stalledTicks + 1;
+    unsentBytesSeen = unsentBytes;
+    if (stalledTicks == PATIENCE_TICKS) {
+      LOG.warn("Closing {}, which does not read its replies", connection.remoteAddress());
+      close();
+    }
+    if (backedUp && !isBackedUp()) {
+      backedUp = false;
+      gate.setBackedUp(false);
+    }
+    return backedUp || largeReplies > 0 || !waiting.isEmpty();
+  }
+}

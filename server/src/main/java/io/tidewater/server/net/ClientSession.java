@@ -1,0 +1,55 @@
+package io.tidewater.server.net;
+
+import io.tidewater.protocol.message.Message;
+import io.tidewater.server.runtime.NodeLoop;
+import io.tidewater.transport.Connection;
+import io.tidewater.transport.Receiver;
+import io.tidewater.transport.TransportException;
+import java.util.List;
+
+/** Carries what happens on a client's connection from its I/O thread to the state machines. */
+final class ClientSession implements Receiver {
+  private final NodeLoop loop;
+  private final ReadGate gate;
+  private final ClientLink link;
+
+  ClientSession(NodeLoop loop, ReadGate gate, ClientLink link) {
+    this.loop = loop;
+    this.gate = gate;
+    this.link = link;
+  }
+
+  @Override
+  public void opened(Connection connection) {
+    link.opened();
+  }
+
+  @Override
+  public void received(Connection connection, List<Message> messages, int bytes) {
+    long enqueueBytes = 0;
+    for (Message message : messages) {
+      enqueueBytes += ClientLink.chargeOf(message);
+    }
+    gate.arrived(bytes, enqueueBytes);
+    loop.execute(() -> {
+      messages.forEach(link::receive);
+      gate.handled(bytes);
+    });
+  }
+
+  @Override
+  public void incomplete(Connection connection, int frameBytes) {
+    gate.incomplete(frameBytes);
+  }
+
+  @Override
+  public void released(List<Runnable> callbacks) {
+    loop.execute(() -> callbacks.forEach(Runnable::run));
+  }
+
+  @Override
+  public void closed(Connection connection, TransportException cause) {
+    gate.close();
+    loop.execute(link::closed);
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidewater.server.net;
+
+import io.tidewater.control.AddressBook;
+import io.tidewater.server.security.Security;
+import io.tidewater.transport.Acceptor;
+import io.tidewater.transport.Connection;
+import io.tidewater.transport.Handshake;
+import io.tidewater.transport.Receiver;
+import io.tidewater.transport.TransportException;
+
+/** Admits connections to the native port, as a peer's or a client's. It runs on I/O threads. */
+public final class Doorman implements Acceptor {
+  private static final int PEER_CONNECTIONS_MAX = 4_096;
+
+  private final AddressBook book;
+  private final Security security;
+  private final Peers peers;
+  private final Clients clients;
+  private final int connectionsMax;
+  private volatile boolean serving;
+
+  public Doorman(
+      AddressBook book, Security security, Peers peers, Clients clients, NetLimits limits) {
+    this.book = book;
+    this.security = security;
+    this.peers = peers;
+    this.clients = clients;
+    this.connectionsMax = limits.connectionsMax();
+  }
+
+  /** The port is bound before recovery, to fail early, but nobody should wait on it meanwhile. */
+  public void startServing() {
+    serving = true;
+  }
+
+  @Override
+  public Handshake.Welcome identity() {
+    return new Handshake.Welcome(book.clusterId(), book.self());
+  }
+
+  /** Beyond the limit on clients there is room for peers, so that a crowd cannot lock them out. */
+  @Override
+  public int connectionsMax() {
+    return connectionsMax + PEER_CONNECTIONS_MAX;
+  }
+
+  @Override
+  public Receiver accept(Connection connection, Handshake.Hello hello) throws TransportException {
+    if (!serving) {
+      throw new TransportException(TransportException.Kind.BUSY, "the node is starting");
+    }
+    if (hello.fromNode() != 0) {
+      security.admitPeer(connection.tlsSession(), hello.token());
+      return peers.accept(hello.fromNode());
+    }
+    if (clients.count() >= connectionsMax) {
+      throw new TransportException(
+          TransportException.Kind.BUSY,
+          "the node has its limit of " + connectionsMax + " client connections");
+    }
+    return clients.accept(connection, security.admitClient(hello.token()));
+  }
+}

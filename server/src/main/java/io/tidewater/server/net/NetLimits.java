@@ -1,0 +1,23 @@
+package io.tidewater.server.net;
+
+/**
+ * What the network may make a node hold.
+ *
+ * @param socketBytes all buffers of partial frames and unsent messages
+ * @param unansweredEnqueueBytes beyond this, connections that carry enqueues are not read
+ */
+public record NetLimits(int connectionsMax, long socketBytes, long unansweredEnqueueBytes) {
+  /** A buffer may be twice the size of the frame that grows in it. */
+  long partialFrameBytes() {
+    return socketBytes / 8;
+  }
+
+  long unsentToPeersBytes() {
+    return socketBytes / 4;
+  }
+
+  /** Each may be a few megabytes. */
+  int largeReplies() {
+    return Math.clamp(socketBytes >> 23, 8, 256);
+  }
+}

@@ -1,0 +1,216 @@
+package io.tidewater.server.net;
+
+import io.tidewater.control.AddressBook;
+import io.tidewater.platform.Network;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.server.runtime.NodeLoop;
+import io.tidewater.transport.Connection;
+import io.tidewater.transport.Handshake;
+import io.tidewater.transport.Receiver;
+import io.tidewater.transport.Settings;
+import io.tidewater.transport.Transport;
+import io.tidewater.transport.TransportException;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link Network} on real connections: one for each node and class of traffic, dialled when
+ * first needed. All but {@link #accept} is for the state-machine thread.
+ */
+public final class Peers implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  private static final long UNHANDLED_BYTES_MAX = 8 << 20;
+
+  /** A connection with less than this unsent is keeping up, whatever the others do. */
+  private static final long KEEPING_UP_BYTES = 256 << 10;
+
+  private static final int TICKS_PER_SWEEP = 10;
+
+  private final NodeLoop loop;
+  private final Endpoint endpoint;
+  private final Transport transport;
+  private final Settings settings;
+  private final AddressBook book;
+  private final Clock clock;
+  private final String secret;
+  private final long unsentBytesMax;
+  private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
+  private long nowMillis;
+  private long unsentBytes;
+  private long ticks;
+
+  /** {@code secret} is what proves this node to its peers where access is by token. */
+  public Peers(
+      NodeLoop loop,
+      Endpoint endpoint,
+      Transport transport,
+      Settings settings,
+      AddressBook book,
+      Clock clock,
+      String secret,
+      NetLimits limits) {
+    this.loop = loop;
+    this.endpoint = endpoint;
+    this.transport = transport;
+    this.settings = settings;
+    this.book = book;
+    this.clock = clock;
+    this.secret = secret;
+    this.unsentBytesMax = limits.unsentToPeersBytes();
+  }
+
+  @Override
+  public void send(int node, Message message) {
+    if (node == book.self()) {
+      loop.post(() -> endpoint.receive(node, message));
+    } else {
+      peers
+          .computeIfAbsent(node, (int id) -> new Peer(id))
+          .channel(message.traffic())
+          .send(message, nowMillis);
+    }
+  }
+
+  /** Asking keeps the dialling going, since nobody may send to a node that seems broken. */
+  @Override
+  public boolean isBroken(int node) {
+    Peer peer = peers.get(node);
+    if (peer == null || peer.trouble == null) {
+      return false;
+    }
+    peer.channel(peer.broken).dial(nowMillis);
+    return true;
+  }
+
+  public void tick() {
+    nowMillis = clock.monotonicMillis();
+    if (++ticks % TICKS_PER_SWEEP == 0) {
+      unsentBytes = 0;
+      for (Iterator<Peer> each = peers.values().iterator(); each.hasNext(); ) {
+        Collection<PeerChannel> channels = each.next().channels.values();
+        channels.removeIf(channel -> channel.closeIfIdle(nowMillis));
+        unsentBytes += channels.stream().mapToLong(PeerChannel::unsentBytes).sum();
+        if (channels.isEmpty()) {
+          each.remove();
+        }
+      }
+    }
+  }
+
+  /** Called on the I/O thread of a connection that a peer has dialled. */
+  Receiver accept(int from) {
+    loop.execute(() -> heardFrom(from));
+    return new Receiver() {
+      private long unhandledBytes;
+
+      @Override
+      public void received(Connection connection, List<Message> messages, int bytes) {
+        account(connection, bytes);
+        loop.execute(() -> {
+          for (Message message : messages) {
+            endpoint.receive(from, message);
+          }
+          account(connection, -bytes);
+        });
+      }
+
+      private synchronized void account(Connection connection, int bytes) {
+        unhandledBytes += bytes;
+        connection.setReading(unhandledBytes <= UNHANDLED_BYTES_MAX);
+      }
+
+      @Override
+      public void closed(Connection connection, TransportException cause) {
+        LOG.debug("Node {} no longer sends on one connection: {}", from, cause.getMessage());
+      }
+    };
+  }
+
+  private void heardFrom(int node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.channels.values().forEach(PeerChannel::allowRedial);
+    }
+  }
+
+  /** Null while the node's address is unknown. A negative number is a seed, whatever its ID. */
+  @Nullable Connection connect(int node, Message.Traffic traffic, Receiver receiver) {
+    String address = book.addressOf(node);
+    if (address == null) {
+      return null;
+    }
+    var hello =
+        new Handshake.Hello(
+            Handshake.PROTOCOL_VERSION,
+            // A seed of another cluster is let through, for the node to stop with a clear error.
+            node < 0 ? 0 : book.clusterId(),
+            book.self(),
+            Math.max(node, 0),
+            traffic,
+            secret);
+    return transport.connect(address, hello, settings, receiver);
+  }
+
+  boolean hasRoomBehind(long queuedBytes) {
+    return queuedBytes < KEEPING_UP_BYTES
+        || (queuedBytes < unsentBytesMax / 2 && unsentBytes < unsentBytesMax);
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  void onLoop(Runnable event) {
+    loop.execute(event);
+  }
+
+  /** Another node, and why it cannot be reached if it cannot. */
+  final class Peer {
+    final int id;
+    private final Map<Message.Traffic, PeerChannel> channels = new EnumMap<>(Message.Traffic.class);
+    private TransportException.@Nullable Kind trouble;
+    private Message.Traffic broken = Message.Traffic.URGENT;
+
+    private Peer(int id) {
+      this.id = id;
+    }
+
+    private PeerChannel channel(Message.Traffic traffic) {
+      PeerChannel channel = channels.get(traffic);
+      if (channel == null) {
+        channel = new PeerChannel(Peers.this, this, traffic);
+        channels.put(traffic, channel);
+      }
+      return channel;
+    }
+
+    void connected() {
+      if (trouble != null) {
+        LOG.info("Reached {}", this);
+        trouble = null;
+        channels.values().forEach(PeerChannel::allowRedial);
+      }
+    }
+
+    void broke(Message.Traffic traffic, TransportException cause) {
+      if (trouble == null || (cause.isMisconfiguration() && cause.kind() != trouble)) {
+        LOG.warn("Cannot reach {}: {}", this, cause.getMessage());
+      }
+      trouble = cause.kind();
+      broken = traffic;
+    }
+
+    @Override
+    public String toString() {
+      return (id > 0 ? "node " + id : "the seed") + " at " + book.addressOf(id);
+    }
+  }
+}

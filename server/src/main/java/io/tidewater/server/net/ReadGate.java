@@ -1,0 +1,106 @@
+package io.tidewater.server.net;
+
+import java.util.function.Consumer;
+
+/**
+ * Decides whether a client's socket is read. An overloaded node thus slows its senders down instead
+ * of buffering or refusing. Thread-safe.
+ */
+final class ReadGate {
+  /** The most that one read takes, and so how far each connection can overrun a budget. */
+  static final int READ_BYTES_MAX = 64 << 10;
+
+  private static final int UNHANDLED_BYTES_MAX = 4 << 20;
+
+  private final Consumer<Boolean> reading;
+  private final ByteBudget enqueues;
+  private final ByteBudget partialFrames;
+  private final Runnable retry = this::decide;
+  private boolean carriesEnqueues;
+  private boolean backedUp;
+  private boolean closed;
+  private long unhandledBytes;
+  private int frameBytes;
+  private int reservedBytes;
+
+  ReadGate(Consumer<Boolean> reading, ByteBudget enqueues, ByteBudget partialFrames) {
+    this.reading = reading;
+    this.enqueues = enqueues;
+    this.partialFrames = partialFrames;
+  }
+
+  /** Whole frames have arrived, and are on their way to the state-machine thread. */
+  void arrived(int bytes, long enqueueBytes) {
+    if (enqueueBytes > 0) {
+      enqueues.take(enqueueBytes);
+    }
+    synchronized (this) {
+      carriesEnqueues |= enqueueBytes > 0;
+      unhandledBytes += bytes;
+    }
+    endFrame();
+  }
+
+  /** A read has ended inside a frame of this size. */
+  synchronized void incomplete(int bytes) {
+    if (bytes > READ_BYTES_MAX && frameBytes == 0) {
+      frameBytes = bytes;
+      decide();
+    }
+  }
+
+  synchronized void handled(int bytes) {
+    boolean wasFull = unhandledBytes > UNHANDLED_BYTES_MAX;
+    unhandledBytes -= bytes;
+    if (wasFull) {
+      decide();
+    }
+  }
+
+  /** Whether the client has left too many replies unread, or has too many requests open. */
+  synchronized void setBackedUp(boolean backedUp) {
+    this.backedUp = backedUp;
+    decide();
+  }
+
+  void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    endFrame();
+  }
+
+  private void endFrame() {
+    int freed;
+    synchronized (this) {
+      freed = reservedBytes;
+      frameBytes = 0;
+      reservedBytes = 0;
+      decide();
+    }
+    if (freed > 0) {
+      partialFrames.release(freed);
+    }
+  }
+
+  private synchronized void decide() {
+    if (!closed) {
+      reading.accept(mayRead());
+    }
+  }
+
+  /** A frame with a reservation is always finished, so held-back enqueues never hold one. */
+  private boolean mayRead() {
+    if (reservedBytes > 0) {
+      return true;
+    }
+    if (backedUp
+        || unhandledBytes > UNHANDLED_BYTES_MAX
+        || (carriesEnqueues && !enqueues.takeOrWait(0, retry))
+        || (frameBytes > 0 && !partialFrames.takeOrWait(frameBytes, retry))) {
+      return false;
+    }
+    reservedBytes = frameBytes;
+    return true;
+  }
+}

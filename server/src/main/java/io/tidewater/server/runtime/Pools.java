@@ -1,0 +1,74 @@
+package io.tidewater.server.runtime;
+
+import io.tidewater.platform.Background;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** {@link Background} on a few threads for each pool, which exist only while there is work. */
+public final class Pools implements Background, AutoCloseable {
+  private final Map<Pool, ThreadPoolExecutor> executors = new EnumMap<>(Pool.class);
+  private final Executor loop;
+
+  public Pools(Executor loop, int cores) {
+    this.loop = loop;
+    add(Pool.WAL, 1);
+    add(Pool.LOOKUP, Math.clamp(cores / 2, 1, 2));
+    // Readers mostly wait for the disk, so even one core has use for several.
+    add(Pool.READ, Math.clamp(2L * cores, 4, 8));
+    add(Pool.MAINTENANCE, Math.clamp(cores, 2, 4));
+  }
+
+  private void add(Pool pool, int threads) {
+    String name = pool.name().toLowerCase(Locale.ROOT) + "-";
+    var executor =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name(name, 1).factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.allowCoreThreadTimeOut(true);
+    executors.put(pool, executor);
+  }
+
+  @Override
+  public <T> void run(Pool pool, Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
+    Objects.requireNonNull(executors.get(pool))
+        .execute(() -> loop.execute(attempt(task, done, failed)));
+  }
+
+  /** Runs the task, and returns what the state-machine thread should do about it. */
+  private static <T> Runnable attempt(
+      Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
+    try {
+      T result = task.run();
+      return () -> done.accept(result);
+    } catch (IOException e) {
+      return () -> failed.accept(e);
+    } catch (RuntimeException | Error e) {
+      return () -> {
+        throw e;
+      };
+    }
+  }
+
+  /** Drops waiting tasks and awaits running ones. An interrupt would close their files. */
+  @Override
+  public void close() {
+    for (ThreadPoolExecutor executor : executors.values()) {
+      executor.getQueue().clear();
+      executor.shutdown();
+    }
+    executors.values().forEach(ThreadPoolExecutor::close);
+  }
+}

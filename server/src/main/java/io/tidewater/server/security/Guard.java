@@ -1,0 +1,216 @@
+package io.tidewater.server.security;
+
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.access.Right;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.access.Tokens;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Stands between one client and the node, and lets through only what the client's token allows, in
+ * both directions. HTTP and SQS requests come this way too. For the state-machine thread.
+ */
+public final class Guard implements Link {
+  /** What a client has shown at the door. */
+  public static final class Pass {
+    private final Token token;
+    private final LeaseSeals seals;
+
+    Pass(Token token, LeaseSeals seals) {
+      this.token = token;
+      this.seals = seals;
+    }
+  }
+
+  private static final String FORBIDDEN = "forbidden";
+
+  private final Token token;
+  private final LeaseSeals seals;
+  private final Link client;
+  private final BiConsumer<Link, Message> node;
+  private final Executor later;
+
+  /** By request: how to put the answers for its forbidden items back among the others. */
+  private final Long2ObjectHashMap<UnaryOperator<Reply>> mends = new Long2ObjectHashMap<>();
+
+  /** Cancellations that wait for a look-up to tell their job's queue. */
+  private final Long2ObjectHashMap<ShardRequest.Cancel> cancels = new Long2ObjectHashMap<>();
+
+  /** {@code later} runs a task on this thread, once the node has returned from its present call. */
+  public Guard(Pass pass, Link client, BiConsumer<Link, Message> node, Executor later) {
+    this.later = later;
+    this.token = pass.token;
+    this.seals = pass.seals;
+    this.client = client;
+    this.node = node;
+  }
+
+  public boolean isAmong(Tokens tokens) {
+    return token.equals(tokens.byName(token.name()));
+  }
+
+  public void receive(Message message) {
+    switch (message) {
+      case ShardRequest.Enqueue enqueue -> enqueue(enqueue);
+      case WorkerRequest.Report report ->
+          settle(
+              report, report.outcomes(), own -> new WorkerRequest.Report(report.requestId(), own));
+      case ShardRequest.Settle settle ->
+          settle(
+              settle,
+              settle.outcomes(),
+              own ->
+                  new ShardRequest.Settle(
+                      settle.requestId(), settle.shard(), settle.resent(), own));
+      default -> {
+        String objection = Rules.objection(token, message);
+        if (objection == null) {
+          pass(message);
+        } else {
+          refuse(message, objection);
+        }
+      }
+    }
+  }
+
+  private void pass(Message message) {
+    if (message instanceof ShardRequest.Cancel cancel
+        && !token.allows(Right.ADMIN, Token.EVERY_QUEUE)) {
+      cancels.put(cancel.requestId(), cancel);
+      node.accept(this, new ShardRequest.Lookup(cancel.requestId(), cancel.shard(), cancel.id()));
+    } else if (message instanceof WorkerRequest.Subscribe s) {
+      List<LeaseToken> busy = s.busy().stream().filter(this::owns).map(l -> l.withSeal(0)).toList();
+      node.accept(
+          this,
+          new WorkerRequest.Subscribe(
+              s.subscription(), s.queue(), s.types(), s.slots(), s.leaseMillis(), busy));
+    } else {
+      node.accept(this, message);
+    }
+  }
+
+  private void refuse(Message message, String objection) {
+    switch (message) {
+      case Request request ->
+          client.send(new Refusal.Rejected(request.requestId(), FORBIDDEN, objection));
+      case WorkerRequest.Subscribe subscribe ->
+          client.send(new Refusal.Rejected(subscribe.subscription(), FORBIDDEN, objection));
+      default -> client.close();
+    }
+  }
+
+  /** A client batches unrelated jobs, so one that is forbidden must not fail the rest. */
+  private void enqueue(ShardRequest.Enqueue request) {
+    List<NewJob> jobs = request.jobs();
+    var batch = new Sieved<>(jobs, job -> token.allows(Right.PRODUCE, job.queue()));
+    if (batch.isWhole()) {
+      node.accept(this, request);
+      return;
+    }
+    if (batch.kept().isEmpty()) {
+      refuse(request, String.valueOf(Rules.need(token, Right.PRODUCE, jobs.getFirst().queue())));
+      return;
+    }
+    long id = request.requestId();
+    UnaryOperator<Reply> mend =
+        reply ->
+            reply instanceof ShardReply.Enqueued enqueued
+                ? new ShardReply.Enqueued(id, batch.merge(enqueued.results(), this::forbidden))
+                : reply;
+    mends.put(id, mend);
+    long[] serials = batch.positions().mapToLong(i -> request.serials()[i]).toArray();
+    node.accept(
+        this,
+        new ShardRequest.Enqueue(
+            id, request.shard(), request.sender(), request.floor(), serials, batch.kept()));
+  }
+
+  private EnqueueResult forbidden(NewJob job) {
+    return EnqueueResult.failed(
+        EnqueueResult.Status.INVALID,
+        FORBIDDEN + ": " + Rules.need(token, Right.PRODUCE, job.queue()));
+  }
+
+  private void settle(
+      Request request, List<Outcome> outcomes, Function<List<Outcome>, Request> narrowed) {
+    var batch = new Sieved<>(outcomes, outcome -> owns(outcome.lease()));
+    if (batch.kept().isEmpty()) {
+      refuse(request, token + " has no work right on the queue of that lease");
+      return;
+    }
+    long id = request.requestId();
+    if (!batch.isWhole()) {
+      mends.put(
+          id,
+          reply ->
+              reply instanceof WorkerReply.Settled settled
+                  ? new WorkerReply.Settled(
+                      id, batch.merge(settled.results(), _ -> Outcome.Status.STALE))
+                  : reply);
+    }
+    List<Outcome> unsealed =
+        batch.kept().stream()
+            .map(o -> new Outcome(o.lease().withSeal(0), o.action(), o.error(), o.millis()))
+            .toList();
+    node.accept(this, narrowed.apply(unsealed));
+  }
+
+  private boolean owns(LeaseToken lease) {
+    return token.allows(Right.WORK, Token.EVERY_QUEUE)
+        || token.queuesOf(Right.WORK).stream().anyMatch(queue -> seals.isOf(lease, queue));
+  }
+
+  @Override
+  public void send(Message message) {
+    Message visible = screen(message);
+    ShardRequest.Cancel cancel =
+        message instanceof Reply reply ? cancels.remove(reply.requestId()) : null;
+    if (cancel == null || !(visible instanceof ShardReply.Page found)) {
+      client.send(visible);
+    } else if (found.jobs().stream().anyMatch(Guard::isUnfinished)) {
+      later.execute(() -> node.accept(this, cancel));
+    } else {
+      client.send(new ShardReply.Page(cancel.requestId(), 0, List.of(), new byte[0]));
+    }
+  }
+
+  private static boolean isUnfinished(JobView job) {
+    return job.state() != JobView.State.DEAD && job.state() != JobView.State.REMEMBERED;
+  }
+
+  @Override
+  public void send(Message message, Runnable gone) {
+    client.send(screen(message), gone);
+  }
+
+  private Message screen(Message message) {
+    if (!(message instanceof Reply reply)) {
+      return message;
+    }
+    UnaryOperator<Reply> mend = mends.remove(reply.requestId());
+    return Screen.apply(token, seals, mend == null ? reply : mend.apply(reply));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

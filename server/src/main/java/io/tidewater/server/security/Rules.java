@@ -1,0 +1,56 @@
+package io.tidewater.server.security;
+
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.access.Right;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Which right a request needs, for those requests that are allowed or refused as a whole. */
+final class Rules {
+  private Rules() {}
+
+  /** Why the token may not make the request, or null. Anything not listed is for operators. */
+  static @Nullable String objection(Token token, Message request) {
+    return switch (request) {
+      case ControlRequest.FetchMap _, ControlRequest.GetStats _, WorkerRequest.EndPoll _ -> null;
+      case WorkerRequest.Subscribe subscribe -> need(token, Right.WORK, subscribe.queue());
+      case WorkerRequest.Poll poll -> need(token, Right.WORK, poll.queue());
+      case ShardRequest.Lookup _, ShardRequest.Cancel _ ->
+          token.queuesOf(Right.ADMIN).isEmpty() ? token + " has no admin right" : null;
+      case ShardRequest.Sweep sweep -> {
+        String queue = sweep.selection().queue();
+        yield need(token, Right.ADMIN, queue.isEmpty() ? Token.EVERY_QUEUE : queue);
+      }
+      case ControlRequest.GetPolicy get ->
+          token.allowsAnything(get.name().queue())
+              ? null
+              : token + " has no right on queue " + get.name().queue();
+      case ControlRequest.ChangePolicy change ->
+          need(token, Right.ADMIN, setsQuota(change) ? Token.EVERY_QUEUE : change.name().queue());
+      default -> need(token, Right.ADMIN, Token.EVERY_QUEUE);
+    };
+  }
+
+  /** A queue's quota protects the other queues, so it is not for its own admin to lift. */
+  private static boolean setsQuota(ControlRequest.ChangePolicy request) {
+    return request.name().type().equals(TypeName.ANY)
+        && (request.change().set().queueQuotaBytes() != null
+            || request.change().clear().contains(PolicyChange.Field.QUEUE_QUOTA_BYTES));
+  }
+
+  static @Nullable String need(Token token, Right right, String queue) {
+    return token.allows(right, queue)
+        ? null
+        : "%s has no %s right on %s"
+            .formatted(
+                token,
+                right.name().toLowerCase(Locale.ROOT),
+                queue.equals(Token.EVERY_QUEUE) ? "every queue" : "queue " + queue);
+  }
+}

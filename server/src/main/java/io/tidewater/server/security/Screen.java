@@ -1,0 +1,67 @@
+package io.tidewater.server.security;
+
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.access.Right;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.WorkerReply;
+import java.util.List;
+
+/** Turns a node's reply into what one token may see of it. */
+final class Screen {
+  private Screen() {}
+
+  static Reply apply(Token token, LeaseSeals seals, Reply reply) {
+    return switch (reply) {
+      case WorkerReply.Deliveries deliveries ->
+          new WorkerReply.Deliveries(
+              reply.requestId(), deliveries.jobs().stream().map(d -> sealed(seals, d)).toList());
+      case ShardReply.Enqueued enqueued ->
+          new ShardReply.Enqueued(
+              reply.requestId(), enqueued.results().stream().map(r -> result(token, r)).toList());
+      case ShardReply.Page page -> page(token, page);
+      case ControlReply.Stats stats -> stats(token, stats);
+      default -> reply;
+    };
+  }
+
+  private static WorkerReply.Delivery sealed(LeaseSeals seals, WorkerReply.Delivery delivery) {
+    return new WorkerReply.Delivery(
+        seals.seal(delivery.lease(), delivery.job().queue()),
+        delivery.job(),
+        delivery.leaseMillis(),
+        delivery.maxRunMillis());
+  }
+
+  /** IDs are shared by all queues, so the clash cannot be hidden, but its queue and type can. */
+  private static EnqueueResult result(Token token, EnqueueResult result) {
+    return result.status() == EnqueueResult.Status.DUPLICATE
+            && !token.allowsAnything(result.queue())
+        ? EnqueueResult.duplicateOf("", "")
+        : result;
+  }
+
+  private static ShardReply.Page page(Token token, ShardReply.Page page) {
+    List<JobView> visible =
+        page.jobs().stream().filter(view -> token.allows(Right.ADMIN, view.job().queue())).toList();
+    int hidden = page.jobs().size() - visible.size();
+    return new ShardReply.Page(page.requestId(), page.count() - hidden, visible, page.cursor());
+  }
+
+  private static ControlReply.Stats stats(Token token, ControlReply.Stats stats) {
+    return new ControlReply.Stats(
+        stats.requestId(),
+        stats.nodes(),
+        stats.silent(),
+        stats.shardsMissing(),
+        stats.unfinished(),
+        stats.dead(),
+        stats.logTypes().stream().filter(t -> token.allowsAnything(t.name().queue())).toList(),
+        stats.dispatchTypes().stream()
+            .filter(t -> token.allowsAnything(t.name().queue()))
+            .toList());
+  }
+}

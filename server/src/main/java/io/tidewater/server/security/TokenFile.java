@@ -1,0 +1,116 @@
+package io.tidewater.server.security;
+
+import io.tidewater.protocol.access.Right;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.access.Tokens;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.*;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The file of tokens, of which every node has a copy.
+ *
+ * @param clusterSecret proves one node to another and seals leases; no client ever has it
+ */
+public record TokenFile(String clusterSecret, List<Entry> tokens) {
+  private static final int SECRET_CHARS_MIN = 16;
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .build();
+
+  /** One token, and its queues for each right. */
+  public record Entry(
+      String name, String secret, List<String> produce, List<String> work, List<String> admin) {
+    public Entry {
+      // The name doubles as an SQS access key ID, in a header whose parts '/' and ',' divide.
+      if (!name.matches("[\\w.-]{1,128}")) {
+        throw new IllegalArgumentException(
+            "a token's name must be 1 to 128 letters, digits, '.', '_' or '-'");
+      }
+      checkSecret("the secret of token " + name, secret);
+    }
+
+    Token toToken() {
+      return new Token(
+          name,
+          secret,
+          Map.of(
+              Right.PRODUCE, Set.copyOf(produce),
+              Right.WORK, Set.copyOf(work),
+              Right.ADMIN, Set.copyOf(admin)));
+    }
+
+    @Override
+    public String toString() {
+      return "token " + name;
+    }
+  }
+
+  public TokenFile {
+    checkSecret("cluster_secret", clusterSecret);
+    var _ = new Tokens(tokens.stream().map(Entry::toToken).toList());
+  }
+
+  private static void checkSecret(String what, String secret) {
+    if (secret.length() < SECRET_CHARS_MIN) {
+      throw new IllegalArgumentException(
+          what + " must have at least " + SECRET_CHARS_MIN + " characters");
+    }
+  }
+
+  public static String newSecret() {
+    byte[] bytes = new byte[24];
+    new SecureRandom().nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  public static TokenFile read(Path file) throws IOException {
+    try {
+      return JSON.readValue(Files.readAllBytes(file), TokenFile.class);
+    } catch (JacksonException e) {
+      // The parser's own message may quote a secret, so neither it nor the exception is passed on.
+      String cause =
+          e.getCause() instanceof IllegalArgumentException invalid
+              ? invalid.getMessage()
+              : "expected JSON with cluster_secret and tokens, each token with name, secret,"
+                  + " produce, work and admin";
+      int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+      throw new IOException(file + ", line " + line + ": " + cause);
+    }
+  }
+
+  /** Replaces the file atomically, readable by its owner alone. */
+  public void write(Path file) throws IOException {
+    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    Path draft = Files.createTempFile(Files.createDirectories(folder), "tokens", null);
+    Files.writeString(draft, JSON.writeValueAsString(this) + "\n", StandardOpenOption.SYNC);
+    if (Files.exists(file)) {
+      Files.setOwner(draft, Files.getOwner(file));
+    }
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  Tokens toTokens() {
+    return new Tokens(tokens.stream().map(Entry::toToken).toList());
+  }
+
+  @Override
+  public String toString() {
+    return tokens.toString();
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidewater.server.storage;
+
+import io.tidewater.platform.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A {@link DiskFile} on a file channel. Its threads must never be interrupted. */
+final class ChannelFile implements DiskFile {
+  /**
+   * The JDK copies a heap buffer through a native one of the same size, which each thread keeps.
+   */
+  private static final int STEP_BYTES = 512 << 10;
+
+  private final Path path;
+  private final FileChannel channel;
+  private volatile Runnable closed = () -> {};
+
+  ChannelFile(Path path) throws IOException {
+    this.path = path;
+    this.channel =
+        FileChannel.open(
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  @Override
+  public void write(long position, ByteBuffer bytes) throws IOException {
+    try {
+      for (long at = position; bytes.hasRemaining(); ) {
+        int written = channel.write(nextStep(bytes), at);
+        bytes.position(bytes.position() + written);
+        at += written;
+      }
+    } catch (IOException e) {
+      throw FullDisk.explain(path, e);
+    }
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into) throws IOException {
+    for (long at = position; into.hasRemaining(); ) {
+      int read = channel.read(nextStep(into), at);
+      if (read < 0) {
+        return;
+      }
+      into.position(into.position() + read);
+      at += read;
+    }
+  }
+
+  private static ByteBuffer nextStep(ByteBuffer bytes) {
+    int length = bytes.isDirect() ? bytes.remaining() : Math.min(bytes.remaining(), STEP_BYTES);
+    return bytes.slice(bytes.position(), length);
+  }
+
+  /** Never reports a full disk: the kernel may have dropped the pages, so no retry is safe. */
+  @Override
+  public void sync() throws IOException {
+    channel.force(false);
+  }
+
+  @Override
+  public long size() throws IOException {
+    return channel.size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+    closed.run();
+  }
+
+  void whenClosed(Runnable action) {
+    closed = action;
+  }
+}

@@ -1,0 +1,229 @@
+package io.tidewater.server.storage;
+
+import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A node's data directory, locked against every other node for as long as it is open. */
+public final class DataDirectory implements Disk, Closeable {
+  private static final String LOCK = "tidewater.lock";
+  private static final String DAMAGED = "damaged";
+  private static final String DISCARDING = "discarding";
+  private static final String INDEX = "index";
+  private static final List<String> REPLICA_FOLDERS = List.of(INDEX, "spill", "wal");
+
+  /** Closing any descriptor of a file drops the process's lock on it, so never open it twice. */
+  private static final Set<Path> OPEN_HERE = ConcurrentHashMap.newKeySet();
+
+  private final Path root;
+  private final FileChannel lock;
+  private final FileStore store;
+  private final Set<ChannelFile> files = ConcurrentHashMap.newKeySet();
+
+  private DataDirectory(Path root, FileChannel lock) throws IOException {
+    this.root = root;
+    this.lock = lock;
+    this.store = Files.getFileStore(root);
+  }
+
+  /** Creates the directory if need be. Refuses one that is in use or holds someone else's files. */
+  public static DataDirectory lock(Path path) throws IOException {
+    if (Files.exists(path) && !Files.isDirectory(path)) {
+      throw new IOException("data directory " + path + " is a file");
+    }
+    Path root = Files.createDirectories(path).toRealPath();
+    List<String> names = namesIn(root);
+    if (!names.contains(LOCK) && !Set.of("lost+found").containsAll(names)) {
+      throw new IOException(
+          "data directory "
+              + root
+              + " holds files that are not Tidewater's, such as "
+              + names.getFirst()
+              + "; choose an empty one");
+    }
+    if (!OPEN_HERE.add(root)) {
+      throw locked(root);
+    }
+    try {
+      FileChannel lock =
+          FileChannel.open(root.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (lock.tryLock() == null) {
+        lock.close();
+        throw locked(root);
+      }
+      sync(root);
+      sync(Objects.requireNonNullElse(root.getParent(), root));
+      DataDirectory directory = new DataDirectory(root, lock);
+      directory.finishDiscarding();
+      return directory;
+    } catch (IOException e) {
+      OPEN_HERE.remove(root);
+      throw e;
+    }
+  }
+
+  private static IOException locked(Path root) {
+    return new IOException("data directory " + root + " is locked by another running node");
+  }
+
+  /** Opens the index. One that is missing beside the files it describes counts as damaged. */
+  public RocksIndex openIndex(long memoryBytes, long quotaBytes) throws IOException {
+    if (!RocksIndex.existsIn(root.resolve(INDEX))
+        && !(list("wal").isEmpty() && list("spill").isEmpty())) {
+      throw new DamagedIndexException("the index is missing from " + root);
+    }
+    createFolder(root.resolve(INDEX));
+    try {
+      return new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);
+    } catch (DiskFullException e) {
+      // RocksDB cannot open without writing, and this is the space that the log tier holds back.
+      delete("ballast");
+      return new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);
+    }
+  }
+
+  /**
+   * Leaves the node its identity and no replicas. They are only moved aside, as they may be the
+   * cluster's one copy. A crash midway is finished by the next start.
+   */
+  public void discardReplicas() throws IOException {
+    createFolder(root.resolve(DISCARDING));
+    finishDiscarding();
+  }
+
+  private void finishDiscarding() throws IOException {
+    Path discarding = root.resolve(DISCARDING);
+    if (!Files.exists(discarding)) {
+      return;
+    }
+    for (String folder : REPLICA_FOLDERS) {
+      if (Files.exists(root.resolve(folder))) {
+        Files.move(root.resolve(folder), discarding.resolve(folder));
+      }
+    }
+    sync(root);
+    createFolder(root.resolve(DAMAGED));
+    Files.move(discarding, root.resolve(DAMAGED).resolve("at-" + System.currentTimeMillis()));
+    sync(root);
+  }
+
+  /** Deletes what {@link #discardReplicas} moved aside. */
+  public void deleteDiscarded() throws IOException {
+    if (Files.exists(root.resolve(DAMAGED))) {
+      try (Stream<Path> tree = Files.walk(root.resolve(DAMAGED))) {
+        for (Path path : tree.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  @Override
+  public DiskFile open(String name) throws IOException {
+    Path path = root.resolve(name);
+    try {
+      createFolder(Objects.requireNonNull(path.getParent()));
+      return track(new ChannelFile(path));
+    } catch (IOException e) {
+      throw FullDisk.explain(path, e);
+    }
+  }
+
+  private synchronized void createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = Objects.requireNonNull(folder.getParent());
+      createFolder(parent);
+      Files.createDirectory(folder);
+      sync(parent);
+    }
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    Path path = root.resolve(folder);
+    return Files.isDirectory(path) ? namesIn(path) : List.of();
+  }
+
+  private static List<String> namesIn(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(root.resolve(name));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Path target = root.resolve(to);
+    try {
+      createFolder(Objects.requireNonNull(target.getParent()));
+      Files.move(root.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw FullDisk.explain(target, e);
+    }
+  }
+
+  @Override
+  public void syncFolder(String folder) throws IOException {
+    if (Files.isDirectory(root.resolve(folder))) {
+      sync(root.resolve(folder));
+    }
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public long usableBytes() throws IOException {
+    return store.getUsableSpace();
+  }
+
+  /** The size of the whole file system. */
+  public long totalBytes() throws IOException {
+    return store.getTotalSpace();
+  }
+
+  @Override
+  public DiskFile openBootFile() throws IOException {
+    return track(BootFile.open(root));
+  }
+
+  private DiskFile track(ChannelFile file) {
+    files.add(file);
+    file.whenClosed(() -> files.remove(file));
+    return file;
+  }
+
+  /** Closes what the state machines left open, as they have no end of their own. */
+  public void closeFiles() throws IOException {
+    for (ChannelFile file : files) {
+      file.close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+    OPEN_HERE.remove(root);
+  }
+}

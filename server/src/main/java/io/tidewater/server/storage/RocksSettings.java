@@ -1,0 +1,116 @@
+package io.tidewater.server.storage;
+
+import io.tidewater.platform.Index;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.rocksdb.*;
+
+/** RocksDB's options for one index, and the native objects behind them. */
+final class RocksSettings implements AutoCloseable {
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final long writeBufferBytes;
+  private final Cache cache;
+
+  /** Filters, block indexes and write buffers all count against {@code memoryBytes}. */
+  RocksSettings(long memoryBytes, long quotaBytes) {
+    writeBufferBytes = Math.clamp(Math.min(memoryBytes / 6, quotaBytes / 256), 1 << 20, 16 << 20);
+    cache = own(new LRUCache(memoryBytes, 4, false, 0.9));
+  }
+
+  /** The library is unpacked and deleted at once, so that a killed node leaves no copy behind. */
+  static void loadLibrary() {
+    try {
+      Path folder = Files.createTempDirectory("tidewater-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+      try (Stream<Path> files = Files.list(folder)) {
+        for (Path file : files.toList()) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(folder);
+      RocksDB.loadLibrary();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unpack RocksDB's native library", e);
+    }
+  }
+
+  DBOptions database() {
+    return own(new DBOptions())
+        .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
+        .setWriteBufferManager(own(new WriteBufferManager(4 * writeBufferBytes, cache)))
+        .setMaxTotalWalSize(2 * writeBufferBytes)
+        .setAllowFAllocate(false)
+        .setManifestPreallocationSize(0)
+        .setMaxManifestFileSize(writeBufferBytes)
+        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4))
+        .setMaxFileOpeningThreads(2)
+        // A large file flushed in one go would hold up the write-ahead log's next sync.
+        .setBytesPerSync(1 << 20)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(256 << 10)
+        .setKeepLogFileNum(2);
+  }
+
+  ColumnFamilyOptions rows() {
+    return family().setTableFormatConfig(table().setBlockSize(16 << 10));
+  }
+
+  /** Hashes do not compress, and nearly every look-up ends at a filter. */
+  ColumnFamilyOptions ids() {
+    return family()
+        .useFixedLengthPrefixExtractor(Index.ID_PREFIX_BYTES)
+        .setMemtablePrefixBloomSizeRatio(0.03)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setTableFormatConfig(
+            table()
+                .setFilterPolicy(own(new BloomFilter(10)))
+                .setPartitionFilters(true)
+                .setWholeKeyFiltering(false));
+  }
+
+  private ColumnFamilyOptions family() {
+    // Only the combined options class can take a collector.
+    Options withCollector = own(new Options());
+    withCollector.setTablePropertiesCollectorFactory(
+        List.of(
+            own(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.4))));
+    return own(new ColumnFamilyOptions(withCollector))
+        .setWriteBufferSize(writeBufferBytes)
+        .setMaxWriteBufferNumber(3)
+        .setArenaBlockSize(256 << 10)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setLevelCompactionDynamicLevelBytes(true)
+        .setMaxBytesForLevelBase(8 * writeBufferBytes)
+        .setTargetFileSizeBase(2 * writeBufferBytes)
+        .setMemtableMaxRangeDeletions(1_000);
+  }
+
+  private BlockBasedTableConfig table() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  <T extends AbstractNativeReference> T own(T object) {
+    owned.add(object);
+    return object;
+  }
+
+  @Override
+  public void close() {
+    owned.reversed().forEach(AbstractNativeReference::close);
+  }
+}

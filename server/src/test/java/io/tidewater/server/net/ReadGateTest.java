@@ -1,0 +1,71 @@
+package io.tidewater.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReadGateTest {
+  private static final int MIB = 1 << 20;
+
+  private final ByteBudget enqueues = new ByteBudget(MIB);
+  private final ByteBudget partialFrames = new ByteBudget(MIB);
+
+  private final class Client {
+    boolean reading = true;
+    final ReadGate gate = new ReadGate(on -> reading = on, enqueues, partialFrames);
+  }
+
+  @Test
+  void onlyProducersWaitForUnansweredEnqueues() {
+    Client producer = new Client();
+    Client worker = new Client();
+    producer.gate.arrived(MIB, MIB);
+    worker.gate.arrived(100, 0);
+    assertThat(producer.reading).isFalse();
+    assertThat(worker.reading).isTrue();
+    enqueues.release(1);
+    assertThat(producer.reading).isTrue();
+  }
+
+  @Test
+  void aHeldBackProducerLeavesRoomForAWorkersLargeFrame() {
+    Client producer = new Client();
+    Client worker = new Client();
+    producer.gate.arrived(MIB, MIB);
+    producer.gate.incomplete(2 * MIB);
+    worker.gate.incomplete(MIB);
+    assertThat(producer.reading).isFalse();
+    assertThat(worker.reading).isTrue();
+  }
+
+  @Test
+  void largeFramesTakeTurnsAndAClosedConnectionGivesUpItsTurn() {
+    List<Client> clients = List.of(new Client(), new Client(), new Client());
+    clients.forEach(client -> client.gate.incomplete(MIB));
+    assertThat(clients).extracting(client -> client.reading).containsExactly(true, false, false);
+    clients.get(0).gate.arrived(MIB, 0);
+    assertThat(clients).extracting(client -> client.reading).containsExactly(true, true, false);
+    clients.get(1).gate.close();
+    assertThat(clients.get(2).reading).isTrue();
+  }
+
+  @Test
+  void aFrameThatHasRoomIsFinishedWhateverHappensMeanwhile() {
+    Client producer = new Client();
+    producer.gate.arrived(10, 10);
+    producer.gate.incomplete(MIB);
+    enqueues.take(MIB);
+    producer.gate.setBackedUp(true);
+    assertThat(producer.reading).isTrue();
+  }
+
+  @Test
+  void aClientWaitsWhileTheNodeHasNotHandledWhatItSent() {
+    Client client = new Client();
+    client.gate.arrived(5 * MIB, 0);
+    assertThat(client.reading).isFalse();
+    client.gate.handled(5 * MIB);
+    assertThat(client.reading).isTrue();
+  }
+}

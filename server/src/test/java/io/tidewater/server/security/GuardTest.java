@@ -1,0 +1,168 @@
+package io.tidewater.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.access.Right;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest.*;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GuardTest {
+  private static final String SECRET = "the cluster's own secret";
+  private static final LeaseToken LEASE = new LeaseToken(new JobKey(5, 6), 1, 2, 3);
+
+  /** A client whose token has the given rights on one queue. */
+  private static final class Client implements Link {
+    final List<Message> heard = new ArrayList<>();
+    final List<Message> passed = new ArrayList<>();
+    final Guard guard;
+
+    Client(String queue, Right... rights) {
+      Map<Right, Set<String>> grants = new EnumMap<>(Right.class);
+      Stream.of(rights).forEach(right -> grants.put(right, Set.of(queue)));
+      var pass = new Guard.Pass(new Token("t", "s", grants), new LeaseSeals(SECRET));
+      guard = new Guard(pass, this, (_, message) -> passed.add(message), Runnable::run);
+    }
+
+    LeaseToken lease(String queue) {
+      guard.send(
+          new WorkerReply.Deliveries(1, List.of(new WorkerReply.Delivery(LEASE, job(queue), 1, 1))),
+          () -> {});
+      return ((WorkerReply.Deliveries) heard.removeLast()).jobs().getFirst().lease();
+    }
+
+    @Override
+    public void send(Message message) {
+      heard.add(message);
+    }
+
+    @Override
+    public void send(Message message, Runnable gone) {
+      send(message);
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private static Job job(String queue) {
+    return new Job("id", queue, "type", 0, 0, Map.of(), new byte[0]);
+  }
+
+  private static NewJob newJob(String queue) {
+    return new NewJob("id", queue, "type", 0, 0, Map.of(), new byte[0]);
+  }
+
+  private static ShardReply.Page found(String queue) {
+    var view = new JobView(LEASE.key(), job(queue), JobView.State.WAITING, 0, 0, "");
+    return new ShardReply.Page(1, 1, List.of(view), new byte[0]);
+  }
+
+  private static List<Outcome> completions(LeaseToken... leases) {
+    return Stream.of(leases).map(lease -> Outcome.of(lease, Outcome.Action.COMPLETE)).toList();
+  }
+
+  @Test
+  void aForbiddenJobIsRefusedWithoutFailingItsBatch() {
+    Client client = new Client("mail", Right.PRODUCE);
+    client.guard.receive(
+        new Enqueue(1, 1, 9, 1, new long[] {1, 2}, List.of(newJob("pay"), newJob("mail"))));
+    Enqueue passed = (Enqueue) client.passed.getFirst();
+    assertThat(passed.jobs()).extracting(NewJob::queue).containsExactly("mail");
+    assertThat(passed.serials()).containsExactly(2);
+
+    client.guard.send(
+        new ShardReply.Enqueued(1, List.of(EnqueueResult.duplicateOf("pay", "refund"))));
+    assertThat(((ShardReply.Enqueued) client.heard.getFirst()).results())
+        .containsExactly(
+            EnqueueResult.failed(
+                EnqueueResult.Status.INVALID,
+                "forbidden: token t has no produce right on queue pay"),
+            EnqueueResult.duplicateOf("", ""));
+  }
+
+  @Test
+  void onlyALeaseOfTheTokensOwnQueueIsSettled() {
+    LeaseToken foreign = new Client("pay", Right.WORK).lease("pay");
+    LeaseToken own = new Client("mail", Right.WORK).lease("mail");
+    LeaseToken forged = new LeaseToken(new JobKey(5, 7), 1, 2, 3, own.seal());
+    Client client = new Client("mail", Right.WORK);
+
+    client.guard.receive(new WorkerRequest.Report(1, completions(foreign, own, forged, LEASE)));
+    client.guard.send(new WorkerReply.Settled(1, List.of(Outcome.Status.OK)));
+    client.guard.receive(new Settle(2, 1, false, completions(foreign)));
+
+    assertThat(client.passed).containsExactly(new WorkerRequest.Report(1, completions(LEASE)));
+    assertThat(((WorkerReply.Settled) client.heard.get(0)).results())
+        .containsExactly(
+            Outcome.Status.STALE, Outcome.Status.OK, Outcome.Status.STALE, Outcome.Status.STALE);
+    assertThat(client.heard.get(1)).isInstanceOf(Refusal.Rejected.class);
+  }
+
+  @Test
+  void aJobOfAnotherQueueCanBeNeitherSeenNorCancelled() {
+    Client client = new Client("mail", Right.ADMIN);
+    for (Request request : List.of(new Lookup(1, 1, "id"), new Cancel(1, 1, "id"))) {
+      client.guard.receive(request);
+      client.guard.send(found("pay"));
+      assertThat(((ShardReply.Page) client.heard.getLast()).jobs()).isEmpty();
+    }
+    assertThat(client.passed).hasOnlyElementsOfType(Lookup.class);
+
+    client.guard.receive(new Cancel(1, 1, "id"));
+    client.guard.send(found("mail"));
+    assertThat(client.passed.getLast()).isEqualTo(new Cancel(1, 1, "id"));
+  }
+
+  @Test
+  void everyRightOnOneQueueReachesNeitherOtherQueuesNorTheCluster() {
+    Client client = new Client("mail", Right.values());
+    var liftQuota = new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.QUEUE_QUOTA_BYTES));
+    List<Message> requests =
+        List.of(
+            new WorkerRequest.Subscribe(1, "pay", List.of(), 1, 0, List.of()),
+            new WorkerRequest.Poll(2, "pay", List.of(), 1, 0, 0),
+            new Sweep(
+                3,
+                1,
+                Operation.PURGE,
+                new Selection("", "", 0, 1, List.of(LEASE.key())),
+                false,
+                1,
+                new byte[0]),
+            new ControlRequest.ChangePolicy(4, new TypeName("pay", "t"), PolicyChange.DELETE),
+            new ControlRequest.ChangePolicy(5, new TypeName("mail", "*"), liftQuota),
+            new ControlRequest.GetPolicy(6, new TypeName("pay", "t")),
+            new ControlRequest.SetDuty(7, 1, ClusterMap.Duty.REMOVING),
+            new ControlRequest.AcceptRisk(8, 1),
+            new ControlRequest.Init(9, 3, 3));
+    requests.forEach(client.guard::receive);
+    assertThat(client.passed).isEmpty();
+    assertThat(client.heard).hasSameSizeAs(requests).hasOnlyElementsOfType(Refusal.Rejected.class);
+  }
+}

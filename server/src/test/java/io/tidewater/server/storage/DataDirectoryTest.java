@@ -1,0 +1,99 @@
+package io.tidewater.server.storage;
+
+import static org.assertj.core.api.Assertions.*;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir Path folder;
+
+  @Test
+  void aLockedDirectoryIsRefusedUntilItIsClosed() throws IOException {
+    try (var _ = DataDirectory.lock(folder)) {
+      assertThatThrownBy(() -> DataDirectory.lock(folder)).hasMessageContaining("is locked");
+    }
+    DataDirectory.lock(folder).close();
+  }
+
+  @Test
+  void aDirectoryOfOtherFilesIsRefusedAndLeftAlone() throws IOException {
+    Files.writeString(folder.resolve("thesis.tex"), "");
+    assertThatThrownBy(() -> DataDirectory.lock(folder)).hasMessageContaining("thesis.tex");
+    assertThat(folder.toFile().list()).containsExactly("thesis.tex");
+  }
+
+  @Test
+  void largeBuffersAreWrittenWholeAndReadsStopAtTheEnd() throws IOException {
+    byte[] bytes = new byte[3_000_001];
+    new Random(1).nextBytes(bytes);
+    try (DataDirectory disk = DataDirectory.lock(folder);
+        DiskFile file = disk.open("spill/3/a")) {
+      file.write(5, ByteBuffer.wrap(bytes));
+      ByteBuffer into = ByteBuffer.allocate(4_000_000);
+      file.read(5, into);
+      assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(bytes));
+      assertThat(disk.list("spill/3")).containsExactly("a");
+    }
+  }
+
+  @Test
+  void aFullDiskIsToldFromOtherFailures() throws IOException {
+    assumeTrue(Files.exists(Path.of("/dev/full")));
+    try (DiskFile file = new ChannelFile(Path.of("/dev/full"))) {
+      assertThatThrownBy(() -> file.write(0, ByteBuffer.allocate(1)))
+          .isInstanceOf(DiskFullException.class);
+    }
+    assertThat(FullDisk.explain(folder.resolve("a"), new IOException("Input/output error")))
+        .isNotInstanceOf(DiskFullException.class);
+  }
+
+  @Test
+  void theBootFileOutlivesTheProcessButBelongsToOneDirectory() throws IOException {
+    assumeTrue(Files.isWritable(Path.of("/dev/shm")));
+    try (DataDirectory disk = DataDirectory.lock(folder.resolve("a"));
+        DiskFile file = disk.openBootFile()) {
+      file.write(0, ByteBuffer.allocate(8));
+    }
+    for (String name : List.of("a", "b")) {
+      try (DataDirectory disk = DataDirectory.lock(folder.resolve(name));
+          DiskFile file = disk.openBootFile()) {
+        assertThat(file.size()).isEqualTo(name.equals("a") ? 8 : 0);
+      }
+    }
+  }
+
+  @Test
+  void aDiscardThatACrashCutShortIsFinishedAndKeepsTheIdentity() throws IOException {
+    try (DataDirectory disk = DataDirectory.lock(folder)) {
+      for (String name :
+          List.of("control/identity", "wal/1", "spill/1", "discarding/index/CURRENT")) {
+        disk.open(name).close();
+      }
+    }
+    try (DataDirectory disk = DataDirectory.lock(folder)) {
+      assertThat(disk.list("")).containsExactly("control", "damaged", "tidewater.lock");
+      disk.deleteDiscarded();
+      assertThat(disk.list("")).containsExactly("control", "tidewater.lock");
+    }
+  }
+
+  @Test
+  void anIndexThatIsMissingBesideALogCountsAsDamaged() throws IOException {
+    try (DataDirectory disk = DataDirectory.lock(folder)) {
+      disk.open("wal/1").close();
+      assertThatThrownBy(() -> disk.openIndex(32 << 20, 300 << 20))
+          .isInstanceOf(DamagedIndexException.class);
+    }
+  }
+}
