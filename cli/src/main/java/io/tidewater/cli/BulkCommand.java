@@ -1,0 +1,100 @@
+package io.tidewater.cli;
+
+import io.tidewater.client.BulkOperation;
+import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** An operation on many jobs, with a dry run and progress. Ctrl-C stops it between two steps. */
+abstract class BulkCommand extends ClientCommand {
+  @Mixin private final SelectionOptions selection = new SelectionOptions();
+
+  @Option(names = "--all", description = "Every queue and type. Needed if none is named.")
+  private boolean all;
+
+  @Option(
+      names = {"-n", "--dry-run"},
+      description = "Count the jobs, and change nothing.")
+  private boolean dryRun;
+
+  @Option(names = "--rate", paramLabel = "N", description = "At most so many jobs a second.")
+  private @Nullable Double rate;
+
+  private final ShardRequest.Operation operation;
+  private final String verb;
+
+  /** {@code verb} is a past participle, and also names the count in JSON. */
+  BulkCommand(ShardRequest.Operation operation, String verb) {
+    this.operation = operation;
+    this.verb = verb;
+  }
+
+  @Override
+  boolean run(Tidewater client) {
+    if (selection.namesNothing() && !all) {
+      throw new UserError("say which jobs, with --queue, --type or --key, or else --all");
+    }
+    BulkOperation bulk =
+        client.admin().async().bulk(operation, selection.toSelection()).dryRun(dryRun);
+    if (rate != null) {
+      bulk = bulk.rate(rate);
+    }
+    return carryOut(bulk);
+  }
+
+  private boolean carryOut(BulkOperation bulk) {
+    AtomicBoolean stopped = new AtomicBoolean();
+    CompletableFuture<Void> reported = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              if (!reported.isDone()) {
+                stopped.set(true);
+                bulk.stop();
+                reported.completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
+              }
+            }));
+    boolean ended = false;
+    try (var _ = new Progress(dryRun ? "counted" : verb, bulk::count)) {
+      bulk.run();
+      ended = true;
+    } finally {
+      boolean whole = ended && !stopped.get();
+      output.print(
+          json ->
+              json.writeNumberProperty(verb, bulk.count())
+                  .writeBooleanProperty("dry_run", dryRun)
+                  .writeBooleanProperty("finished", whole),
+          String.format(
+              Locale.ROOT,
+              "%,d %s%s%s",
+              bulk.count(),
+              dryRun ? "would be " : "",
+              verb,
+              whole ? "" : " before it stopped"));
+      reported.complete(null);
+    }
+    return true;
+  }
+
+  @Command(name = "purge", header = "Remove unfinished jobs for good.")
+  static final class Purge extends BulkCommand {
+    Purge() {
+      super(ShardRequest.Operation.PURGE, "purged");
+    }
+  }
+
+  @Command(name = "retry-now", header = "End the wait of jobs that are in backoff.")
+  static final class RetryNow extends BulkCommand {
+    RetryNow() {
+      super(ShardRequest.Operation.RETRY_NOW, "retried");
+    }
+  }
+}

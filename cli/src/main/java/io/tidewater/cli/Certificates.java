@@ -1,0 +1,176 @@
+package io.tidewater.cli;
+
+import io.netty.util.NetUtil;
+import io.tidewater.server.security.Tls;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.*;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.*;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A cluster's own certificate authority, in a folder, with a subfolder for each node. */
+final class Certificates {
+  static final String AUTHORITY_KEY = "ca-key.pem";
+  private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
+
+  private final Path folder;
+  private final X509CertificateHolder authority;
+  private final PrivateKey authorityKey;
+
+  private Certificates(Path folder) throws IOException {
+    this.folder = folder;
+    authority = read(folder.resolve(Tls.AUTHORITY), X509CertificateHolder.class);
+    authorityKey =
+        new JcaPEMKeyConverter()
+            .getPrivateKey(read(folder.resolve(AUTHORITY_KEY), PrivateKeyInfo.class));
+  }
+
+  static Certificates openOrCreate(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(Tls.AUTHORITY))) {
+      KeyPair keys = newKeys();
+      X500Name name =
+          new X500Name("CN=Tidewater authority " + Long.toHexString(new SecureRandom().nextLong()));
+      X509v3CertificateBuilder draft =
+          draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      Files.createDirectories(folder);
+      writeKey(folder.resolve(AUTHORITY_KEY), keys.getPrivate());
+      write(folder.resolve(Tls.AUTHORITY), sign(draft, keys.getPrivate()));
+    }
+    return new Certificates(folder);
+  }
+
+  /**
+   * Returns the node's folder, which is named after its first host.
+   *
+   * @param hosts its names and addresses, with commas between; loopback is always added
+   */
+  Path issue(String hosts, Duration life) throws IOException {
+    List<String> given = List.of(hosts.split(",", -1));
+    GeneralName[] names =
+        Stream.concat(given.stream(), Stream.of("localhost", "127.0.0.1", "::1"))
+            .distinct()
+            .map(Certificates::nameOf)
+            .toArray(GeneralName[]::new);
+    KeyPair keys = newKeys();
+    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    X509v3CertificateBuilder draft =
+        draft(authority.getSubject(), new X500Name("CN=Tidewater node"), keys.getPublic(), life)
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                identifiers().createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+    Path node = Files.createDirectories(folder.resolve(given.getFirst()));
+    writeKey(node.resolve(Tls.KEY), keys.getPrivate());
+    write(node.resolve(Tls.CERTIFICATE), sign(draft, authorityKey));
+    write(node.resolve(Tls.AUTHORITY), authority);
+    return node;
+  }
+
+  private static GeneralName nameOf(String host) {
+    if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+      return new GeneralName(GeneralName.iPAddress, host);
+    }
+    if (!host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*")) {
+      throw new UserError("'" + host + "' is not a host name or an IP address; leave out any port");
+    }
+    return new GeneralName(GeneralName.dNSName, host);
+  }
+
+  /** Valid from yesterday, for the sake of machines whose clocks are behind. */
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, PublicKey key, Duration life) throws IOException {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(127, new SecureRandom()),
+            Date.from(now.minus(Duration.ofDays(1))),
+            Date.from(now.plus(life)),
+            subject,
+            key)
+        .addExtension(
+            Extension.subjectKeyIdentifier, false, identifiers().createSubjectKeyIdentifier(key));
+  }
+
+  private static JcaX509ExtensionUtils identifiers() throws IOException {
+    try {
+      return new JcaX509ExtensionUtils();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("this JVM cannot name a key: " + e.getMessage(), e);
+    }
+  }
+
+  private static X509CertificateHolder sign(X509v3CertificateBuilder draft, PrivateKey key)
+      throws IOException {
+    try {
+      return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+    } catch (OperatorCreationException e) {
+      throw new IOException("cannot sign with " + AUTHORITY_KEY + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static KeyPair newKeys() throws IOException {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("this JVM cannot make a key: " + e.getMessage(), e);
+    }
+  }
+
+  private static <T> T read(Path file, Class<T> type) throws IOException {
+    try (Reader text = Files.newBufferedReader(file);
+        PEMParser pem = new PEMParser(text)) {
+      Object content = pem.readObject();
+      if (!type.isInstance(content)) {
+        throw new UserError(file + " was not made by `tidewater certs`");
+      }
+      return type.cast(content);
+    }
+  }
+
+  private static void writeKey(Path file, PrivateKey key) throws IOException {
+    Files.deleteIfExists(file);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    write(file, new JcaPKCS8Generator(key, null));
+  }
+
+  private static void write(Path file, Object content) throws IOException {
+    try (Writer text = Files.newBufferedWriter(file);
+        JcaPEMWriter pem = new JcaPEMWriter(text)) {
+      pem.writeObject(content);
+    }
+  }
+}

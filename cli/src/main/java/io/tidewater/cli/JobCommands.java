@@ -1,0 +1,101 @@
+package io.tidewater.cli;
+
+import io.tidewater.client.Tidewater;
+import io.tidewater.gateway.json.JobForms;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "job",
+    header = "Look up or cancel a job by its ID.",
+    subcommands = {JobCommands.Show.class, JobCommands.Cancel.class})
+final class JobCommands {
+  @Command(
+      name = "show",
+      aliases = "get",
+      header = "Show the unfinished job with this ID, or else its latest dead one.")
+  static final class Show extends ClientCommand {
+    private static final int PAYLOAD_CHARS = 200;
+
+    @Parameters(paramLabel = "ID")
+    private String id = "";
+
+    @Option(names = "--payload", description = "Write just the payload's bytes.")
+    private boolean payloadOnly;
+
+    @Override
+    boolean run(Tidewater client) throws IOException {
+      JobView view =
+          client
+              .admin()
+              .lookUp(id)
+              .orElseThrow(() ->
+                  new UserError("no unfinished or dead job has the ID " + Output.printable(id)));
+      if (payloadOnly) {
+        System.out.write(view.job().payload());
+        return !System.out.checkError();
+      }
+      output.print(JobForms.of(view), describe(view));
+      return true;
+    }
+
+    private static String describe(JobView view) {
+      Job job = view.job();
+      Table table = new Table("id", job.id());
+      table.add("key", view.key());
+      table.add("queue", job.queue());
+      table.add("type", job.type());
+      table.add("state", JobForms.wordFor(view.state()));
+      table.add("attempts", view.attempts());
+      table.add("enqueued", Instant.ofEpochMilli(job.enqueuedAtMillis()));
+      if (view.atMillis() > 0) {
+        String event =
+            switch (view.state()) {
+              case WAITING, DELAYED, DISPATCHED -> "due";
+              case LEASED -> "lease ends";
+              case DEAD -> "died";
+              case REMEMBERED -> "forgotten";
+            };
+        table.add(event, Instant.ofEpochMilli(view.atMillis()));
+      }
+      if (!view.lastError().isEmpty()) {
+        table.add("error", view.lastError());
+      }
+      job.headers().forEach((name, value) -> table.add("header", name + ": " + value));
+      boolean fits = job.payload().length <= PAYLOAD_CHARS && JobForms.isUtf8(job.payload());
+      table.add(
+          "payload",
+          fits
+              ? new String(job.payload(), StandardCharsets.UTF_8)
+              : "(" + Units.showBytes(job.payload().length) + "; see --payload)");
+      return table.toString();
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      header = "Remove the unfinished job with this ID.",
+      description = "A worker that has it already runs on.")
+  static final class Cancel extends ClientCommand {
+    @Parameters(paramLabel = "ID")
+    private String id = "";
+
+    @Override
+    boolean run(Tidewater client) {
+      JobView view =
+          client
+              .admin()
+              .cancel(id)
+              .orElseThrow(
+                  () -> new UserError("no unfinished job has the ID " + Output.printable(id)));
+      output.print(JobForms.ofCancelled(view), "Cancelled " + Output.printable(id) + ".");
+      return true;
+    }
+  }
+}

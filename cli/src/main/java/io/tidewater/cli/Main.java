@@ -1,0 +1,116 @@
+package io.tidewater.cli;
+
+import io.tidewater.client.TidewaterException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point. Exit codes: 0 done, 1 failed, 2 the command line was wrong. */
+@Command(
+    name = "tidewater",
+    description = "A job queue on a replicated disk log.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    versionProvider = Main.Version.class,
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      DevCommand.class,
+      ServerCommand.class,
+      InitCommand.class,
+      StatusCommand.class,
+      EnqueueCommand.class,
+      WorkCommand.class,
+      JobCommands.class,
+      DeadCommands.class,
+      PolicyCommands.class,
+      PolicyCommands.Pause.class,
+      PolicyCommands.Resume.class,
+      BulkCommand.Purge.class,
+      BulkCommand.RetryNow.class,
+      NodeCommands.class,
+      CertsCommand.class,
+      TokenCommand.class,
+      AutoComplete.GenerateCompletion.class,
+      CommandLine.HelpCommand.class
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .registerConverter(Duration.class, Units::duration)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        // A job's ID or a worker's argument may start with '@'.
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::misused)
+        .setExecutionExceptionHandler(Main::failed);
+  }
+
+  private static int misused(CommandLine.ParameterException mistake, String[] args) {
+    CommandLine command = mistake.getCommandLine();
+    PrintWriter err = command.getErr();
+    err.println("tidewater: " + mistake.getMessage());
+    if (!command.getSubcommands().isEmpty()
+        && !(mistake instanceof CommandLine.UnmatchedArgumentException)) {
+      command.usage(err);
+    } else {
+      CommandLine.UnmatchedArgumentException.printSuggestions(mistake, err);
+      err.println("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int failed(Exception failure, CommandLine command, CommandLine.ParseResult parsed)
+      throws Exception {
+    String message = explain(failure);
+    if (message == null) {
+      throw failure;
+    }
+    command.getErr().println("tidewater: " + message);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Null for a bug, which deserves its stack trace. */
+  private static @Nullable String explain(@Nullable Throwable failure) {
+    return switch (failure) {
+      case null -> null;
+      case CompletionException _, ExecutionException _, UncheckedIOException _ ->
+          explain(failure.getCause());
+      case NoSuchFileException e -> e.getFile() + ": no such file";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case FileAlreadyExistsException e -> e.getFile() + ": exists already";
+      case UserError _,
+          TidewaterException _,
+          CommandLine.TypeConversionException _,
+          IOException _,
+          IllegalArgumentException _ ->
+          failure.getMessage();
+      default -> null;
+    };
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"tidewater " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidewater.cli;
+
+import io.tidewater.client.Tidewater;
+import io.tidewater.gateway.json.JobForms;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.message.ControlReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "node",
+    header = "List, drain and remove nodes.",
+    subcommands = {
+      NodeCommands.ListNodes.class,
+      NodeCommands.Drain.class,
+      NodeCommands.Undrain.class,
+      NodeCommands.Remove.class,
+      NodeCommands.OkToStop.class,
+      NodeCommands.AcceptRisk.class,
+      NodeCommands.RaiseFormat.class
+    })
+final class NodeCommands {
+  @Command(name = "list", header = "List the members, as the control group sees them.")
+  static final class ListNodes extends ClientCommand {
+    @Override
+    boolean run(Tidewater client) {
+      ControlReply.Nodes nodes = client.admin().nodes();
+      Table table =
+          new Table(
+              "NODE", "ADDRESS", "ZONE", "ROLES", "STATE", "DUTY", "REPLICAS", "LEADS", "DISK");
+      for (ControlReply.NodeView node : nodes.nodes()) {
+        ClusterMap.Member member = node.member();
+        table.add(
+            member.id(),
+            member.address(),
+            member.zone(),
+            String.join(",", rolesOf(node)),
+            stateOf(node),
+            JobForms.wordFor(member.duty()),
+            node.replicas(),
+            node.leaderships(),
+            Units.showBytes(node.diskBytes()) + " of " + Units.showBytes(node.diskQuotaBytes()));
+      }
+      output.print(
+          JsonObject.listing("nodes", nodes.nodes(), ListNodes::formOf)
+              .and(json ->
+                  json.writeNumberProperty("control_leader", nodes.controlLeader())
+                      .writeNumberProperty("format_version", nodes.formatVersion())),
+          table.toString());
+      return true;
+    }
+
+    private static JsonObject formOf(ControlReply.NodeView node) {
+      JsonObject fields =
+          json ->
+              json.writeNumberProperty("id", node.member().id())
+                  .writeStringProperty("address", node.member().address())
+                  .writeStringProperty("http", node.member().http())
+                  .writeStringProperty("zone", node.member().zone())
+                  .writeStringProperty("state", stateOf(node))
+                  .writeStringProperty("duty", JobForms.wordFor(node.member().duty()))
+                  .writeNumberProperty("replicas", node.replicas())
+                  .writeNumberProperty("leaderships", node.leaderships())
+                  .writeNumberProperty("disk_bytes", node.diskBytes())
+                  .writeNumberProperty("disk_quota_bytes", node.diskQuotaBytes())
+                  .writeNumberProperty("format_version_max", node.formatVersionMax());
+      return fields.and(Output.strings("roles", rolesOf(node)));
+    }
+
+    private static List<String> rolesOf(ControlReply.NodeView node) {
+      return Stream.of(
+              node.member().log() ? "log" : "",
+              node.member().dispatch() ? "dispatch" : "",
+              node.control() ? "control" : "")
+          .filter(role -> !role.isEmpty())
+          .toList();
+    }
+
+    private static String stateOf(ControlReply.NodeView node) {
+      if (!node.responsive()) {
+        return node.member().down() ? "down" : "silent";
+      }
+      return node.ready() ? "ready" : "starting";
+    }
+  }
+
+  /** Gives a node a duty, and can wait until the cluster has carried it out. */
+  private abstract static class DutyCommand extends ClientCommand {
+    @Parameters(paramLabel = "NODE", description = "Its number in `node list`.")
+    private int id;
+
+    private final ClusterMap.Duty duty;
+
+    DutyCommand(ClusterMap.Duty duty) {
+      this.duty = duty;
+    }
+
+    /** Waits for as long as the node's view matches. A removed node has none. */
+    boolean assign(Tidewater client, Predicate<ControlReply.NodeView> waitWhile, String result)
+        throws InterruptedException {
+      client.admin().setDuty(id, duty);
+      int replicasShown = -1;
+      while (true) {
+        var view =
+            client.admin().nodes().nodes().stream()
+                .filter(node -> node.member().id() == id)
+                .filter(waitWhile)
+                .findFirst();
+        if (view.isEmpty()) {
+          break;
+        }
+        if (view.get().replicas() != replicasShown) {
+          replicasShown = view.get().replicas();
+          output.note("Node " + id + " has " + replicasShown + " replicas left to move.");
+        }
+        Thread.sleep(500);
+      }
+      output.print(
+          json ->
+              json.writeNumberProperty("id", id)
+                  .writeStringProperty("duty", JobForms.wordFor(duty)),
+          "Node " + id + " " + result + ".");
+      return true;
+    }
+  }
+
+  @Command(name = "drain", header = "Move a node's replicas and queues to other nodes.")
+  static final class Drain extends DutyCommand {
+    @Option(names = "--wait", description = "Return only once it holds nothing.")
+    private boolean waits;
+
+    Drain() {
+      super(ClusterMap.Duty.DRAINING);
+    }
+
+    @Override
+    boolean run(Tidewater client) throws InterruptedException {
+      return assign(
+          client,
+          node -> waits && (node.replicas() > 0 || node.control()),
+          waits ? "is drained" : "is draining");
+    }
+  }
+
+  @Command(name = "undrain", header = "Call off a drain or a removal.")
+  static final class Undrain extends DutyCommand {
+    Undrain() {
+      super(ClusterMap.Duty.ACTIVE);
+    }
+
+    @Override
+    boolean run(Tidewater client) throws InterruptedException {
+      return assign(client, _ -> false, "takes work again");
+    }
+  }
+
+  @Command(name = "remove", header = "Drain a node, dead or alive, and take it out for good.")
+  static final class Remove extends DutyCommand {
+    @Option(names = "--wait", description = "Return only once it has left.")
+    private boolean waits;
+
+    Remove() {
+      super(ClusterMap.Duty.REMOVING);
+    }
+
+    @Override
+    boolean run(Tidewater client) throws InterruptedException {
+      return assign(client, _ -> waits, waits ? "is removed" : "is being removed");
+    }
+  }
+
+  @Command(name = "ok-to-stop", header = "Exit 0 if these nodes can safely stop together.")
+  static final class OkToStop extends ClientCommand {
+    @Parameters(arity = "1..*", split = ",", paramLabel = "NODE")
+    private List<Integer> ids = new ArrayList<>();
+
+    @Override
+    boolean run(Tidewater client) {
+      List<String> objections = client.admin().objectionsToStopping(ids);
+      output.print(
+          Output.strings("objections", objections)
+              .and(json -> json.writeBooleanProperty("ok", objections.isEmpty())),
+          objections.isEmpty() ? "ok" : String.join("\n", objections));
+      return objections.isEmpty();
+    }
+  }
+
+  @Command(
+      name = "accept-risk",
+      header = "Let a shard stop waiting for a replica that will not return.",
+      description =
+          "Saved jobs that only that replica has are lost, and finished ones may run again.")
+  static final class AcceptRisk extends ClientCommand {
+    @Parameters(
+        arity = "1..*",
+        split = ",",
+        paramLabel = "SHARD",
+        description = "As in `status`; 0 is the control group.")
+    private List<Integer> shards = new ArrayList<>();
+
+    @Option(names = "--yes", required = true, description = "Confirms that jobs may be lost.")
+    boolean confirmed;
+
+    @Override
+    boolean run(Tidewater client) {
+      for (int shard : shards) {
+        client.admin().acceptRisk(shard);
+        output.print(
+            json -> json.writeNumberProperty("shard", shard),
+            "Shard " + shard + " no longer waits.");
+      }
+      return true;
+    }
+  }
+
+  @Command(
+      name = "raise-format",
+      header = "End a rolling upgrade. Older programs can then no longer join.")
+  static final class RaiseFormat extends ClientCommand {
+    @Parameters(paramLabel = "VERSION")
+    private int version;
+
+    @Override
+    boolean run(Tidewater client) {
+      client.admin().raiseFormat(version);
+      output.print(
+          json -> json.writeNumberProperty("format_version", version),
+          "The cluster has format " + version + ".");
+      return true;
+    }
+  }
+}

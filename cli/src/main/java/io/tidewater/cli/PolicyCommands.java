@@ -1,0 +1,246 @@
+package io.tidewater.cli;
+
+import io.tidewater.client.Admin;
+import io.tidewater.client.PolicyEdit;
+import io.tidewater.client.Tidewater;
+import io.tidewater.gateway.json.PolicyForms;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "policy",
+    header = "Show and change retries, leases and limits.",
+    subcommands = {
+      PolicyCommands.ListPolicies.class,
+      PolicyCommands.Show.class,
+      PolicyCommands.Change.class,
+      PolicyCommands.Delete.class
+    })
+final class PolicyCommands {
+  /** A command on one policy, which ends by showing what is then in force. */
+  private abstract static class OnePolicy extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "QUEUE")
+    String queue = "";
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "TYPE",
+        description = "Left out or *: the default for each type of the queue.")
+    String type = TypeName.ANY;
+
+    abstract ControlReply.PolicyState apply(Admin admin);
+
+    @Override
+    boolean run(Tidewater client) {
+      ControlReply.PolicyState state = apply(client.admin());
+      output.print(
+          PolicyForms.of(new TypeName(queue, type), state.own(), state.inForce()),
+          describe(state.inForce()));
+      return true;
+    }
+
+    private static String describe(PolicyInForce policy) {
+      String waits =
+          policy.retryMillis().stream().map(Units::showMillis).collect(Collectors.joining(","));
+      Table table = new Table("retry", waits.isEmpty() ? "none" : waits);
+      table.add("lease", Units.showMillis(policy.leaseMillis()));
+      table.add("max-run", Units.showMillis(policy.maxRunMillis()));
+      table.add("remember", Units.showMillis(policy.rememberMillis()));
+      table.add(
+          "rate", policy.ratePerSecond() > 0 ? policy.ratePerSecond() + " a second" : "unlimited");
+      table.add(
+          "concurrency",
+          policy.concurrency() > 0 ? Integer.toString(policy.concurrency()) : "unlimited");
+      table.add("weight", policy.weight());
+      table.add("paused", policy.paused());
+      table.add(
+          "queue-quota",
+          policy.queueQuotaBytes() > 0 ? Units.showBytes(policy.queueQuotaBytes()) : "unlimited");
+      return table.toString();
+    }
+  }
+
+  @Command(name = "list", header = "List what has been set.")
+  static final class ListPolicies extends ClientCommand {
+    @Override
+    boolean run(Tidewater client) {
+      Topology topology = client.admin().topology();
+      Table table = new Table("QUEUE", "TYPE", "SET");
+      new TreeMap<>(topology.map().policies())
+          .forEach((name, policy) ->
+              table.add(name.queue(), name.type(), PolicyForms.of(policy).toText()));
+      output.print(PolicyForms.allOf(topology), table.toString());
+      return true;
+    }
+  }
+
+  @Command(name = "show", aliases = "get", header = "Show the policy in force.")
+  static final class Show extends OnePolicy {
+    @Override
+    ControlReply.PolicyState apply(Admin admin) {
+      return admin.policy(queue, type);
+    }
+  }
+
+  @Command(name = "set", header = "Change some settings, and keep the others.")
+  static final class Change extends OnePolicy {
+    private static final Map<String, PolicyChange.Field> FIELDS =
+        Map.of(
+            "retry", PolicyChange.Field.RETRY_MS,
+            "lease", PolicyChange.Field.LEASE_MS,
+            "max-run", PolicyChange.Field.MAX_RUN_MS,
+            "remember", PolicyChange.Field.REMEMBER_MS,
+            "rate", PolicyChange.Field.RATE_PER_S,
+            "concurrency", PolicyChange.Field.CONCURRENCY,
+            "weight", PolicyChange.Field.WEIGHT,
+            "paused", PolicyChange.Field.PAUSED,
+            "queue-quota", PolicyChange.Field.QUEUE_QUOTA_BYTES);
+
+    @Option(
+        names = "--retry",
+        paramLabel = "WAITS",
+        description = "The wait after each failed attempt, such as 1s,30s,5m, or none.")
+    private @Nullable String retry;
+
+    @Option(
+        names = "--lease",
+        paramLabel = "DURATION",
+        description = "How long a job stays with a silent worker.")
+    private @Nullable Duration lease;
+
+    @Option(
+        names = "--max-run",
+        paramLabel = "DURATION",
+        description = "How long a worker renews one attempt's lease.")
+    private @Nullable Duration maxRun;
+
+    @Option(
+        names = "--remember",
+        paramLabel = "DURATION",
+        description = "How long a finished job's ID still counts as a duplicate.")
+    private @Nullable Duration remember;
+
+    @Option(
+        names = "--rate",
+        paramLabel = "N",
+        description = "Jobs started a second, across the cluster.")
+    private @Nullable Double rate;
+
+    @Option(
+        names = "--concurrency",
+        paramLabel = "N",
+        description = "Jobs running at once, across the cluster.")
+    private @Nullable Integer concurrency;
+
+    @Option(
+        names = "--weight",
+        paramLabel = "N",
+        description = "Its share of worker slots among backlogged types, whose default is 1.")
+    private @Nullable Double weight;
+
+    @Option(
+        names = "--queue-quota",
+        converter = Units.Bytes.class,
+        paramLabel = "SIZE",
+        description = "Disk for the whole queue's jobs. Leave out the type.")
+    private @Nullable Long queueQuota;
+
+    @Option(
+        names = "--clear",
+        split = ",",
+        paramLabel = "SETTING",
+        description = "Let these inherit again, such as rate,concurrency.")
+    private List<String> clear = new ArrayList<>();
+
+    @Override
+    ControlReply.PolicyState apply(Admin admin) {
+      Policy set =
+          new Policy(
+              waits(),
+              millis(lease),
+              millis(maxRun),
+              millis(remember),
+              rate,
+              concurrency,
+              weight,
+              null,
+              queueQuota);
+      if (set.equals(Policy.EMPTY) && clear.isEmpty()) {
+        throw new UserError("say what to change, such as --retry 1s,1m or --rate 100");
+      }
+      return admin.changePolicy(
+          queue, type, new PolicyChange(set, clear.stream().map(Change::fieldNamed).toList()));
+    }
+
+    private @Nullable List<Long> waits() {
+      if (retry == null) {
+        return null;
+      }
+      return retry.equals("none")
+          ? List.of()
+          : Stream.of(retry.split(",", -1)).map(wait -> Units.duration(wait).toMillis()).toList();
+    }
+
+    private static @Nullable Long millis(@Nullable Duration duration) {
+      return duration == null ? null : duration.toMillis();
+    }
+
+    private static PolicyChange.Field fieldNamed(String name) {
+      PolicyChange.Field field = FIELDS.get(name);
+      if (field == null) {
+        throw new UserError("--clear takes " + new TreeSet<>(FIELDS.keySet()) + ", not " + name);
+      }
+      return field;
+    }
+  }
+
+  @Command(name = "delete", header = "Let every setting inherit again.")
+  static final class Delete extends OnePolicy {
+    @Override
+    ControlReply.PolicyState apply(Admin admin) {
+      return admin.deletePolicy(queue, type);
+    }
+  }
+
+  @Command(
+      name = "pause",
+      header = "Stop offering a queue's or a type's jobs. They are still saved.")
+  static final class Pause extends OnePolicy {
+    @Override
+    ControlReply.PolicyState apply(Admin admin) {
+      return admin.changePolicy(queue, type, new PolicyEdit().paused(true));
+    }
+  }
+
+  @Command(name = "resume", header = "Offer a paused queue's or type's jobs again.")
+  static final class Resume extends OnePolicy {
+    /**
+     * Clearing, where that is enough, lets a later pause of the whole queue cover this type too.
+     */
+    @Override
+    ControlReply.PolicyState apply(Admin admin) {
+      var state =
+          admin.changePolicy(queue, type, new PolicyEdit().clear(PolicyChange.Field.PAUSED));
+      return state.inForce().paused()
+          ? admin.changePolicy(queue, type, new PolicyEdit().paused(false))
+          : state;
+    }
+  }
+}

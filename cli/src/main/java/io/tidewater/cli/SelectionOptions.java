@@ -1,0 +1,68 @@
+package io.tidewater.cli;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.message.ShardRequest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Which jobs a command is for. */
+final class SelectionOptions {
+  @Option(
+      names = {"-q", "--queue"},
+      paramLabel = "NAME",
+      description = "Only this queue.")
+  private @Nullable String queue;
+
+  @Option(
+      names = {"-t", "--type"},
+      paramLabel = "NAME",
+      description = "Only this type.")
+  private @Nullable String type;
+
+  @Option(
+      names = "--since",
+      converter = Units.Moment.class,
+      paramLabel = "TIME",
+      description =
+          "Only jobs that were enqueued, or if dead died, from then on: 2027-01-05T14:00Z, 2027-01-05, or 2h for two hours ago.")
+  private Instant since = Instant.EPOCH;
+
+  @Option(
+      names = "--until",
+      converter = Units.Moment.class,
+      paramLabel = "TIME",
+      description = "And before then.")
+  private Instant until = Instant.ofEpochMilli(Long.MAX_VALUE);
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "Only the job with this key. May be repeated.")
+  private List<String> keys = new ArrayList<>();
+
+  boolean namesNothing() {
+    return queue == null && type == null && keys.isEmpty();
+  }
+
+  ShardRequest.Selection toSelection() {
+    return new ShardRequest.Selection(
+        nameOrAll("--queue", queue),
+        nameOrAll("--type", type),
+        since.toEpochMilli(),
+        until.toEpochMilli(),
+        keys.stream().map(JobKey::parse).toList());
+  }
+
+  /** An empty name, as from an unset shell variable, must not select everything. */
+  private static String nameOrAll(String flag, @Nullable String name) {
+    String problem = name == null ? null : Limits.checkName(flag, name);
+    if (problem != null) {
+      throw new UserError(problem);
+    }
+    return name == null ? "" : name;
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidewater.cli;
+
+import io.tidewater.control.CannotServeException;
+import io.tidewater.server.Server;
+import io.tidewater.server.ServerConfig;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "server",
+    header = "Run one node.",
+    description = {
+      "A node on an empty directory joins the cluster that --join leads to, or waits for"
+          + " `tidewater init`. On SIGTERM it hands its work to its peers and exits 0."
+    })
+final class ServerCommand implements Callable<Integer> {
+  /** Names a process that the node should not outlive. */
+  static final String PARENT_VARIABLE = "TIDEWATER_PARENT_PID";
+
+  @Mixin private ServerOptions options = new ServerOptions();
+
+  @Option(
+      names = "--log-level",
+      paramLabel = "LEVEL",
+      description = "error, warn, info (the default) or debug. Logs go to standard error.")
+  private Level logLevel = Level.INFO;
+
+  /** The launcher asks this first, since a JVM's memory is fixed at its start. */
+  @Option(names = "--print-jvm-flags", hidden = true)
+  private boolean printJvmFlags;
+
+  @Override
+  public Integer call() throws IOException {
+    System.setProperty("org.slf4j.simpleLogger.log.io.tidewater", logLevel.name());
+    ServerConfig config = options.toConfig();
+    if (printJvmFlags) {
+      int cores = Runtime.getRuntime().availableProcessors();
+      System.out.println(String.join(" ", config.memory().jvmFlags(cores)));
+      return 0;
+    }
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+    Server server;
+    try {
+      server = Server.start(config);
+    } catch (CannotServeException e) {
+      throw new UserError(String.valueOf(e.getMessage()));
+    }
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              server.close();
+              awaitEnd(server);
+            }));
+    Optional.ofNullable(System.getenv(PARENT_VARIABLE))
+        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)))
+        .ifPresent(parent -> {
+          var _ = parent.onExit().thenRun(server::close);
+        });
+    awaitEnd(server);
+    return 0;
+  }
+
+  /** Halting is what gives a stop by signal the exit code 0. */
+  private static void awaitEnd(Server server) {
+    try {
+      server.ended().join();
+      LoggerFactory.getLogger(Server.class).info("Stopped");
+      Runtime.getRuntime().halt(0);
+    } catch (CompletionException e) {
+      halt(Objects.requireNonNullElse(e.getCause(), e));
+    }
+  }
+
+  private static void halt(Throwable failure) {
+    if (failure instanceof CannotServeException) {
+      System.err.println("tidewater: " + failure.getMessage());
+    } else {
+      LoggerFactory.getLogger(Server.class).error("The node stops", failure);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+}

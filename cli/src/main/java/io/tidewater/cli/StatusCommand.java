@@ -1,0 +1,133 @@
+package io.tidewater.cli;
+
+import io.tidewater.client.Tidewater;
+import io.tidewater.gateway.json.JobForms;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.gateway.json.StatsForms;
+import io.tidewater.gateway.json.TypeSummary;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    header = "Show the cluster's nodes, and the types that are furthest behind.",
+    description = "The exit code is 1 if a shard has no leader.")
+final class StatusCommand extends ClientCommand {
+  @Option(
+      names = {"-q", "--queue"},
+      paramLabel = "NAME",
+      description = "List only this queue's types.")
+  private @Nullable String queue;
+
+  @Option(
+      names = "--top",
+      paramLabel = "N",
+      description = "How many types to list (default: ${DEFAULT-VALUE}; --json has all).")
+  private int top = 20;
+
+  @Override
+  boolean run(Tidewater client) {
+    ControlReply.Stats stats = client.admin().stats(true);
+    Topology topology = client.admin().topology();
+    long now = System.currentTimeMillis();
+    List<TypeSummary> types =
+        TypeSummary.of(stats).stream()
+            .filter(type -> queue == null || queue.equals(type.name().queue()))
+            .toList();
+    List<String> sections = new ArrayList<>();
+    sections.add(
+        String.format(
+            Locale.ROOT,
+            "%,d unfinished, %,d dead; %d of %d nodes ready, %d shards, %d copies",
+            stats.unfinished(),
+            stats.dead(),
+            stats.nodes().stream().filter(NodeStats::ready).count(),
+            topology.map().members().size(),
+            topology.map().shards().size(),
+            topology.map().copies()));
+    sections.add(troubles(stats));
+    sections.add(nodes(stats, topology));
+    sections.add(types(types, now));
+    sections.removeIf(String::isEmpty);
+    output.print(
+        StatsForms.of(stats, topology, now)
+            .and(JsonObject.listing("types", types, type -> StatsForms.of(type, now))),
+        String.join("\n\n", sections));
+    return stats.shardsMissing().isEmpty();
+  }
+
+  private static String troubles(ControlReply.Stats stats) {
+    List<String> lines = new ArrayList<>();
+    if (!stats.shardsMissing().isEmpty()) {
+      lines.add("The counts leave out shards " + stats.shardsMissing() + ", which have no leader.");
+    }
+    for (NodeStats node : stats.nodes()) {
+      node.replicas().stream()
+          .filter(replica -> !replica.trouble().isEmpty())
+          .forEach(replica ->
+              lines.add(
+                  "node %d, shard %d: %s"
+                      .formatted(node.id(), replica.shard(), replica.trouble())));
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String nodes(ControlReply.Stats stats, Topology topology) {
+    Table table =
+        new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "LEADS", "DISK", "DISPATCH MEMORY");
+    for (NodeStats node : stats.nodes()) {
+      table.add(
+          node.id(),
+          addressOf(node.id(), topology),
+          node.ready() ? "ready" : "not ready",
+          node.replicas().size(),
+          node.replicas().stream().filter(NodeStats.Replica::leading).count(),
+          Units.showBytes(node.diskBytes()) + " of " + Units.showBytes(node.diskQuotaBytes()),
+          Units.showBytes(node.dispatchBytes())
+              + " of "
+              + Units.showBytes(node.dispatchLimitBytes()));
+    }
+    stats.silent().forEach(id -> table.add(id, addressOf(id, topology), "silent", "", "", "", ""));
+    return table.toString();
+  }
+
+  private static String addressOf(int node, Topology topology) {
+    ClusterMap.Member member = topology.member(node);
+    return member == null ? "" : member.address();
+  }
+
+  private String types(List<TypeSummary> types, long now) {
+    Table table =
+        new Table("QUEUE", "TYPE", "WAITING", "OLDEST", "RUNNING", "DELAYED", "DEAD", "CAUSE");
+    types.stream()
+        .sorted(
+            Comparator.comparingLong((TypeSummary type) -> type.oldestAgeMillis(now))
+                .thenComparingLong(type -> type.log().unfinished() + type.log().dead())
+                .reversed())
+        .limit(Math.max(top, 0))
+        .forEach(type ->
+            table.add(
+                type.name().queue(),
+                type.name().type(),
+                type.waiting(),
+                type.oldestAgeMillis(now) == 0 ? "" : Units.showMillis(type.oldestAgeMillis(now)),
+                (long) type.dispatch().running(),
+                type.log().delayed(),
+                type.log().dead(),
+                type.dispatch().cause() == NodeStats.Cause.NONE
+                    ? ""
+                    : JobForms.wordFor(type.dispatch().cause()).replace('_', ' ')));
+    return types.isEmpty()
+        ? ""
+        : table + (types.size() > top ? "\nand " + (types.size() - top) + " more types" : "");
+  }
+}

@@ -1,0 +1,104 @@
+package io.tidewater.cli;
+
+import io.tidewater.client.LeasedJob;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** One run of a worker's command: the job goes in by standard input and the environment. */
+final class Subprocess {
+  private static final int ERROR_TAIL_BYTES = 1_000;
+
+  /**
+   * What the command wrote last may still be in its pipes, which its own children can hold open.
+   */
+  private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(1);
+
+  private final Process process;
+  private final List<Thread> pumps = new ArrayList<>();
+  private volatile byte[] errorTail = {};
+
+  /**
+   * @param keepsOutput whether the command shares standard output, or else writes to standard error
+   * @throws IOException if the command cannot be started
+   */
+  Subprocess(List<String> command, LeasedJob job, boolean keepsOutput) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.redirectOutput(
+        keepsOutput ? ProcessBuilder.Redirect.INHERIT : ProcessBuilder.Redirect.PIPE);
+    Map<String, String> environment = builder.environment();
+    Map.of(
+            "TIDEWATER_JOB_ID", job.id(),
+            "TIDEWATER_JOB_QUEUE", job.queue(),
+            "TIDEWATER_JOB_TYPE", job.type(),
+            "TIDEWATER_JOB_KEY", job.key().toString(),
+            "TIDEWATER_JOB_ATTEMPT", Integer.toString(job.attempt()),
+            "TRACEPARENT", job.headers().getOrDefault("traceparent", ""))
+        .forEach((name, value) -> environment.put(name, value.replace("\0", "\\x00")));
+    process = builder.start();
+    pump(() -> {
+      try (OutputStream in = process.getOutputStream()) {
+        in.write(job.payload());
+      }
+    });
+    pump(this::copyErrors);
+    if (!keepsOutput) {
+      pump(() -> process.getInputStream().transferTo(System.err));
+    }
+  }
+
+  private interface Copy {
+    void run() throws IOException;
+  }
+
+  private void pump(Copy copy) {
+    pumps.add(
+        Thread.ofPlatform()
+            .daemon()
+            .start(() -> {
+              try {
+                copy.run();
+              } catch (IOException e) {
+                // A command need not read its input, and its exit code tells how it fared.
+              }
+            }));
+  }
+
+  private void copyErrors() throws IOException {
+    byte[] buffer = new byte[8 << 10];
+    for (int read; (read = process.getErrorStream().read(buffer)) > 0; ) {
+      System.err.write(buffer, 0, read);
+      byte[] joined =
+          ByteBuffer.allocate(errorTail.length + read).put(errorTail).put(buffer, 0, read).array();
+      errorTail =
+          Arrays.copyOfRange(joined, Math.max(0, joined.length - ERROR_TAIL_BYTES), joined.length);
+    }
+  }
+
+  /** Returns the exit code. An interrupt kills the command and whatever it has started. */
+  int await() throws InterruptedException {
+    try {
+      int code = process.waitFor();
+      for (Thread pump : pumps) {
+        pump.join(DRAIN_PATIENCE);
+      }
+      return code;
+    } catch (InterruptedException e) {
+      List<ProcessHandle> descendants = process.descendants().toList();
+      process.destroyForcibly();
+      descendants.forEach(ProcessHandle::destroyForcibly);
+      throw e;
+    }
+  }
+
+  /** The end of what it wrote to standard error. */
+  String lastWords() {
+    return new String(errorTail, StandardCharsets.UTF_8).strip();
+  }
+}

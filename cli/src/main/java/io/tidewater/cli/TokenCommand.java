@@ -1,0 +1,107 @@
+package io.tidewater.cli;
+
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.server.security.TokenFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    header = "Edit the file of tokens.",
+    description =
+        "Give every node a copy with `server --tokens`. Nodes notice a changed copy within seconds.")
+final class TokenCommand {
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Default: tokens.json.")
+  private Path file = Path.of("tokens.json");
+
+  @Command(
+      name = "add",
+      header = "Add a token, and print its secret.",
+      description = "Each right takes a queue's name, or * for every queue, and may be repeated.")
+  void add(
+      @Parameters(paramLabel = "NAME", description = "Also its access key ID for SQS.") String name,
+      @Option(names = "--produce", paramLabel = "QUEUE", description = "May enqueue.")
+          @Nullable List<String> produce,
+      @Option(
+              names = "--work",
+              paramLabel = "QUEUE",
+              description = "May lease jobs and report outcomes.")
+          @Nullable List<String> work,
+      @Option(
+              names = "--admin",
+              paramLabel = "QUEUE",
+              description = "May see and change jobs and policies; with *, also the cluster.")
+          @Nullable List<String> admin,
+      @Mixin Output output)
+      throws IOException {
+    if (produce == null && work == null && admin == null) {
+      throw new UserError("give the token a right: --produce, --work or --admin");
+    }
+    TokenFile old =
+        Files.exists(file) ? TokenFile.read(file) : new TokenFile(TokenFile.newSecret(), List.of());
+    if (old.tokens().stream().anyMatch(token -> token.name().equals(name))) {
+      throw new UserError(file + " has a token named " + name + " already");
+    }
+    var token =
+        new TokenFile.Entry(
+            name, TokenFile.newSecret(), orNone(produce), orNone(work), orNone(admin));
+    new TokenFile(
+            old.clusterSecret(), Stream.concat(old.tokens().stream(), Stream.of(token)).toList())
+        .write(file);
+    output.print(
+        json ->
+            json.writeStringProperty("name", name).writeStringProperty("secret", token.secret()),
+        token.secret());
+  }
+
+  private static List<String> orNone(@Nullable List<String> queues) {
+    return queues == null ? List.of() : queues;
+  }
+
+  @Command(name = "remove", header = "Remove a token. Its connections are closed.")
+  void remove(@Parameters(paramLabel = "NAME") String name, @Mixin Output output)
+      throws IOException {
+    TokenFile old = TokenFile.read(file);
+    var kept = old.tokens().stream().filter(token -> !token.name().equals(name)).toList();
+    if (kept.size() == old.tokens().size()) {
+      throw new UserError(file + " has no token named " + name);
+    }
+    new TokenFile(old.clusterSecret(), kept).write(file);
+    output.print(json -> json.writeStringProperty("removed", name), "Removed token " + name + ".");
+  }
+
+  @Command(name = "list", header = "List the tokens and their rights, without secrets.")
+  void list(@Mixin Output output) throws IOException {
+    Table table = new Table("NAME", "PRODUCE", "WORK", "ADMIN");
+    var tokens = TokenFile.read(file).tokens();
+    tokens.forEach(t ->
+        table.add(
+            t.name(),
+            String.join(",", t.produce()),
+            String.join(",", t.work()),
+            String.join(",", t.admin())));
+    output.print(
+        JsonObject.listing(
+            "tokens",
+            tokens,
+            token ->
+                Output.strings("produce", token.produce())
+                    .and(Output.strings("work", token.work()))
+                    .and(Output.strings("admin", token.admin()))
+                    .and(json -> json.writeStringProperty("name", token.name()))),
+        table.toString());
+  }
+}

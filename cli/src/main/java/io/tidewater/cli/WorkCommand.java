@@ -1,0 +1,172 @@
+package io.tidewater.cli;
+
+import io.tidewater.client.JobFailure;
+import io.tidewater.client.LeasedJob;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "work",
+    header = "Run a command for each job.",
+    customSynopsis = "tidewater work [OPTIONS] -- COMMAND [ARG...]",
+    description = {
+      "The command is run directly, never by a shell. It gets the payload on standard input, and"
+          + " TIDEWATER_JOB_ID, _QUEUE, _TYPE, _KEY and _ATTEMPT in its environment. Exit code 0"
+          + " completes the job. Any other fails it, with the end of its standard error as the error."
+    })
+final class WorkCommand extends ClientCommand {
+  /** The shell's convention for a process that SIGINT or SIGTERM ended. */
+  private static final Set<Integer> SIGNALLED = Set.of(128 + 2, 128 + 15);
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "COMMAND",
+      description = "The program and its arguments.")
+  private List<String> command = new ArrayList<>();
+
+  @Option(
+      names = {"-q", "--queue"},
+      paramLabel = "NAME",
+      description = "Default: ${DEFAULT-VALUE}.")
+  private String queue = Tidewater.DEFAULT_QUEUE;
+
+  @Option(
+      names = {"-t", "--type"},
+      paramLabel = "NAME",
+      description = "Take only this type. May be repeated.")
+  private List<String> types = new ArrayList<>();
+
+  @Option(
+      names = {"-j", "--slots"},
+      paramLabel = "N",
+      description = "Jobs to run at once (default: ${DEFAULT-VALUE}).")
+  private int slots = 1;
+
+  @Option(names = "--count", paramLabel = "N", description = "Exit after this many runs.")
+  private long count = Long.MAX_VALUE;
+
+  @Option(
+      names = "--until-idle",
+      paramLabel = "DURATION",
+      description = "Exit once no job has run for this long.")
+  private @Nullable Duration idleMax;
+
+  @Option(
+      names = "--permanent-exit",
+      paramLabel = "CODE",
+      description = "This exit code makes a dead letter at once. May be repeated.")
+  private List<Integer> permanentCodes = new ArrayList<>();
+
+  @Option(
+      names = "--grace",
+      paramLabel = "DURATION",
+      description = "How long running jobs get after SIGTERM (default: 30s).")
+  private Duration grace = Duration.ofSeconds(30);
+
+  private final AtomicLong started = new AtomicLong();
+  private final AtomicInteger running = new AtomicInteger();
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private final CountDownLatch signalled = new CountDownLatch(1);
+  private volatile long busyAtNanos;
+
+  @Override
+  boolean run(Tidewater client) throws InterruptedException {
+    if (count < 1) {
+      throw new UserError("--count must be at least 1, got " + count);
+    }
+    ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    Worker worker =
+        client
+            .worker(queue)
+            .onAny(this::handle)
+            .types(types)
+            .slots((int) Math.min(slots, count))
+            .grace(grace)
+            .executor(threads)
+            .start();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              signalled.countDown();
+              done.complete(null);
+              worker.close();
+            }));
+    var _ =
+        done.whenComplete((_, _) -> {
+          var _ = worker.stop();
+        });
+    worker.ready().join();
+    busyAtNanos = System.nanoTime();
+    while (idleMax != null && !done.isDone()) {
+      Thread.sleep(20);
+      if (running.get() == 0 && System.nanoTime() - busyAtNanos > idleMax.toNanos()) {
+        done.complete(null);
+      }
+    }
+    worker.join();
+    done.join();
+    return true;
+  }
+
+  private void handle(LeasedJob job) throws InterruptedException {
+    long number = started.incrementAndGet();
+    if (number > count) {
+      throw JobFailure.release();
+    }
+    if (number == count) {
+      done.complete(null);
+    }
+    running.incrementAndGet();
+    try {
+      Subprocess run = new Subprocess(command, job, !output.isJson());
+      settle(job, run.await(), run.lastWords());
+    } catch (IOException e) {
+      // The fault is this worker's, so it must not use up the attempts of every job in the queue.
+      done.obtrudeException(new UserError(String.valueOf(e.getMessage())));
+      throw JobFailure.release();
+    } finally {
+      busyAtNanos = System.nanoTime();
+      running.decrementAndGet();
+    }
+  }
+
+  private void settle(LeasedJob job, int code, String lastWords) throws InterruptedException {
+    if (output.isJson()) {
+      output.print(
+          json ->
+              json.writeStringProperty("id", job.id())
+                  .writeStringProperty("type", job.type())
+                  .writeNumberProperty("attempt", job.attempt())
+                  .writeNumberProperty("exit_code", code),
+          "");
+    }
+    if (code == 0) {
+      return;
+    }
+    // Ctrl-C reaches the command as well as this process, perhaps a moment sooner.
+    if (SIGNALLED.contains(code) && signalled.await(200, TimeUnit.MILLISECONDS)) {
+      throw JobFailure.release();
+    }
+    output.note(
+        "tidewater: job %s, attempt %d: exit code %d"
+            .formatted(Output.printable(job.id()), job.attempt(), code));
+    String error = "exit code " + code + (lastWords.isEmpty() ? "" : ": " + lastWords);
+    throw permanentCodes.contains(code) ? JobFailure.permanent(error) : JobFailure.retry(error);
+  }
+}
