@@ -28,6 +28,8 @@ final class Quota implements Storage.Space {
   private long measureAtMillis = Long.MIN_VALUE;
   private Room room = Room.RECLAIMING;
   private boolean full;
+  private boolean hasMemory;
+  private boolean worthCompacting;
 
   Quota(Platform platform, Sizes sizes, Supplier<Usage> usage) throws IOException {
     this.platform = platform;
@@ -75,20 +77,25 @@ final class Quota implements Storage.Space {
         measured.usableBytes() - Math.min(sizes.reserveBytes() / 2, FILE_SYSTEM_RESERVE_BYTES_MAX);
     long freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
     full = freeBytes <= 0;
+    hasMemory =
+        used.hotMemoryBytes() <= sizes.memoryBytes() && used.looseBytes() <= 2L * sizes.fileBytes();
     // Copying a whole file to free a sliver of it would stall enqueues for nothing.
+    worthCompacting = used.garbageBytes() > used.fileBytes() / 50;
     boolean reclaimable =
-        used.garbageBytes() > Math.max(-freeBytes, used.fileBytes() / 50)
+        worthCompacting
+            && used.garbageBytes() > -freeBytes
             && canWrite(sizes.fileBytes(), used.fileBytes());
     if (used.hotMemoryBytes() > 2 * sizes.memoryBytes() && !full) {
       room = Room.OVERRUN;
     } else if (full) {
       room = reclaimable ? Room.RECLAIMING : Room.EXHAUSTED;
     } else {
-      room =
-          used.hotMemoryBytes() > sizes.memoryBytes() || used.looseBytes() > 2L * sizes.fileBytes()
-              ? Room.RECLAIMING
-              : Room.AVAILABLE;
+      room = hasMemory ? Room.AVAILABLE : Room.RECLAIMING;
     }
+  }
+
+  boolean hasMemory() {
+    return hasMemory;
   }
 
   Room room() {
@@ -120,7 +127,7 @@ final class Quota implements Storage.Space {
 
   @Override
   public boolean needsCompaction() {
-    return full && room == Room.RECLAIMING;
+    return full && worthCompacting;
   }
 
   @Override

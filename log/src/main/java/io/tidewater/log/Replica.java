@@ -56,7 +56,7 @@ final class Replica implements Machine {
     this.context = context;
     platform = context.platform();
     checkpointer = new Checkpointer(store, group);
-    catchUp = new CatchUp(shard, store, group, checkpointer, platform, context.quota()::room);
+    catchUp = new CatchUp(shard, store, group, checkpointer, platform, context.quota()::hasMemory);
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
   }
 

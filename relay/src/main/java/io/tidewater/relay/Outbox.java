@@ -6,6 +6,7 @@ import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 
 /** What a session has yet to send, cut into feeds that fit a frame. */
@@ -19,13 +20,14 @@ final class Outbox {
   final List<RelayMessage.Waiting> waiting = new ArrayList<>();
   boolean recall;
 
-  /**
-   * A feed's drops apply before its jobs, so the jobs that are already here go in an earlier one.
-   */
-  private final LongArrayList droppedAfterJobs = new LongArrayList();
-
-  void drop(long sequence) {
-    (fresh.isEmpty() && pulled.isEmpty() ? dropped : droppedAfterJobs).addLong(sequence);
+  /** Also withdraws the job if it is still here, and returns the credit that this saves. */
+  int drop(long sequence) {
+    dropped.addLong(sequence);
+    Predicate<Relayed> isIt = job -> job.key().sequence() == sequence;
+    pulled.forEach(pull -> pull.jobs().removeIf(isIt));
+    int savedBytes = fresh.stream().filter(isIt).mapToInt(job -> job.job().weightBytes()).sum();
+    fresh.removeIf(isIt);
+    return savedBytes;
   }
 
   boolean isEmpty() {
@@ -67,8 +69,6 @@ final class Outbox {
     if (last) {
       waiting.clear();
       recall = false;
-      dropped.addAll(droppedAfterJobs);
-      droppedAfterJobs.clear();
     }
     return feed;
   }
@@ -76,7 +76,6 @@ final class Outbox {
   void clear() {
     verdicts.clear();
     dropped.clear();
-    droppedAfterJobs.clear();
     fresh.clear();
     pulled.clear();
     waiting.clear();

@@ -220,7 +220,7 @@ final class Session {
     jobs--;
     busy = true;
     if (tellDispatcher && phase == Phase.OPEN) {
-      outbox.drop(sequence);
+      creditBytes += outbox.drop(sequence);
       relay.wantsFlush(this);
     }
   }

@@ -1,7 +1,6 @@
 package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Group;
-import io.tidewater.consensus.Room;
 import io.tidewater.log.LogMessage;
 import io.tidewater.log.LogMessage.Page;
 import io.tidewater.log.store.Changes;
@@ -10,7 +9,7 @@ import io.tidewater.log.store.EntryBuilder;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.platform.Platform;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +30,7 @@ public final class CatchUp {
   private final Group group;
   private final Checkpointer checkpointer;
   private final Platform platform;
-  private final Supplier<Room> room;
+  private final BooleanSupplier hasMemory;
   private @Nullable Pass pass;
   private int source;
   private boolean hasAllJobs;
@@ -44,13 +43,13 @@ public final class CatchUp {
       Group group,
       Checkpointer checkpointer,
       Platform platform,
-      Supplier<Room> room) {
+      BooleanSupplier hasMemory) {
     this.shard = shard;
     this.store = store;
     this.group = group;
     this.checkpointer = checkpointer;
     this.platform = platform;
-    this.room = room;
+    this.hasMemory = hasMemory;
   }
 
   /** Must be repeated for as long as it is wanted. */
@@ -78,9 +77,9 @@ public final class CatchUp {
       pass = null;
     }
     if (pass != null) {
-      Room now = room.get();
-      hasAllJobs &= now != Room.EXHAUSTED && !checkpointer.isOutOfSpace();
-      if (now == Room.AVAILABLE || !hasAllJobs) {
+      // Jobs that are saved already may use the reserve, or a full shard could lose its majority.
+      hasAllJobs &= !checkpointer.isOutOfSpace();
+      if (hasMemory.getAsBoolean() || !hasAllJobs) {
         pass.ask(source, shard, shard, hasAllJobs, 0, false);
       }
     }

@@ -90,7 +90,8 @@ public final class Checkpointer {
     Storage.Space space = store.storage.space();
     List<CheckpointPlan.Spill> spill = chooseSpill();
     long spillBytes = spill.stream().mapToLong(job -> job.ref().length()).sum();
-    outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes);
+    // A spill never takes the last file's worth of room, without which no garbage can be freed.
+    outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes + store.storage.fileBytesMax());
     if (outOfSpace) {
       spill = List.of();
       spillBytes = 0;
