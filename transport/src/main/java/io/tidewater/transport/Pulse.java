@@ -9,10 +9,14 @@ import java.util.concurrent.TimeUnit;
  * sends a beat unless it has something else to say. So whoever sends hears back, even from behind a
  * full socket, and an idle connection has no traffic and no timer.
  *
- * <p>It counts ticks rather than reading a clock, so a pause of this process blames nobody else.
+ * <p>It counts ticks rather than elapsed time, so a pause of this process blames nobody else.
  */
 final class Pulse {
   private static final long TICK_MILLIS = 500;
+
+  /** Ticks fall on a common grid, so that a thread's thousands of connections share wake-ups. */
+  private static final long GRID_NANOS = 100_000_000;
+
   private static final int NOT_COUNTING = -1;
 
   private final Connection connection;
@@ -20,6 +24,7 @@ final class Pulse {
   private final Settings settings;
   private boolean armed;
   private boolean owesBeat;
+  private boolean wroteThisTick;
   private boolean paused;
   private int silentTicks = NOT_COUNTING;
   private int frameTicks = NOT_COUNTING;
@@ -33,6 +38,7 @@ final class Pulse {
 
   void wrote() {
     owesBeat = false;
+    wroteThisTick = true;
     silentTicks = Math.max(silentTicks, 0);
     arm();
   }
@@ -64,7 +70,8 @@ final class Pulse {
   void arm() {
     if (!armed && !loop.isShuttingDown()) {
       armed = true;
-      loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+      long nanos = TICK_MILLIS * 1_000_000 - Math.floorMod(System.nanoTime(), GRID_NANOS);
+      loop.schedule(this::tick, nanos, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -80,17 +87,19 @@ final class Pulse {
       arm();
       return;
     }
-    if (owesBeat || paused) {
+    // A busy connection is sure to say something before the next tick.
+    if ((owesBeat || paused) && !wroteThisTick) {
       owesBeat = false;
       connection.beat();
     }
+    wroteThisTick = false;
     if (!paused && silentTicks >= 0 && ++silentTicks * TICK_MILLIS > settings.silenceMillis()) {
       giveUp("the other side was silent for " + settings.silenceMillis());
     }
     if (!paused && frameTicks >= 0 && ++frameTicks * TICK_MILLIS > settings.frameMillisMax()) {
       giveUp("a frame took over " + settings.frameMillisMax());
     }
-    if (paused || silentTicks >= 0 || frameTicks >= 0) {
+    if (paused || owesBeat || silentTicks >= 0 || frameTicks >= 0) {
       arm();
     }
   }
