@@ -1,0 +1,174 @@
+package io.tidewater.simulator;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.Console;
+import io.tidewater.simulator.cluster.Scenario;
+import io.tidewater.simulator.faults.Schedule;
+import io.tidewater.simulator.history.Check;
+import io.tidewater.simulator.history.FinalAudit;
+import io.tidewater.simulator.load.Load;
+import io.tidewater.world.Describe;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: found a cluster, load it under faults, let it recover, and audit the result. */
+public final class Simulation {
+  private static final long RECOVERY_MILLIS_MAX = 60_000;
+  private static final long POLL_MILLIS = 100;
+
+  private final World world;
+  private final Scenario scenario;
+  private final Cluster cluster;
+  private final Console console;
+  private final Load load;
+
+  private Simulation(World world, Scenario scenario) {
+    this.world = world;
+    this.scenario = scenario;
+    cluster = new Cluster(world, scenario);
+    console = new Console(world, cluster);
+    load = new Load(world, cluster, scenario);
+  }
+
+  /** The result depends on the seed alone, whether it is traced or not. */
+  public static Result run(long seed, @Nullable Consumer<String> tracer) {
+    World world = new World(seed);
+    if (tracer != null) {
+      world.traceTo(tracer);
+    }
+    Scenario scenario = Scenario.draw(world.random().split());
+    Throwable failure = null;
+    try {
+      ScopedValue.where(LogTap.WORLD, world).run(() -> new Simulation(world, scenario).play());
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      failure = e;
+    }
+    return new Result(
+        seed, scenario, world.fingerprint(), world.nowMillis(), world.counts(), failure);
+  }
+
+  private void play() {
+    found();
+    Schedule faults = new Schedule(world, cluster, scenario, startLoad());
+    faults.start();
+    world.runFor(scenario.loadMillis());
+    faults.end();
+    load.stop();
+    await(Check.CLUSTER_RECOVERS, cluster::isSettled);
+    await(Check.EVERY_CALL_ANSWERED, load::isQuiet);
+    await(Check.EVERY_JOB_FINISHES, this::isDrained);
+    sendBeacons();
+    if (scenario.weather() == Scenario.Weather.STORM && world.chance(0.25)) {
+      cutPowerAtRest();
+    }
+    List<JobView> dead = load.listDead();
+    Set<JobKey> deadKeys = dead.stream().map(JobView::key).collect(Collectors.toSet());
+    Check.DEAD_LETTERS_EXACT.require(deadKeys.size() == dead.size(), () -> "one is listed twice");
+    FinalAudit.check(cluster.audits().history(), deadKeys);
+    awaitExactStats(dead);
+    load.deleteDead();
+    await(Check.DISK_FREED, cluster::holdsNoJobs);
+  }
+
+  private void found() {
+    Reply reply = console.call(new ControlRequest.Init(1, scenario.copies(), scenario.logNodes()));
+    Check.CLUSTER_RECOVERS.require(reply instanceof ControlReply.Done, reply::toString);
+    await(Check.CLUSTER_RECOVERS, cluster::isSettled);
+    load.setPolicies();
+    await(Check.CLUSTER_RECOVERS, cluster::isSettled);
+  }
+
+  private List<Host<?>> startLoad() {
+    world.trace("load starts");
+    load.start();
+    return load.hosts();
+  }
+
+  private boolean isDrained() {
+    return cluster.isSettled()
+        && cluster.nodes().stream()
+            .flatMap(host -> Cluster.replicasOf(host).stream())
+            .allMatch(replica -> replica.unfinished() == 0);
+  }
+
+  private void sendBeacons() {
+    world.runFor(1_000);
+    cluster.audits().runs().expectPromptOffers();
+    for (int i = 0; i < 4; i++) {
+      load.sendBeacon();
+      world.runFor(5);
+    }
+    await(Check.EVERY_CALL_ANSWERED, load::isQuiet);
+    await(Check.EVERY_JOB_FINISHES, this::isDrained);
+  }
+
+  /** What has finished must stay finished, and what is dead must stay listed. */
+  private void cutPowerAtRest() {
+    cluster.nodes().forEach(Host::powerLoss);
+    cluster.nodes().forEach(cluster::restart);
+    await(Check.CLUSTER_RECOVERS, this::isDrained);
+  }
+
+  private void awaitExactStats(List<JobView> dead) {
+    Map<TypeName, Long> expected = new TreeMap<>();
+    for (JobView view : dead) {
+      expected.merge(new TypeName(view.job().queue(), view.job().type()), 1L, Long::sum);
+    }
+    long deadlineMillis = world.nowMillis() + 10_000;
+    while (true) {
+      Reply reply = console.call(new ControlRequest.GetStats(1, true, true));
+      if (reply instanceof ControlReply.Stats stats && isExact(stats, expected, dead.size())) {
+        return;
+      }
+      Check.STATS_EXACT.require(
+          world.nowMillis() < deadlineMillis,
+          () -> "dead letters are " + expected + ", but stats say " + Describe.value(reply));
+      world.runFor(3 * POLL_MILLIS);
+    }
+  }
+
+  private static boolean isExact(
+      ControlReply.Stats stats, Map<TypeName, Long> dead, int deadInAll) {
+    Map<TypeName, Long> reported =
+        stats.logTypes().stream()
+            .filter(type -> type.dead() != 0)
+            .collect(Collectors.toMap(NodeStats.LogType::name, NodeStats.LogType::dead));
+    Map<Integer, Set<Long>> deadByShard = new HashMap<>();
+    for (NodeStats node : stats.nodes()) {
+      for (NodeStats.Replica replica : node.replicas()) {
+        deadByShard.computeIfAbsent(replica.shard(), _ -> new HashSet<>()).add(replica.dead());
+      }
+    }
+    return stats.unfinished() == 0
+        && stats.dead() == deadInAll
+        && reported.equals(dead)
+        && deadByShard.values().stream().allMatch(counts -> counts.size() == 1)
+        && stats.logTypes().stream().allMatch(type -> type.unfinished() == 0 && type.delayed() == 0)
+        && stats.dispatchTypes().stream().allMatch(type -> type.buffered() + type.running() == 0);
+  }
+
+  private void await(Check check, BooleanSupplier condition) {
+    long deadlineMillis = world.nowMillis() + RECOVERY_MILLIS_MAX;
+    while (!condition.getAsBoolean()) {
+      check.require(world.nowMillis() < deadlineMillis, cluster::describe);
+      world.runFor(POLL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package io.tidewater.simulator.cluster;
+
+import io.tidewater.control.CannotServeException;
+import io.tidewater.control.Pacing;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.server.node.Node;
+import io.tidewater.server.node.NodeSettings;
+import io.tidewater.simulator.history.Check;
+import io.tidewater.world.Describe;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The nodes of a run, a supervisor that restarts them, and the checks made at every tick. */
+public final class Cluster {
+  private static final Pacing PACING = new Pacing(3_000, 6_000, 500, 128L << 30, true);
+
+  private static final int WAL_RESERVE_FILES = 4;
+
+  private record Reign(int shard, long term) {}
+
+  private final World world;
+  private final Scenario scenario;
+  private final Audits audits;
+  private final List<Host<WatchedNode>> nodes = new ArrayList<>();
+  private final Set<Integer> leaving = new HashSet<>();
+  private final Map<Reign, Integer> leaders = new HashMap<>();
+  private final Map<Integer, NodeSettings> settings = new HashMap<>();
+  private boolean electionsForbidden;
+
+  public Cluster(World world, Scenario scenario) {
+    this.world = world;
+    this.scenario = scenario;
+    audits = Audits.of(world, scenario, this::termOf);
+    world.network().setLatencyMicros(scenario.networkMicros());
+    world.network().tap(this::watch);
+    if (scenario.encoded()) {
+      world.network().useCodec(Node.codec());
+    }
+    IntStream.range(0, scenario.logNodes()).forEach(_ -> add(true, scenario.dispatchNodes() == 0));
+    IntStream.range(0, scenario.dispatchNodes()).forEach(_ -> add(false, true));
+  }
+
+  public static String addressOf(int host) {
+    return "n" + host + ":7400";
+  }
+
+  public static int hostAt(String address) {
+    return Integer.parseInt(address, 1, address.indexOf(':'), 10);
+  }
+
+  public Audits audits() {
+    return audits;
+  }
+
+  /** Every node that has not left the cluster. */
+  public List<Host<WatchedNode>> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  /** The nodes that are up and not paused. */
+  public List<Host<WatchedNode>> running() {
+    return nodes.stream().filter(host -> host.isUp() && !host.isPaused()).toList();
+  }
+
+  public NodeSettings settingsOf(Host<WatchedNode> host) {
+    return Objects.requireNonNull(settings.get(host.id()));
+  }
+
+  /** The first nodes, which are never removed. */
+  public List<String> seeds() {
+    return IntStream.rangeClosed(1, 3).mapToObj(Cluster::addressOf).toList();
+  }
+
+  public void add(boolean log, boolean dispatch) {
+    int id = settings.size() + 1;
+    NodeSettings own =
+        new NodeSettings(
+            id,
+            addressOf(id),
+            "",
+            "",
+            log,
+            dispatch,
+            seeds(),
+            scenario.quotaBytes(),
+            scenario.logMemoryBytes(),
+            scenario.dispatchMemoryBytes(),
+            PACING);
+    settings.put(id, own);
+    Host<WatchedNode> host =
+        world.addHost(id, platform -> new WatchedNode(platform, own, audits, this::checkNode));
+    host.drive().setLatencyMicros(scenario.diskMicros());
+    host.mayStopOn(failure -> mayStop(host, failure));
+    host.onStop(reason -> stopped(host, reason));
+    nodes.add(host);
+    host.start();
+  }
+
+  /** The operator has asked for the node's removal, so it may stop for good. */
+  public void expectToLeave(int node) {
+    leaving.add(node);
+  }
+
+  /** Starts the node, unless it is up or has left. */
+  public void restart(Host<WatchedNode> host) {
+    if (!host.isUp() && nodes.contains(host)) {
+      host.start();
+    }
+  }
+
+  public void forbidElections() {
+    electionsForbidden = true;
+  }
+
+  /** The latest map that any node has. */
+  public ClusterMap map() {
+    return nodes.stream()
+        .filter(Host::isUp)
+        .map(host -> host.program().node().topology().map())
+        .max(Comparator.comparingLong(ClusterMap::version))
+        .orElse(ClusterMap.NONE);
+  }
+
+  /** The nodes that believe that they lead a shard, once for each shard. */
+  public List<Host<WatchedNode>> shardLeaders() {
+    return nodes.stream()
+        .flatMap(host ->
+            replicasOf(host).stream()
+                .filter(replica -> replica.leading() && replica.shard() > 0)
+                .map(_ -> host))
+        .toList();
+  }
+
+  public static List<NodeStats.Replica> replicasOf(Host<WatchedNode> host) {
+    return host.isUp() ? host.program().node().stats(false).replicas() : List.of();
+  }
+
+  public static boolean isWell(Host<WatchedNode> host) {
+    return host.isUp()
+        && host.program().node().ready()
+        && replicasOf(host).stream().allMatch(replica -> replica.trouble().isEmpty());
+  }
+
+  /** Every node is well and has the latest map, in which nothing is under way. */
+  public boolean isSettled() {
+    ClusterMap map = map();
+    return !map.shards().isEmpty()
+        && map.forming().isEmpty()
+        && map.controlNodes().size() >= 3
+        && map.controlLeaving().isEmpty()
+        && map.shards().stream().allMatch(shard -> shard.leaving().isEmpty())
+        && map.members().size() == nodes.size()
+        && map.members().stream().noneMatch(ClusterMap.Member::down)
+        && nodes.stream().allMatch(Cluster::isWell)
+        && nodes.stream()
+            .allMatch(host -> host.program().node().topology().map().version() == map.version());
+  }
+
+  /** No spill file is left, and the indexes hold little more than a row for each shard. */
+  public boolean holdsNoJobs() {
+    return nodes.stream()
+        .allMatch(host ->
+            host.drive().list("spill").isEmpty()
+                && host.drive().index().rowCount() <= replicasOf(host).size());
+  }
+
+  /** The state of every node, for a failure's message. */
+  public String describe() {
+    StringBuilder text = new StringBuilder();
+    for (Host<WatchedNode> host : nodes) {
+      text.append("\n  n").append(host.id()).append(isWell(host) ? " is well" : " is unwell");
+      text.append(", with ")
+          .append(host.drive().index().rowCount())
+          .append(" index rows and spill files ")
+          .append(host.drive().list("spill"));
+      if (host.isUp()) {
+        NodeStats stats = host.program().node().stats(true);
+        Stream.of(
+                stats.replicas().stream(),
+                stats.logTypes().stream().filter(type -> type.unfinished() > 0),
+                stats.dispatchTypes().stream()
+                    .filter(type ->
+                        type.buffered() + type.running() > 0
+                            || type.cause() != NodeStats.Cause.NONE))
+            .flatMap(lines -> lines.map(Describe::value))
+            .forEach(line -> text.append("\n    ").append(line));
+      }
+    }
+    return text.append("\n  ").append(map().shards()).append(map().forming()).toString();
+  }
+
+  /** A full disk may keep an empty node from starting, but never one that has started before. */
+  private boolean mayStop(Host<WatchedNode> host, RuntimeException failure) {
+    return failure instanceof CannotServeException
+        ? leaving.contains(host.id())
+        : failure.getCause() instanceof DiskFullException
+            && host.drive().index().rowCount() == 0
+            && host.drive().list("wal").size() < WAL_RESERVE_FILES;
+  }
+
+  private void stopped(Host<WatchedNode> host, Throwable reason) {
+    world.trace("n" + host.id() + " stopped: " + reason);
+    if (reason instanceof CannotServeException) {
+      world.count("node left the cluster");
+      nodes.remove(host);
+      return;
+    }
+    if (host.drive().index().isDamaged()) {
+      host.drive().wipe();
+    }
+    world.afterMillis(world.random().nextLong(10, 1_000), () -> restart(host));
+  }
+
+  private boolean watch(int from, int to, Message message) {
+    audits.relays().sent(from, to, message);
+    return true;
+  }
+
+  private long termOf(int node, int shard) {
+    Host<WatchedNode> host = nodes.stream().filter(any -> any.id() == node).findAny().orElseThrow();
+    return replicasOf(host).stream()
+        .filter(replica -> replica.shard() == shard)
+        .mapToLong(NodeStats.Replica::term)
+        .findAny()
+        .orElse(0);
+  }
+
+  private void checkNode(Node node) {
+    NodeStats stats = node.stats(false);
+    Check.MEMORY_WITHIN_BOUND.require(
+        stats.dispatchBytes() >= 0 && stats.dispatchBytes() <= scenario.dispatchMemoryBytes(),
+        stats::toString);
+    Drive drive = Objects.requireNonNull(world.host(stats.id())).drive();
+    Check.DISK_WITHIN_QUOTA.require(
+        drive.usedBytes() <= scenario.quotaBytes(),
+        () -> "n" + stats.id() + " uses " + drive.usedBytes() + " bytes: " + drive.fileSizes());
+    for (NodeStats.Replica replica : stats.replicas()) {
+      if (replica.leading() && replica.leader() == stats.id()) {
+        Integer earlier = leaders.put(new Reign(replica.shard(), replica.term()), stats.id());
+        Check.ONE_LEADER_A_TERM.require(
+            earlier == null || earlier == stats.id(),
+            () -> "n" + earlier + " and n" + stats.id() + " both led " + replica);
+        Check.NO_NEEDLESS_ELECTION.require(earlier != null || !electionsForbidden, stats::toString);
+      }
+    }
+  }
+}

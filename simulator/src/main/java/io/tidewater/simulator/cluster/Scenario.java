@@ -1,0 +1,71 @@
+package io.tidewater.simulator.cluster;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The shape of one run. Sizes are tiny, so that spilling, compaction, recycling and catch-up all
+ * happen within seconds.
+ *
+ * @param dispatchNodes nodes that only dispatch; with none, every node has both roles
+ * @param growing whether nodes join, drain and leave during the run
+ * @param repeatShare the share of enqueues that use an ID again
+ */
+public record Scenario(
+    Weather weather,
+    int copies,
+    int logNodes,
+    int dispatchNodes,
+    boolean growing,
+    long quotaBytes,
+    long logMemoryBytes,
+    long dispatchMemoryBytes,
+    long networkMicros,
+    long diskMicros,
+    boolean encoded,
+    long loadMillis,
+    int jobsPerSecond,
+    int payloadBytesMax,
+    double repeatShare) {
+
+  /** Which faults a run may have. The milder it is, the stricter the checks. */
+  public enum Weather {
+    /** None, so no job runs twice and offers are prompt. */
+    CALM,
+    /** Log nodes fail one at a time and dispatchers stay up, so no job runs twice. */
+    RELAY_FAILOVERS,
+    /** Dispatchers die, so only their youngest leases run again. */
+    DISPATCHER_LOSSES,
+    /** Any fault. */
+    STORM
+  }
+
+  public static Scenario draw(RandomGenerator random) {
+    int die = random.nextInt(12);
+    Weather weather = die < 3 ? Weather.values()[die] : Weather.STORM;
+    boolean apart =
+        weather == Weather.RELAY_FAILOVERS
+            || weather == Weather.DISPATCHER_LOSSES
+            || random.nextInt(4) == 0;
+    int copies = random.nextInt(4) == 0 ? 5 : 3;
+    return new Scenario(
+        weather,
+        copies,
+        copies + (random.nextInt(5) == 0 ? 1 : 0),
+        apart ? 2 : 0,
+        random.nextInt(3) == 0,
+        oneOf(random, 2_048, 2_048, 3_072, 6_144) * 1_024L,
+        oneOf(random, 64, 128, 1_024) * 1_024L,
+        oneOf(random, 64, 128, 1_024) * 1_024L,
+        oneOf(random, 50, 200, 2_000),
+        oneOf(random, 100, 500, 4_000),
+        random.nextInt(8) == 0,
+        oneOf(random, 4_000, 8_000, 14_000),
+        oneOf(random, 20, 60, 150),
+        oneOf(random, 100, 1_500, 4_000),
+        oneOf(random, 2, 15, 50) / 100.0);
+  }
+
+  private static int oneOf(RandomGenerator random, int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

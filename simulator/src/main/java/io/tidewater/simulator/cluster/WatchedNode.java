@@ -1,0 +1,134 @@
+package io.tidewater.simulator.cluster;
+
+import io.tidewater.control.AddressBook;
+import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.server.node.Node;
+import io.tidewater.server.node.NodeSettings;
+import io.tidewater.simulator.history.Witness;
+import io.tidewater.world.Program;
+import java.io.IOException;
+import java.util.IdentityHashMap;
+import java.util.function.Consumer;
+
+/** One life of a real node, with a witness on each client connection. */
+public final class WatchedNode implements Program {
+  /** Gathering a node's figures costs more than its tick. */
+  private static final int TICKS_PER_CHECK = 4;
+
+  private final Node node;
+  private final Audits audits;
+  private final Witness witness;
+  private final IdentityHashMap<Link, Link> watchedLinks = new IdentityHashMap<>();
+  private final Consumer<Node> afterTick;
+  private long ticks;
+
+  WatchedNode(Platform host, NodeSettings settings, Audits audits, Consumer<Node> afterTick)
+      throws IOException {
+    this.audits = audits;
+    this.afterTick = afterTick;
+    witness = new Witness(host.self(), audits.history(), audits.runs(), audits.relays());
+    AddressBook book = Node.identify(host.disk(), settings, host.random());
+    Network network = new ByAddress(host.network(), book);
+    Platform platform =
+        new Platform(
+            book.self(),
+            host.clock(),
+            host.random(),
+            network,
+            host.background(),
+            host.disk(),
+            host.index());
+    node = new Node(platform, settings, book);
+  }
+
+  public Node node() {
+    return node;
+  }
+
+  @Override
+  public void receive(int from, Message message) {
+    node.receive(from, message);
+  }
+
+  @Override
+  public void receive(Link client, Message message) {
+    Link watched = watchedLinks.computeIfAbsent(client, WatchedLink::new);
+    witness.heard(watched, message);
+    node.receive(watched, message);
+  }
+
+  @Override
+  public void closed(Link client) {
+    Link watched = watchedLinks.remove(client);
+    node.closed(watched == null ? client : watched);
+  }
+
+  @Override
+  public void tick() {
+    node.tick();
+    if (++ticks % TICKS_PER_CHECK == 0) {
+      afterTick.accept(node);
+    }
+  }
+
+  @Override
+  public void flush() {
+    node.flush();
+  }
+
+  /** Like the real network, it reaches only nodes whose address this one knows. */
+  private record ByAddress(Network wires, AddressBook book) implements Network {
+    @Override
+    public void send(int node, Message message) {
+      String address = book.addressOf(node);
+      if (address != null) {
+        wires.send(Cluster.hostAt(address), message);
+      }
+    }
+
+    @Override
+    public boolean isBroken(int node) {
+      String address = book.addressOf(node);
+      return address != null && wires.isBroken(Cluster.hostAt(address));
+    }
+  }
+
+  private final class WatchedLink implements Link {
+    private final Link link;
+
+    WatchedLink(Link link) {
+      this.link = link;
+    }
+
+    @Override
+    public void send(Message message) {
+      watch(message);
+      link.send(message);
+    }
+
+    @Override
+    public void send(Message message, Runnable gone) {
+      watch(message);
+      link.send(message, gone);
+    }
+
+    @Override
+    public void close() {
+      link.close();
+    }
+
+    private void watch(Message message) {
+      witness.told(this, message);
+      if (message instanceof ShardReply.Enqueued enqueued
+          && enqueued.results().stream()
+              .anyMatch(result -> result.status() == EnqueueResult.Status.QUOTA_EXHAUSTED)) {
+        audits.quota().refused();
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Real nodes on simulated hosts. */
+@NullMarked
+package io.tidewater.simulator.cluster;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,170 @@
+package io.tidewater.simulator.faults;
+
+import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.WatchedNode;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Trouble that destroys synced data. The promises hold while one good copy is left, so only a
+ * minority of nodes is ever short of what it once had.
+ */
+final class DataFaults {
+  /** How long a node must be well before it counts as a copy again. */
+  private static final int WELL_POLLS = 5;
+
+  private final Stage stage;
+  private final World world;
+  private final Map<Integer, Drive.Snapshot> backups = new HashMap<>();
+
+  /** How many of each node's losses are not yet made good. Nobody knows when a flipped bit is. */
+  private final Map<Integer, Integer> losses = new HashMap<>();
+
+  DataFaults(Stage stage) {
+    this.stage = stage;
+    this.world = stage.world;
+    stage.cluster.nodes().forEach(this::backUp);
+  }
+
+  List<Fault> all() {
+    return List.of(
+        loss("disk wiped", this::wipe),
+        loss("disk rolled back", this::rollBack),
+        loss("bits flipped", this::flipBits),
+        loss("index damaged", this::damageIndex),
+        loss("old disk while the other copy is away", this::oldDiskWhileOtherCopyIsAway),
+        loss("old disk beside a deposed leader", this::oldDiskBesideDeposedLeader));
+  }
+
+  private Fault loss(String name, Consumer<Host<WatchedNode>> strike) {
+    return new Fault(
+        name,
+        () -> {
+          Host<WatchedNode> host = stage.anyNode();
+          int copies = Math.min(stage.scenario.copies(), stage.cluster.map().controlNodes().size());
+          if (losses.containsKey(host.id()) || losses.size() < (copies - 1) / 2) {
+            losses.merge(host.id(), 1, Integer::sum);
+            strike.accept(host);
+          } else {
+            world.count("fault withheld to keep a good copy");
+          }
+        });
+  }
+
+  private void backUp(Host<WatchedNode> host) {
+    backups.put(host.id(), host.drive().snapshot());
+  }
+
+  private void wipe(Host<WatchedNode> host) {
+    stage.kill(host);
+    host.drive().wipe();
+    stage.restartAfter(stage.anyMillis(), host);
+    forgiveOnceWell(host, 0);
+  }
+
+  private void rollBack(Host<WatchedNode> host) {
+    if (world.chance(0.7) || !backups.containsKey(host.id())) {
+      backUp(host);
+    }
+    stage.thenAfter(stage.anyMillis(), () -> returnOnBackup(host, stage.anyMillis()));
+  }
+
+  private void returnOnBackup(Host<WatchedNode> host, long downMillis) {
+    stage.kill(host);
+    host.drive().rollBackTo(Objects.requireNonNull(backups.get(host.id())));
+    stage.restartAfter(downMillis, host);
+    forgiveOnceWell(host, 0);
+  }
+
+  private void flipBits(Host<WatchedNode> host) {
+    List<Map.Entry<String, Integer>> files =
+        host.drive().fileSizes().entrySet().stream()
+            .filter(file -> file.getValue() > 0 && file.getKey().contains("/"))
+            .toList();
+    for (int flips = files.isEmpty() ? 0 : world.random().nextInt(1, 5); flips > 0; flips--) {
+      Map.Entry<String, Integer> file = stage.anyOf(files);
+      int position = world.random().nextInt(file.getValue());
+      world.trace("n" + host.id() + " flips a bit of " + file.getKey() + " at " + position);
+      host.drive().flipBit(file.getKey(), position);
+    }
+    if (world.chance(0.5)) {
+      stage.kill(host);
+      stage.restartAfter(stage.anyMillis(), host);
+    }
+  }
+
+  private void damageIndex(Host<WatchedNode> host) {
+    host.drive().index().damage();
+    forgiveOnceWell(host, 0);
+  }
+
+  /** Jobs are saved on A and B while C is away. A goes down, and B returns on an older disk. */
+  private void oldDiskWhileOtherCopyIsAway(Host<WatchedNode> nodeB) {
+    List<Host<WatchedNode>> others = otherLogNodes(nodeB);
+    int away = stage.scenario.copies() / 2;
+    backUp(nodeB);
+    others.subList(0, away).forEach(stage::isolate);
+    stage.thenAfter(
+        world.random().nextLong(300, 1_500),
+        () -> {
+          for (Host<WatchedNode> nodeA : others.subList(away, others.size())) {
+            stage.kill(nodeA);
+            stage.restartAfter(world.random().nextLong(1_000, 2_500), nodeA);
+          }
+          returnOnBackup(nodeB, 10);
+          world.network().heal();
+        });
+  }
+
+  /** B helps to replace a frozen leader, forgets that, and then meets only the old leader. */
+  private void oldDiskBesideDeposedLeader(Host<WatchedNode> nodeB) {
+    List<Host<WatchedNode>> others = otherLogNodes(nodeB);
+    List<Host<WatchedNode>> leaders = stage.cluster.shardLeaders();
+    Host<WatchedNode> deposed =
+        others.stream().filter(leaders::contains).findFirst().orElse(others.getFirst());
+    long frozenMillis = world.random().nextLong(600, 1_500);
+    backUp(nodeB);
+    stage.isolate(deposed);
+    stage.pauseFor(frozenMillis + 20, deposed);
+    stage.thenAfter(
+        frozenMillis,
+        () -> {
+          world.network().heal();
+          for (Host<WatchedNode> other : stage.cluster.nodes()) {
+            if (!other.equals(deposed) && !other.equals(nodeB)) {
+              world.network().partition(List.of(other.id()), List.of(deposed.id(), nodeB.id()));
+            }
+          }
+          returnOnBackup(nodeB, 1);
+          stage.healAfter(world.random().nextLong(500, 1_500));
+        });
+  }
+
+  private List<Host<WatchedNode>> otherLogNodes(Host<WatchedNode> host) {
+    List<Host<WatchedNode>> others = new ArrayList<>(stage.cluster.nodes());
+    others.removeIf(other -> other.equals(host) || !stage.cluster.settingsOf(other).log());
+    Collections.shuffle(others, world.random());
+    return others;
+  }
+
+  private void forgiveOnceWell(Host<WatchedNode> host, int wellPolls) {
+    if (wellPolls == WELL_POLLS) {
+      losses.computeIfPresent(host.id(), (_, count) -> count == 1 ? null : count - 1);
+      return;
+    }
+    stage.thenAfter(
+        100,
+        () -> {
+          boolean well = Cluster.isWell(host) && !host.drive().index().isDamaged();
+          forgiveOnceWell(host, well && !host.isPaused() ? wellPolls + 1 : 0);
+        });
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidewater.simulator.faults;
+
+import io.tidewater.simulator.cluster.WatchedNode;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.List;
+
+/** Trouble with processes, disks and clocks that destroys nothing which was synced. */
+final class HostFaults {
+  private static final long STOP_MILLIS_MAX = 3_000;
+
+  private final Stage stage;
+  private final World world;
+
+  HostFaults(Stage stage) {
+    this.stage = stage;
+    this.world = stage.world;
+  }
+
+  List<Fault> all() {
+    return List.of(
+        new Fault("node killed", () -> kill(stage.anyNode())),
+        new Fault("node killed in a disk task", this::killInDiskTask),
+        new Fault("power cut to every node", this::blackout),
+        new Fault("graceful restart", () -> stopGracefully(stage.anyNode())),
+        new Fault("node paused", () -> stage.pauseFor(stage.anyMillis(), stage.anyNode())),
+        new Fault("slow disk", this::slowDisk),
+        new Fault("full disk", this::fullDisk),
+        new Fault("failed fsync", () -> stage.anyNode().drive().failNextSync()),
+        new Fault("clock jump", this::clockJump));
+  }
+
+  private void kill(Host<WatchedNode> host) {
+    stage.kill(host);
+    stage.restartAfter(stage.anyMillis(), host);
+  }
+
+  private void killInDiskTask() {
+    stage.anyNode().crashAtDiskOperation(world.random().nextInt(1, 30), world.chance(0.7));
+  }
+
+  private void blackout() {
+    for (Host<WatchedNode> host : stage.cluster.nodes()) {
+      host.powerLoss();
+      stage.restartAfter(world.random().nextLong(1, 600), host);
+    }
+  }
+
+  private void stopGracefully(Host<WatchedNode> host) {
+    if (host.isUp()) {
+      host.execute(life -> life.node().beginStop());
+      stopWhenReady(host, host.program(), world.nowMillis() + STOP_MILLIS_MAX);
+    }
+  }
+
+  /** A stop that has begun must end, even after faults have. */
+  private void stopWhenReady(Host<WatchedNode> host, WatchedNode life, long deadlineMillis) {
+    if (!host.isUp() || !life.equals(host.program())) {
+      return;
+    }
+    if (life.node().mayStop() || world.nowMillis() > deadlineMillis) {
+      host.crash();
+      stage.restartAfter(world.random().nextLong(1, 500), host);
+    } else {
+      world.afterMillis(10, () -> stopWhenReady(host, life, deadlineMillis));
+    }
+  }
+
+  private void slowDisk() {
+    Drive drive = stage.anyNode().drive();
+    drive.setLatencyMicros(stage.anyOf(List.of(20_000, 100_000, 600_000)));
+    stage.undoAfter(stage.anyMillis(), () -> drive.setLatencyMicros(stage.scenario.diskMicros()));
+  }
+
+  private void fullDisk() {
+    long millis = stage.anyMillis();
+    stage.cluster.audits().quota().diskFullFor(millis);
+    for (Host<?> host : world.chance(0.3) ? stage.cluster.nodes() : List.of(stage.anyNode())) {
+      Drive drive = host.drive();
+      drive.setCapacityBytes(drive.usedBytes() + world.random().nextInt(20_000));
+      stage.undoAfter(millis, () -> drive.setCapacityBytes(Long.MAX_VALUE));
+    }
+  }
+
+  private void clockJump() {
+    Host<WatchedNode> host = stage.anyNode();
+    long millis = stage.anyMillis() * (world.chance(0.5) ? 1 : -1);
+    stage.cluster.audits().history().allowSkew(Math.abs(millis));
+    host.jumpWallClock(millis);
+    stage.undoAfter(2 * stage.anyMillis(), () -> host.jumpWallClock(-millis));
+  }
+}

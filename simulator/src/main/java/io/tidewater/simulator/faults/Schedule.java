@@ -1,0 +1,109 @@
+package io.tidewater.simulator.faults;
+
+import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.Scenario;
+import io.tidewater.simulator.cluster.WatchedNode;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Strikes at random times with the faults that the weather allows. */
+public final class Schedule {
+  private final Stage stage;
+  private final World world;
+  private final Cluster cluster;
+  private final List<Host<?>> clients;
+
+  public Schedule(World world, Cluster cluster, Scenario scenario, List<Host<?>> clients) {
+    this.stage = new Stage(world, cluster, scenario);
+    this.world = world;
+    this.cluster = cluster;
+    this.clients = clients;
+  }
+
+  public void start() {
+    switch (stage.scenario.weather()) {
+      case CALM -> expectCalm();
+      case RELAY_FAILOVERS -> repeat(List.of(new Fault("relay failover", this::failRelay)), 1_500);
+      case DISPATCHER_LOSSES ->
+          repeat(List.of(new Fault("dispatcher lost", this::loseDispatcher)), 3_000);
+      case STORM -> startStorm();
+    }
+    if (stage.scenario.growing()) {
+      repeat(new Growth(stage).all(), 1_200);
+    }
+  }
+
+  /** Undoes every fault that can be undone, and starts every node. */
+  public void end() {
+    world.trace("faults end");
+    stage.end();
+  }
+
+  private void expectCalm() {
+    cluster.audits().runs().expectPromptOffers();
+    if (!stage.scenario.growing() && stage.scenario.logNodes() == stage.scenario.copies()) {
+      stage.thenAfter(3_000, cluster::forbidElections);
+    }
+  }
+
+  /** A storm has only some kinds of fault, so that each gets its chance to go deep. */
+  private void startStorm() {
+    cluster.audits().runs().allowReruns();
+    List<Fault> faults = new ArrayList<>(new NetworkFaults(stage, clients).all());
+    faults.addAll(new HostFaults(stage).all());
+    faults.addAll(new DataFaults(stage).all());
+    faults.add(new Fault("client frozen", this::freezeClient));
+    faults.add(new Fault("client killed", this::killClient));
+    Collections.shuffle(faults, world.random());
+    int kinds = stage.anyOf(List.of(1, 2, 3, 5, 8, faults.size()));
+    repeat(faults.subList(0, kinds), stage.anyOf(List.of(300, 800, 2_000)));
+  }
+
+  private void repeat(List<Fault> faults, long meanGapMillis) {
+    stage.thenAfter(
+        world.random().nextLong(2 * meanGapMillis),
+        () -> {
+          Fault fault = stage.anyOf(faults);
+          world.trace("FAULT " + fault.name());
+          world.count("fault: " + fault.name());
+          fault.strike().run();
+          repeat(faults, meanGapMillis);
+        });
+  }
+
+  private void failRelay() {
+    List<Host<WatchedNode>> leaders = cluster.shardLeaders();
+    if (leaders.isEmpty() || !cluster.nodes().stream().allMatch(Cluster::isWell)) {
+      return;
+    }
+    Host<WatchedNode> leader = stage.anyOf(leaders);
+    stage.kill(leader);
+    stage.restartAfter(stage.anyMillis(), leader);
+  }
+
+  private void loseDispatcher() {
+    List<Host<WatchedNode>> dispatchers =
+        cluster.running().stream().filter(host -> cluster.settingsOf(host).dispatch()).toList();
+    if (dispatchers.size() > 1) {
+      Host<WatchedNode> victim = stage.anyOf(dispatchers);
+      cluster.audits().runs().dispatcherLost(victim.id());
+      stage.kill(victim);
+      stage.restartAfter(stage.anyMillis(), victim);
+    }
+  }
+
+  private void freezeClient() {
+    stage.pauseFor(stage.anyMillis(), stage.anyOf(clients));
+  }
+
+  private void killClient() {
+    Host<?> client = stage.anyOf(clients);
+    if (client.isUp()) {
+      client.crash();
+      stage.undoAfter(stage.anyMillis(), client::start);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.tidewater.simulator.history;
+
+import java.util.function.Supplier;
+
+/** Each thing that a run must show. docs/guarantees.md maps the promises to these names. */
+public enum Check {
+  NO_SAVED_JOB_LOST,
+  EVERY_JOB_FINISHES,
+  DEDUP_LINEARIZABLE,
+  RESEND_MAKES_ONE_JOB,
+  REFUSED_JOB_NOT_SAVED,
+  REFUSED_ONLY_AT_QUOTA,
+  PAYLOAD_INTACT,
+  NOTHING_EARLY,
+  COMPLETED_STAYS_COMPLETED,
+  ATTEMPTS_EXACT,
+  LONG_LEASE_SURVIVES,
+  NO_NEEDLESS_RERUN,
+  DEAD_LETTERS_EXACT,
+  OFFERED_WITHIN_A_SECOND,
+  ONE_LEADER_A_TERM,
+  NO_NEEDLESS_ELECTION,
+  MEMORY_WITHIN_BOUND,
+  DISK_WITHIN_QUOTA,
+  DISK_FREED,
+  STATS_EXACT,
+  EVERY_CALL_ANSWERED,
+  CLUSTER_RECOVERS;
+
+  public void require(boolean holds, Supplier<String> evidence) {
+    if (!holds) {
+      throw new Violation(this, evidence.get());
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package io.tidewater.simulator.history;
+
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.world.Describe;
+import io.tidewater.world.World;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The record of one run, and the checks that need nothing but the record so far. */
+public final class History {
+  static final long NEVER = Long.MAX_VALUE;
+  static final long MILLI = 1_000_000;
+
+  /** How long after a node hears a cancel or purge it may still take effect. */
+  private static final long REMOVAL_REACH_NANOS = 5_000 * MILLI;
+
+  /** A shard's answer about an ID, which must have been true at some moment of its handling. */
+  record Sighting(long from, long to, @Nullable TypeName name, @Nullable JobKey key) {}
+
+  private final World world;
+  private final List<Submission> submissions = new ArrayList<>();
+  private final Map<JobKey, JobStory> stories = new HashMap<>();
+  private final Map<String, List<Sighting>> sightings = new HashMap<>();
+  private final Map<String, TreeSet<Long>> cancels = new HashMap<>();
+  private final TreeSet<Long> purges = new TreeSet<>();
+  private long retryNowAt = NEVER;
+  private long skewNanos;
+  private int unanswered;
+
+  public History(World world) {
+    this.world = world;
+  }
+
+  /** Makes a job with a payload of its own, and notes that its enqueue is being called. */
+  public Submission submit(String id, String queue, Kind kind, long delayMillis, int payloadBytes) {
+    int serial = submissions.size();
+    byte[] payload = new byte[Integer.BYTES + payloadBytes];
+    world.random().nextBytes(payload);
+    ByteBuffer.wrap(payload).putInt(serial);
+    Map<String, String> headers = serial % 7 == 0 ? Map.of("traceparent", "t" + serial) : Map.of();
+    NewJob job = new NewJob(id, queue, kind.name(), delayMillis, 0, headers, payload);
+    submissions.add(new Submission(serial, job, now()));
+    unanswered++;
+    return submissions.getLast();
+  }
+
+  /** Notes what the client told its caller. */
+  public void answered(Submission submission, EnqueueResult.Status status) {
+    Check.EVERY_CALL_ANSWERED.require(submission.answer == null, () -> "twice: " + submission);
+    submission.answer = status;
+    unanswered--;
+    world.count("enqueue " + status);
+    if (status == EnqueueResult.Status.SAVED) {
+      submission.savedAt = Math.min(submission.savedAt, now());
+    }
+    Check.REFUSED_ONLY_AT_QUOTA.require(
+        status != EnqueueResult.Status.INVALID, submission::toString);
+  }
+
+  public int unanswered() {
+    return unanswered;
+  }
+
+  /** Wall clocks may now disagree, with each other or with their past, by this much more. */
+  public void allowSkew(long millis) {
+    skewNanos += millis * MILLI;
+  }
+
+  /** The weight of the jobs that may have been on disk at any time in the last so long. */
+  public long bytesMaybeLive(long withinMillis) {
+    long since = now() - withinMillis * MILLI;
+    long bytes = 0;
+    for (Submission submission : submissions) {
+      JobStory last = submission.jobs.isEmpty() ? null : submission.jobs.lastEntry().getValue();
+      boolean gone =
+          last == null
+              ? submission.answer != null && isRefusal(submission.answer)
+              : last.finishedBy < since && last.completableAt != NEVER;
+      bytes += gone ? 0 : submission.job.payload().length + 256;
+    }
+    return bytes;
+  }
+
+  /** Checks a job wherever it shows up: relayed, delivered or listed. */
+  JobStory seen(JobKey key, Job job) {
+    Submission submission = submissionOf(job.payload());
+    NewJob sent = submission.job;
+    Check.PAYLOAD_INTACT.require(
+        Arrays.equals(sent.payload(), job.payload())
+            && sent.id().equals(job.id())
+            && sent.queue().equals(job.queue())
+            && sent.type().equals(job.type())
+            && sent.headers().equals(job.headers())
+            && key.hash() == JobKey.hashOf(sent.id()),
+        () -> submission + " came back as " + Describe.value(job));
+    JobStory story = stories.computeIfAbsent(key, _ -> new JobStory(key, submission, now()));
+    Check.NO_SAVED_JOB_LOST.require(
+        story.submission == submission, () -> submission + " took the key of " + story);
+    if (submission.jobs.put(key.sequence(), story) == null) {
+      checkOnlyRedrivesMadeMore(submission);
+    }
+    return story;
+  }
+
+  /** Learns a generated ID, which must never change once it is sent. */
+  void named(NewJob sent) {
+    Submission submission = submissionOf(sent.payload());
+    if (submission.job.id().isEmpty()) {
+      submission.job = sent;
+    }
+    Check.RESEND_MAKES_ONE_JOB.require(
+        submission.job.id().equals(sent.id()), () -> submission + " is resent as " + sent.id());
+  }
+
+  Submission submissionOf(byte[] payload) {
+    int serial = payload.length < Integer.BYTES ? -1 : ByteBuffer.wrap(payload).getInt();
+    Check.PAYLOAD_INTACT.require(
+        serial >= 0 && serial < submissions.size(), () -> "nobody sent payload " + serial);
+    return submissions.get(serial);
+  }
+
+  @Nullable JobStory storyOf(JobKey key) {
+    return stories.get(key);
+  }
+
+  void sighted(String id, Sighting sighting) {
+    sightings.computeIfAbsent(id, _ -> new ArrayList<>()).add(sighting);
+  }
+
+  List<Sighting> sightingsOf(String id) {
+    return sightings.getOrDefault(id, List.of());
+  }
+
+  void cancelHeard(String id) {
+    cancels.computeIfAbsent(id, _ -> new TreeSet<>()).add(now());
+  }
+
+  void purgeHeard() {
+    purges.add(now());
+  }
+
+  void retryNowHeard() {
+    retryNowAt = Math.min(retryNowAt, now());
+  }
+
+  /** Only the flaky type is ever retried ahead of its time. */
+  boolean mayRunEarly(Submission submission) {
+    return submission.kind == Kind.FLAKY && retryNowAt != NEVER;
+  }
+
+  /** When a cancel or purge that could have removed this job was first heard. */
+  long removableAt(Submission submission) {
+    long from = submission.calledAt - REMOVAL_REACH_NANOS;
+    TreeSet<Long> ofId = cancels.get(submission.job.id());
+    Long cancel = ofId == null ? null : ofId.ceiling(from);
+    Long purge = submission.kind == Kind.SCRAP ? purges.ceiling(from) : null;
+    return Math.min(cancel == null ? NEVER : cancel, purge == null ? NEVER : purge);
+  }
+
+  List<Submission> submissions() {
+    return submissions;
+  }
+
+  /** Clocks are read in whole milliseconds, so even true ones may seem two apart. */
+  long clockToleranceNanos() {
+    return skewNanos + 2 * MILLI;
+  }
+
+  long now() {
+    return world.nowNanos();
+  }
+
+  static boolean isRefusal(EnqueueResult.Status status) {
+    return status != EnqueueResult.Status.SAVED && status != EnqueueResult.Status.UNKNOWN;
+  }
+
+  static String at(long nanos) {
+    return nanos == NEVER ? "never" : String.format(Locale.ROOT, "%.3f", nanos / (double) MILLI);
+  }
+
+  private static void checkOnlyRedrivesMadeMore(Submission submission) {
+    for (JobStory earlier : submission.jobs.headMap(submission.jobs.lastKey()).values()) {
+      Check.RESEND_MAKES_ONE_JOB.require(
+          earlier.redrivableAt != NEVER, () -> "one enqueue made " + submission.jobs.values());
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.tidewater.simulator.history;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that was seen of one job. Times are simulated nanoseconds, or {@link History#NEVER}. */
+final class JobStory {
+  /** One lease, from when its dispatcher sent it. */
+  static final class Run {
+    final LeaseToken lease;
+    final long sentAt;
+
+    /** The earliest that the lease may expire. */
+    long endsAt;
+
+    /** When a node first heard its worker fail or release it. */
+    long givenBackAt = History.NEVER;
+
+    boolean releaseConfirmed;
+
+    Run(LeaseToken lease, long sentAt, long endsAt) {
+      this.lease = lease;
+      this.sentAt = sentAt;
+      this.endsAt = endsAt;
+    }
+
+    @Override
+    public String toString() {
+      return "attempt %d from n%d at %s"
+          .formatted(lease.attempt(), lease.dispatcher(), History.at(sentAt));
+    }
+  }
+
+  final JobKey key;
+  final Submission submission;
+  final long firstSeenAt;
+  final List<Run> runs = new ArrayList<>();
+
+  /** When a node first heard a worker complete it. */
+  long completableAt = History.NEVER;
+
+  /** When it failed permanently or began its last attempt. */
+  long mortalAt = History.NEVER;
+
+  /** When it was first confirmed as completed, cancelled or dead. */
+  long finishedBy = History.NEVER;
+
+  long redrivableAt = History.NEVER;
+  boolean deletable;
+
+  JobStory(JobKey key, Submission submission, long firstSeenAt) {
+    this.key = key;
+    this.submission = submission;
+    this.firstSeenAt = firstSeenAt;
+  }
+
+  @Nullable Run runOf(LeaseToken lease) {
+    return runs.stream().filter(run -> run.lease.equals(lease)).findAny().orElse(null);
+  }
+
+  @Override
+  public String toString() {
+    return "job %s of %s, runs %s, completable at %s, mortal at %s, finished by %s"
+        .formatted(
+            key,
+            submission,
+            runs,
+            History.at(completableAt),
+            History.at(mortalAt),
+            History.at(finishedBy));
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidewater.simulator.history;
+
+import io.tidewater.protocol.Policy;
+import java.util.Arrays;
+import java.util.List;
+
+/** The types of the workload. Each has a fixed retry policy, which the checks rely on. */
+public enum Kind {
+  /** Completes within milliseconds. */
+  QUICK(2_000, 50, 50, 100, 100, 200, 200),
+  /** Runs for seconds, extending its lease. */
+  SLOW(2_000, 50, 100, 200),
+  /** Fails, is released, or outlives its short lease. */
+  FLAKY(400, 20, 300, 900),
+  /** Fails until the operator redrives or deletes it. */
+  POISON(2_000, 30),
+  /** Is paused for a while, so it spills. */
+  BACKLOG(2_000, 50, 50, 100, 100, 200, 200),
+  /** Has a concurrency limit, and is purged. */
+  SCRAP(2_000, 50, 50, 100),
+  /** Keeps its ID for {@link #REMEMBER_MILLIS} after it completes. */
+  REMEMBERED(2_000, 50, 50, 100, 100),
+  /** Has a queue and a worker of its own, so it never meets a backlog. */
+  BEACON(2_000, 50, 50, 100, 100, 200, 200);
+
+  public static final long REMEMBER_MILLIS = 1_500;
+
+  private final long leaseMillis;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Stream.toList cannot be changed.
+  private final List<Long> retryMillis;
+
+  Kind(long leaseMillis, long... retryMillis) {
+    this.leaseMillis = leaseMillis;
+    this.retryMillis = Arrays.stream(retryMillis).boxed().toList();
+  }
+
+  public Policy policy() {
+    Long remember = this == REMEMBERED ? REMEMBER_MILLIS : null;
+    Integer concurrency = this == SCRAP ? 3 : null;
+    return new Policy(
+        retryMillis, leaseMillis, null, remember, null, concurrency, null, null, null);
+  }
+
+  int attemptsMax() {
+    return retryMillis.size() + 1;
+  }
+
+  long retryMillisAfter(int attempt) {
+    return retryMillis.get(attempt - 1);
+  }
+}

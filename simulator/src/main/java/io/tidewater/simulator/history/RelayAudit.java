@@ -1,0 +1,149 @@
+package io.tidewater.simulator.history;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.simulator.history.JobStory.Run;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Checks that what one leader confirmed binds it and every later one. A deposed leader may still
+ * relay what it believes, so time alone does not say who is bound.
+ */
+public final class RelayAudit {
+  /** Tells the term of a node's replica. */
+  public interface Terms {
+    long of(int node, int shard);
+  }
+
+  /** A split's child has a higher number than its parent, and inherits its duties. */
+  private record Reign(int shard, long term) {
+    boolean binds(Reign other) {
+      return shard == other.shard ? term <= other.term : shard < other.shard;
+    }
+  }
+
+  private record Confirmed(Outcome outcome, long reportedAt, long at, Reign reign) {}
+
+  private record ReportName(int dispatcher, int shard, String queue, long id) {}
+
+  private record Reported(Outcome outcome, long at) {}
+
+  private final History history;
+  private final Terms terms;
+  private final Map<ReportName, Reported> reports = new HashMap<>();
+  private final Map<JobKey, List<Confirmed>> confirmations = new HashMap<>();
+
+  /** The earliest end that anyone ever asked a shard to give a lease, since its latest record. */
+  private final Map<LeaseToken, Long> leaseEnds = new HashMap<>();
+
+  public RelayAudit(History history, Terms terms) {
+    this.history = history;
+    this.terms = terms;
+  }
+
+  /** Sees a message between nodes as it is sent. */
+  public void sent(int from, int to, Message message) {
+    if (message instanceof RelayMessage.Demand demand) {
+      for (RelayMessage.Report report : demand.reports()) {
+        ReportName name = new ReportName(from, demand.shard(), demand.queue(), report.id());
+        Reported known = reports.get(name);
+        if (known == null || !known.outcome.lease().equals(report.outcome().lease())) {
+          reports.put(name, new Reported(report.outcome(), history.now()));
+        }
+        asked(report.outcome());
+      }
+    } else if (message instanceof RelayMessage.Feed feed) {
+      // A round has its term in its upper half.
+      Reign reign = new Reign(feed.shard(), feed.round() >>> Integer.SIZE);
+      for (RelayMessage.Verdict verdict : feed.verdicts()) {
+        Reported reported =
+            reports.get(new ReportName(to, feed.shard(), feed.queue(), verdict.id()));
+        if (reported != null && verdict.status() == Outcome.Status.OK) {
+          confirmed(reign, reported.outcome, reported.at);
+        }
+      }
+      feed.fresh().forEach(job -> relayed(from, reign, job));
+      feed.pulled().forEach(pull -> pull.jobs().forEach(job -> relayed(from, reign, job)));
+    }
+  }
+
+  /** An outcome is on its way to a shard, and may shorten its lease from now on. */
+  void asked(Outcome outcome) {
+    long lengthNanos = outcome.action() == Action.EXTEND ? outcome.millis() * History.MILLI : 0;
+    if (outcome.action() != Action.COMPLETE) {
+      leaseEnds.merge(outcome.lease(), history.now() + lengthNanos, Math::min);
+    }
+  }
+
+  void confirmed(int node, int shard, Outcome outcome, long reportedAt) {
+    confirmed(new Reign(shard, terms.of(node, shard)), outcome, reportedAt);
+  }
+
+  private void confirmed(Reign reign, Outcome outcome, long reportedAt) {
+    confirmations
+        .computeIfAbsent(outcome.lease().key(), _ -> new ArrayList<>(2))
+        .add(new Confirmed(outcome, reportedAt, history.now(), reign));
+  }
+
+  private void relayed(int node, Reign reign, RelayMessage.Relayed job) {
+    JobStory story = history.seen(job.key(), job.job());
+    List<Confirmed> earlier = confirmations.get(job.key());
+    if (earlier == null) {
+      return;
+    }
+    for (Confirmed confirmed : earlier) {
+      if (confirmed.reign.binds(reign)) {
+        checkHonoured(confirmed, story, job.attempts(), "n" + node + " in " + reign);
+      }
+    }
+  }
+
+  private void checkHonoured(Confirmed confirmed, JobStory story, int attempts, String relay) {
+    Outcome outcome = confirmed.outcome;
+    Supplier<String> evidence =
+        () ->
+            "%s relays with %d attempts, after %s of attempt %d was confirmed at %s in %s: %s"
+                .formatted(
+                    relay,
+                    attempts,
+                    outcome.action(),
+                    outcome.lease().attempt(),
+                    History.at(confirmed.at),
+                    confirmed.reign,
+                    story);
+    long latest = history.now() + history.clockToleranceNanos();
+    switch (outcome.action()) {
+      case COMPLETE, FAIL_PERMANENTLY -> Check.COMPLETED_STAYS_COMPLETED.require(false, evidence);
+      case EXPIRE -> Check.ATTEMPTS_EXACT.require(attempts >= outcome.lease().attempt(), evidence);
+      case FAIL -> {
+        Check.ATTEMPTS_EXACT.require(attempts >= outcome.lease().attempt(), evidence);
+        Check.NOTHING_EARLY.require(latest >= retryDueAt(story, outcome), evidence);
+      }
+      case EXTEND -> {
+        long endsAt = leaseEnds.getOrDefault(outcome.lease(), 0L);
+        Check.LONG_LEASE_SURVIVES.require(latest >= endsAt, evidence);
+      }
+      case RELEASE -> {}
+    }
+  }
+
+  private long retryDueAt(JobStory story, Outcome failure) {
+    int attempt = failure.lease().attempt();
+    Run run = story.runOf(failure.lease());
+    Kind kind = story.submission.kind;
+    if (run == null || attempt >= kind.attemptsMax() || history.mayRunEarly(story.submission)) {
+      return 0;
+    }
+    long waitMillis =
+        failure.millis() == Outcome.BY_POLICY ? kind.retryMillisAfter(attempt) : failure.millis();
+    return run.givenBackAt + waitMillis * History.MILLI;
+  }
+}

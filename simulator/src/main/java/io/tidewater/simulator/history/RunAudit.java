@@ -1,0 +1,127 @@
+package io.tidewater.simulator.history;
+
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.simulator.history.JobStory.Run;
+import io.tidewater.world.Describe;
+import io.tidewater.world.World;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/** Checks each delivery against its job's earlier runs and outcomes. */
+public final class RunAudit {
+  /** A lease is recorded after about a second; this leaves time for the record to commit. */
+  private static final long SHORT_LEASE_NANOS = 1_500 * History.MILLI;
+
+  private final History history;
+  private final World world;
+  private final Map<Integer, TreeSet<Long>> dispatcherLosses = new HashMap<>();
+  private boolean rerunsAllowed;
+  private long promptFrom = History.NEVER;
+
+  public RunAudit(History history, World world) {
+    this.history = history;
+    this.world = world;
+  }
+
+  /** Faults are coming under which any job may run again. */
+  public void allowReruns() {
+    rerunsAllowed = true;
+  }
+
+  /** The node's short leases may end early. */
+  public void dispatcherLost(int node) {
+    dispatcherLosses.computeIfAbsent(node, _ -> new TreeSet<>()).add(history.now());
+  }
+
+  /** The cluster is well, so each beacon from now on is due at a worker within a second. */
+  public void expectPromptOffers() {
+    promptFrom = history.now();
+  }
+
+  JobStory delivered(WorkerReply.Delivery delivery) {
+    JobStory story = history.seen(delivery.lease().key(), delivery.job());
+    long now = history.now();
+    Run run = new Run(delivery.lease(), now, now + delivery.leaseMillis() * History.MILLI);
+    world.count("delivery");
+    checkTiming(story);
+    checkAttempt(story, run);
+    if (!story.runs.isEmpty()) {
+      checkRerun(story, story.runs.getLast());
+    }
+    story.runs.add(run);
+    if (run.lease.attempt() == story.submission.kind.attemptsMax()) {
+      story.mortalAt = Math.min(story.mortalAt, now);
+    }
+    return story;
+  }
+
+  /** A node has heard this from a worker. */
+  void reported(Outcome outcome) {
+    JobStory story = history.storyOf(outcome.lease().key());
+    Run run = story == null ? null : story.runOf(outcome.lease());
+    if (story == null || run == null) {
+      throw new IllegalStateException("a worker made up " + Describe.value(outcome));
+    }
+    long now = history.now();
+    switch (outcome.action()) {
+      case COMPLETE -> story.completableAt = Math.min(story.completableAt, now);
+      case FAIL_PERMANENTLY -> story.mortalAt = Math.min(story.mortalAt, now);
+      case FAIL, RELEASE, EXPIRE -> run.givenBackAt = Math.min(run.givenBackAt, now);
+      case EXTEND -> {}
+    }
+  }
+
+  /** A node that heard the outcome at that time has answered {@code OK}. */
+  void confirmed(Outcome outcome, long heardAt) {
+    JobStory story = Objects.requireNonNull(history.storyOf(outcome.lease().key()));
+    Run run = Objects.requireNonNull(story.runOf(outcome.lease()));
+    switch (outcome.action()) {
+      case COMPLETE -> story.finishedBy = Math.min(story.finishedBy, history.now());
+      case RELEASE -> run.releaseConfirmed = true;
+      case EXTEND -> run.endsAt = heardAt + outcome.millis() * History.MILLI;
+      case FAIL, FAIL_PERMANENTLY, EXPIRE -> {}
+    }
+  }
+
+  private void checkTiming(JobStory story) {
+    Submission submission = story.submission;
+    long dueAt = submission.calledAt + submission.job.delayMillis() * History.MILLI;
+    Check.NOTHING_EARLY.require(
+        history.now() >= dueAt - history.clockToleranceNanos() || history.mayRunEarly(submission),
+        () -> "due at " + History.at(dueAt) + ": " + story);
+    if (submission.kind == Kind.BEACON
+        && story.runs.isEmpty()
+        && submission.calledAt >= promptFrom
+        && submission.savedAt != History.NEVER) {
+      Check.OFFERED_WITHIN_A_SECOND.require(
+          history.now() <= submission.savedAt + 1_000 * History.MILLI, story::toString);
+    }
+  }
+
+  private void checkAttempt(JobStory story, Run run) {
+    int attempt = run.lease.attempt();
+    boolean earned =
+        attempt == 1
+            || story.runs.stream()
+                .anyMatch(past -> past.lease.attempt() == attempt - 1 && !past.releaseConfirmed);
+    Check.ATTEMPTS_EXACT.require(
+        earned && attempt <= story.submission.kind.attemptsMax(),
+        () -> "unearned " + run + " of " + story);
+  }
+
+  private void checkRerun(JobStory story, Run last) {
+    long now = history.now();
+    if (last.givenBackAt <= now || last.endsAt - history.clockToleranceNanos() <= now) {
+      return;
+    }
+    world.count("job rerun before its lease ended");
+    TreeSet<Long> losses = dispatcherLosses.get(last.lease.dispatcher());
+    Long lostAt = losses == null ? null : losses.ceiling(last.sentAt);
+    Check.NO_NEEDLESS_RERUN.require(
+        rerunsAllowed || (lostAt != null && lostAt - last.sentAt <= SHORT_LEASE_NANOS),
+        () -> "still leased until " + History.at(last.endsAt) + ": " + story);
+  }
+}

@@ -1,0 +1,158 @@
+package io.tidewater.simulator.history;
+
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Watches what one life of one node hears from clients and tells them. */
+public final class Witness {
+  private record Call(Link client, long requestId) {}
+
+  private record Heard(Request request, long at) {}
+
+  private final int node;
+  private final History history;
+  private final RunAudit runs;
+  private final RelayAudit relays;
+  private final Map<Call, Heard> open = new HashMap<>();
+  private final Set<JobKey> completionsConfirmed = new HashSet<>();
+
+  public Witness(int node, History history, RunAudit runs, RelayAudit relays) {
+    this.node = node;
+    this.history = history;
+    this.runs = runs;
+    this.relays = relays;
+  }
+
+  public void heard(Link client, Message message) {
+    if (message instanceof ShardRequest || message instanceof WorkerRequest.Report) {
+      Request request = (Request) message;
+      open.putIfAbsent(new Call(client, request.requestId()), new Heard(request, history.now()));
+    }
+    switch (message) {
+      case WorkerRequest.Report report -> report.outcomes().forEach(runs::reported);
+      case ShardRequest.Settle settle -> {
+        settle.outcomes().forEach(runs::reported);
+        settle.outcomes().forEach(relays::asked);
+      }
+      case ShardRequest.Enqueue enqueue -> enqueue.jobs().forEach(history::named);
+      case ShardRequest.Cancel cancel -> history.cancelHeard(cancel.id());
+      case ShardRequest.Sweep sweep when !sweep.dryRun() -> sweepHeard(sweep);
+      default -> {}
+    }
+  }
+
+  public void told(Link client, Message message) {
+    if (message instanceof WorkerReply.Deliveries deliveries) {
+      deliveries.jobs().forEach(this::delivered);
+      return;
+    }
+    Heard heard =
+        message instanceof Reply reply ? open.remove(new Call(client, reply.requestId())) : null;
+    if (heard == null) {
+      return;
+    }
+    switch (message) {
+      case ShardReply.Enqueued enqueued -> enqueued(heard, enqueued.results());
+      case WorkerReply.Settled settled -> settled(heard, settled.results());
+      case ShardReply.Page page -> paged(heard, page.jobs());
+      default -> {}
+    }
+  }
+
+  private void sweepHeard(ShardRequest.Sweep sweep) {
+    Stream<JobStory> named =
+        sweep.selection().keys().stream().map(key -> Objects.requireNonNull(history.storyOf(key)));
+    switch (sweep.operation()) {
+      case PURGE -> history.purgeHeard();
+      case RETRY_NOW -> history.retryNowHeard();
+      case DELETE_DEAD -> named.forEach(story -> story.deletable = true);
+      case REDRIVE ->
+          named.forEach(story -> story.redrivableAt = Math.min(story.redrivableAt, history.now()));
+      case LIST_DEAD -> {}
+    }
+  }
+
+  private void delivered(WorkerReply.Delivery delivery) {
+    JobStory story = runs.delivered(delivery);
+    Check.COMPLETED_STAYS_COMPLETED.require(
+        !completionsConfirmed.contains(story.key),
+        () -> "n" + node + " confirmed its completion, and delivers " + story);
+  }
+
+  private void enqueued(Heard heard, List<EnqueueResult> results) {
+    List<NewJob> jobs = ((ShardRequest.Enqueue) heard.request).jobs();
+    for (int i = 0; i < jobs.size(); i++) {
+      EnqueueResult result = results.get(i);
+      if (result.status() == EnqueueResult.Status.SAVED) {
+        Submission submission = history.submissionOf(jobs.get(i).payload());
+        submission.savedAt = Math.min(submission.savedAt, history.now());
+      } else if (result.status() == EnqueueResult.Status.DUPLICATE) {
+        TypeName name = new TypeName(result.queue(), result.type());
+        history.sighted(
+            jobs.get(i).id(), new History.Sighting(heard.at, history.now(), name, null));
+      }
+    }
+  }
+
+  private void settled(Heard heard, List<Outcome.Status> results) {
+    List<Outcome> outcomes =
+        heard.request instanceof ShardRequest.Settle settle
+            ? settle.outcomes()
+            : ((WorkerRequest.Report) heard.request).outcomes();
+    for (int i = 0; i < outcomes.size(); i++) {
+      Outcome outcome = outcomes.get(i);
+      if (results.get(i) != Outcome.Status.OK) {
+        continue;
+      }
+      runs.confirmed(outcome, heard.at);
+      if (heard.request instanceof ShardRequest.Settle settle) {
+        relays.confirmed(node, settle.shard(), outcome, heard.at);
+      } else if (outcome.action() == Outcome.Action.COMPLETE) {
+        completionsConfirmed.add(outcome.lease().key());
+      }
+    }
+  }
+
+  private void paged(Heard heard, List<JobView> views) {
+    JobView holder = null;
+    for (JobView view : views) {
+      if (view.state() == JobView.State.DEAD) {
+        JobStory story = history.seen(view.key(), view.job());
+        Check.DEAD_LETTERS_EXACT.require(
+            story.mortalAt != History.NEVER, () -> "dead before its time: " + story);
+        story.finishedBy = Math.min(story.finishedBy, history.now());
+        continue;
+      }
+      holder = view;
+      JobStory story = history.seen(view.key(), view.job());
+      if (heard.request instanceof ShardRequest.Cancel) {
+        story.finishedBy = Math.min(story.finishedBy, history.now());
+      }
+    }
+    if (heard.request instanceof ShardRequest.Lookup lookup) {
+      TypeName name =
+          holder == null ? null : new TypeName(holder.job().queue(), holder.job().type());
+      JobKey key = holder == null ? null : holder.key();
+      history.sighted(lookup.id(), new History.Sighting(heard.at, history.now(), name, key));
+    }
+  }
+}

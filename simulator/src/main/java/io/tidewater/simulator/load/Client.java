@@ -1,0 +1,83 @@
+package io.tidewater.simulator.load;
+
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Dialer;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.world.Connection;
+import io.tidewater.world.Host;
+import io.tidewater.world.Program;
+import io.tidewater.world.World;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a client process: the real client's core on a simulated host. */
+public final class Client implements Program {
+  private final World world;
+  private final Host<Client> host;
+  private final ClientCore core;
+
+  Client(
+      World world, Host<Client> host, Platform platform, List<String> seeds, long timeoutMillis) {
+    this.world = world;
+    this.host = host;
+    core = new ClientCore(platform.clock(), platform.random(), this::dial, seeds, timeoutMillis);
+  }
+
+  @Override
+  public void tick() {
+    core.tick();
+  }
+
+  @Override
+  public void flush() {
+    core.flush();
+  }
+
+  ClientCore core() {
+    return core;
+  }
+
+  /** Runs the action after the wait, if this life lasts that long. */
+  void after(long millis, Runnable action) {
+    world.afterMillis(
+        millis,
+        () ->
+            host.execute(life -> {
+              if (life.equals(this)) {
+                action.run();
+              }
+            }));
+  }
+
+  /** Hears the result, or null for a failure, outside the future, which would swallow a throw. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  <T> void when(CompletableFuture<T> future, Consumer<@Nullable T> done) {
+    future.whenComplete((result, _) -> after(0, () -> done.accept(result)));
+  }
+
+  private Link dial(String address, long clusterId, int node, Dialer.Listener listener) {
+    Host<?> server = Objects.requireNonNull(world.host(Cluster.hostAt(address)));
+    if (server.isUp()) {
+      after(0, listener::opened);
+    }
+    return host.connectTo(
+        server,
+        new Connection.Listener() {
+          @Override
+          public void receive(Message message) {
+            listener.received(message);
+          }
+
+          @Override
+          public void closed() {
+            listener.closed("the connection broke");
+          }
+        });
+  }
+}

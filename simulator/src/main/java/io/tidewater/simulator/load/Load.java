@@ -1,0 +1,159 @@
+package io.tidewater.simulator.load;
+
+import io.tidewater.client.core.Demand;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.ShardRequest.Operation;
+import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.Console;
+import io.tidewater.simulator.cluster.Scenario;
+import io.tidewater.simulator.history.Check;
+import io.tidewater.simulator.history.Kind;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The client processes of a run. */
+public final class Load {
+  private static final int FIRST_HOST = 101;
+  private static final int PRODUCERS = 2;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Scenario scenario;
+  private final Console console;
+  private final Mix mix;
+  private final boolean stormy;
+  private final List<Host<Client>> hosts = new ArrayList<>();
+  private final List<Producer> producers = new ArrayList<>();
+  private @Nullable Operator operator;
+  private boolean active = true;
+
+  public Load(World world, Cluster cluster, Scenario scenario) {
+    this.world = world;
+    this.cluster = cluster;
+    this.scenario = scenario;
+    console = new Console(world, cluster);
+    mix = new Mix(world, cluster.audits().history(), scenario);
+    stormy = scenario.weather() == Scenario.Weather.STORM;
+  }
+
+  /** Sets each type's policy, with the backlog type paused. */
+  public void setPolicies() {
+    for (Kind kind : Kind.values()) {
+      for (String queue : kind == Kind.BEACON ? List.of(Mix.BEACONS) : queues()) {
+        Policy policy = kind == Kind.BACKLOG ? paused(true).over(kind.policy()) : kind.policy();
+        console.call(change(queue, kind, policy));
+      }
+    }
+  }
+
+  public void start() {
+    for (int i = 0; i < PRODUCERS; i++) {
+      Producer producer = new Producer(world, cluster.audits().history(), mix, stormy);
+      producers.add(producer);
+      double rate = scenario.jobsPerSecond() / (double) PRODUCERS;
+      addHost(client -> producer.begin(client, rate, () -> active));
+    }
+    List<String> someTypes = List.of(Kind.QUICK.name(), Kind.FLAKY.name(), Kind.BACKLOG.name());
+    addHost(client -> subscribe(client, Mix.STREAMED, List.of(), 24));
+    addHost(client -> {
+      subscribe(client, Mix.STREAMED, someTypes, 4);
+      subscribe(client, Mix.BEACONS, List.of(), 8);
+      new PollWorker(world, client).poll();
+    });
+    addHost(client -> {
+      operator = new Operator(world, client, mix, () -> active);
+      operator.act();
+    });
+    world.afterMillis(
+        world.random().nextLong(scenario.loadMillis() * 3 / 2),
+        () -> queues().forEach(q -> console.send(change(q, Kind.BACKLOG, paused(false)), _ -> {})));
+  }
+
+  public List<Host<?>> hosts() {
+    return List.copyOf(hosts);
+  }
+
+  /** Producers and the operator finish the calls that they have made. Workers go on. */
+  public void stop() {
+    active = false;
+  }
+
+  public boolean isQuiet() {
+    return cluster.audits().history().unanswered() == 0 && operator().isIdle();
+  }
+
+  public void sendBeacon() {
+    hosts.getFirst().execute(client -> producers.getFirst().enqueue(client, mix.beacon()));
+  }
+
+  /** Runs the world until every dead letter is listed. */
+  public List<JobView> listDead() {
+    return sweepAll(Operation.LIST_DEAD);
+  }
+
+  public void deleteDead() {
+    sweepAll(Operation.DELETE_DEAD);
+  }
+
+  private List<JobView> sweepAll(Operation operation) {
+    List<Optional<List<JobView>>> results = new ArrayList<>();
+    hosts
+        .getLast()
+        .execute(_ ->
+            operator()
+                .sweep(
+                    operation,
+                    Operator.ofType(""),
+                    jobs -> results.add(Optional.ofNullable(jobs))));
+    Check.EVERY_CALL_ANSWERED.require(
+        world.runUntil(() -> !results.isEmpty(), 60_000) && results.getFirst().isPresent(),
+        () -> operation + " failed" + cluster.describe());
+    return results.getFirst().orElseThrow();
+  }
+
+  private Operator operator() {
+    return Objects.requireNonNull(operator);
+  }
+
+  private void subscribe(Client client, String queue, List<String> types, int slots) {
+    var _ = new StreamWorker(world, client, new Demand(queue, types, slots, 0));
+  }
+
+  private void addHost(Consumer<Client> role) {
+    int index = hosts.size();
+    long timeoutMillis = stormy && index < PRODUCERS && world.chance(0.3) ? 2_000 : 30_000;
+    hosts.add(
+        world.addHost(
+            FIRST_HOST + index,
+            platform -> {
+              Client client =
+                  new Client(world, hosts.get(index), platform, cluster.seeds(), timeoutMillis);
+              client.after(0, () -> role.accept(client));
+              return client;
+            }));
+    hosts.getLast().start();
+  }
+
+  private static List<String> queues() {
+    return List.of(Mix.STREAMED, Mix.POLLED);
+  }
+
+  private static Policy paused(boolean paused) {
+    return new Policy(null, null, null, null, null, null, null, paused, null);
+  }
+
+  private static ControlRequest change(String queue, Kind kind, Policy policy) {
+    return new ControlRequest.ChangePolicy(
+        1, new TypeName(queue, kind.name()), new PolicyChange(policy, List.of()));
+  }
+}

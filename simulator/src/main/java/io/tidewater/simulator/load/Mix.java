@@ -1,0 +1,95 @@
+package io.tidewater.simulator.load;
+
+import io.tidewater.simulator.cluster.Scenario;
+import io.tidewater.simulator.history.History;
+import io.tidewater.simulator.history.Kind;
+import io.tidewater.simulator.history.Submission;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses each job's ID, queue, type, delay and size. */
+final class Mix {
+  static final String STREAMED = "streamed";
+  static final String POLLED = "polled";
+  static final String BEACONS = "beacons";
+
+  /** Keeps the search for an ID's order small. */
+  private static final int USES_PER_ID_MAX = 8;
+
+  private static final class Name {
+    final String id;
+    final Kind kind;
+    int uses = 1;
+
+    Name(String id, Kind kind) {
+      this.id = id;
+      this.kind = kind;
+    }
+  }
+
+  private final World world;
+  private final History history;
+  private final Scenario scenario;
+  private final List<Kind> deck = new ArrayList<>();
+  private final List<Name> names = new ArrayList<>();
+
+  Mix(World world, History history, Scenario scenario) {
+    this.world = world;
+    this.history = history;
+    this.scenario = scenario;
+    deal(Kind.QUICK, 20);
+    deal(Kind.BACKLOG, 30);
+    deal(Kind.FLAKY, 8);
+    deal(Kind.SCRAP, 4);
+    deal(Kind.REMEMBERED, 4);
+    deal(Kind.POISON, 3);
+    deal(Kind.SLOW, 2);
+    deal(Kind.BEACON, 2);
+  }
+
+  Submission next() {
+    Name name = world.chance(scenario.repeatShare()) ? usedName() : null;
+    Kind kind = name != null ? name.kind : deck.get(world.random().nextInt(deck.size()));
+    if (kind == Kind.BEACON) {
+      return beacon();
+    }
+    String id = name != null ? name.id : world.chance(0.2) ? "" : newName(kind);
+    String queue = kind != Kind.SLOW && world.chance(0.15) ? POLLED : STREAMED;
+    long delayMillis = world.chance(0.1) ? world.random().nextLong(1, 5_000) : 0;
+    int payloadBytes = world.random().nextInt(scenario.payloadBytesMax());
+    return history.submit(id, queue, kind, delayMillis, payloadBytes);
+  }
+
+  Submission beacon() {
+    return history.submit("", BEACONS, Kind.BEACON, 0, 20);
+  }
+
+  /** An ID that was used lately, or at any time. */
+  @Nullable String usedId(Predicate<Kind> suitable) {
+    Name name = pick();
+    return name != null && suitable.test(name.kind) ? name.id : null;
+  }
+
+  private @Nullable Name usedName() {
+    Name name = pick();
+    return name != null && name.uses++ < USES_PER_ID_MAX ? name : null;
+  }
+
+  private @Nullable Name pick() {
+    int reach = Math.min(names.size(), List.of(3, 40, names.size()).get(world.random().nextInt(3)));
+    return reach == 0 ? null : names.get(names.size() - 1 - world.random().nextInt(reach));
+  }
+
+  private String newName(Kind kind) {
+    names.add(new Name("job-" + names.size(), kind));
+    return names.getLast().id;
+  }
+
+  private void deal(Kind kind, int cardsMax) {
+    deck.addAll(Collections.nCopies(1 + world.random().nextInt(cardsMax), kind));
+  }
+}

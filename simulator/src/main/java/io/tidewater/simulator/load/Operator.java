@@ -1,0 +1,123 @@
+package io.tidewater.simulator.load;
+
+import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.message.ShardRequest.Operation;
+import io.tidewater.protocol.message.ShardRequest.Selection;
+import io.tidewater.simulator.history.Kind;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks jobs up, cancels, purges, retries, redrives and deletes, one thing at a time. */
+final class Operator {
+  private final World world;
+  private final Client client;
+  private final Mix mix;
+  private final BooleanSupplier active;
+  private boolean idle;
+
+  Operator(World world, Client client, Mix mix, BooleanSupplier active) {
+    this.world = world;
+    this.client = client;
+    this.mix = mix;
+    this.active = active;
+  }
+
+  boolean isIdle() {
+    return idle;
+  }
+
+  void act() {
+    idle = !active.getAsBoolean();
+    if (idle) {
+      return;
+    }
+    switch (world.random().nextInt(16)) {
+      case 0 -> sweep(Operation.PURGE, ofType(Kind.SCRAP.name()), _ -> pause());
+      case 1 -> sweep(Operation.RETRY_NOW, ofType(Kind.FLAKY.name()), _ -> pause());
+      case 2, 3, 4 -> sweep(Operation.LIST_DEAD, ofType(Kind.POISON.name()), this::dealWithDead);
+      case 5, 6 -> cancel();
+      default -> lookUp();
+    }
+  }
+
+  static Selection ofType(String type) {
+    return new Selection("", type, 0, Long.MAX_VALUE, List.of());
+  }
+
+  static Selection ofKeys(List<JobKey> keys) {
+    return new Selection("", "", 0, Long.MAX_VALUE, keys);
+  }
+
+  /** Gives the jobs that were listed, or null if a step failed. */
+  void sweep(Operation operation, Selection selection, Consumer<@Nullable List<JobView>> done) {
+    step(new Sweep(operation, selection, false), null, new ArrayList<>(), done);
+  }
+
+  private void step(
+      Sweep sweep,
+      @Nullable String cursor,
+      List<JobView> listed,
+      Consumer<@Nullable List<JobView>> done) {
+    client.when(
+        client.core().sweep(sweep, world.random().nextInt(5, 50), cursor),
+        page -> {
+          if (page == null) {
+            done.accept(null);
+            return;
+          }
+          if (page.count() > 0) {
+            world.count("swept: " + sweep.operation());
+          }
+          listed.addAll(page.jobs());
+          if (page.cursor() == null) {
+            done.accept(listed);
+          } else {
+            step(sweep, page.cursor(), listed, done);
+          }
+        });
+  }
+
+  private void dealWithDead(@Nullable List<JobView> dead) {
+    if (dead == null || dead.isEmpty()) {
+      pause();
+      return;
+    }
+    List<JobKey> keys =
+        Stream.generate(() -> dead.get(world.random().nextInt(dead.size())).key())
+            .limit(3)
+            .distinct()
+            .toList();
+    sweep(
+        world.chance(0.7) ? Operation.REDRIVE : Operation.DELETE_DEAD, ofKeys(keys), _ -> pause());
+  }
+
+  /** A poison job is never cancelled, so every job that a redrive makes is seen. */
+  private void cancel() {
+    String id = mix.usedId(kind -> kind != Kind.POISON);
+    if (id == null) {
+      pause();
+    } else {
+      client.when(client.core().cancel(id), _ -> pause());
+    }
+  }
+
+  private void lookUp() {
+    String id = mix.usedId(_ -> true);
+    if (id == null) {
+      pause();
+    } else {
+      client.when(client.core().lookUp(id), _ -> pause());
+    }
+  }
+
+  private void pause() {
+    client.after(world.random().nextLong(150), this::act);
+  }
+}

@@ -1,0 +1,49 @@
+package io.tidewater.simulator.load;
+
+import io.tidewater.client.core.Demand;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.world.World;
+import java.util.List;
+import java.util.Objects;
+
+/** A worker that polls, as an HTTP one does. It renews nothing, so it may answer late or never. */
+final class PollWorker {
+  private final World world;
+  private final Client client;
+
+  PollWorker(World world, Client client) {
+    this.world = world;
+    this.client = client;
+  }
+
+  void poll() {
+    Demand demand = new Demand(Mix.POLLED, List.of(), world.random().nextInt(1, 12), 0);
+    client.when(
+        client.core().poll(demand, world.chance(0.2) ? 0 : 2_000).jobs(),
+        jobs -> {
+          Objects.requireNonNullElse(jobs, List.<WorkerReply.Delivery>of()).forEach(this::run);
+          client.after(world.random().nextLong(20), this::poll);
+        });
+  }
+
+  private void run(WorkerReply.Delivery delivery) {
+    if (world.chance(0.02)) {
+      world.count("lease abandoned");
+      return;
+    }
+    Handling handling = Handling.of(world, delivery.job());
+    Outcome outcome =
+        new Outcome(delivery.lease(), handling.action(), handling.error(), handling.retryMillis());
+    client.after(handling.millis(), () -> report(outcome));
+    if (world.chance(0.05)) {
+      client.after(handling.millis() + world.random().nextLong(1_000), () -> report(outcome));
+    }
+  }
+
+  private void report(Outcome outcome) {
+    client.when(
+        client.core().report(outcome),
+        status -> world.count("polled " + outcome.action() + " " + status));
+  }
+}
