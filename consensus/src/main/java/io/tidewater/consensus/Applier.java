@@ -3,12 +3,10 @@ package io.tidewater.consensus;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Makes every call to a replica's machine, so that none comes from inside a call by it. */
 final class Applier {
-  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
   private static final long BYTES_PER_FLUSH = 4 << 20;
   private static final int ENTRIES_PER_FLUSH = 4096;
 
@@ -51,23 +49,14 @@ final class Applier {
     catchUpSource = leader;
   }
 
-  /** Asks for a checkpoint of applied entries before a position, and moves uncommitted ones. */
-  void vacate(long position, boolean move) {
-    if (store.oldestPosition() >= position) {
-      return;
-    }
-    wantCheckpoint(store.lastLyingBefore(position, store.checkpointed, store.applied));
-    long lastToMove = move ? store.lastLyingBefore(position, store.commit, store.durable) : 0;
-    for (long index = Math.max(store.commit, log.base()) + 1; index <= lastToMove; index++) {
-      if (log.dataAt(index) == null) {
-        load(index);
-        break;
+  /** Asks for a checkpoint of applied entries before a position, and loads uncommitted ones. */
+  void vacate(long position) {
+    if (store.oldestPosition() < position) {
+      wantCheckpoint(store.lastLyingBefore(position, store.checkpointed, store.applied));
+      long unloaded = store.firstUnloadedBefore(position);
+      if (unloaded != 0) {
+        load(unloaded);
       }
-    }
-    if (lastToMove != 0) {
-      LOG.debug("Group {} copies its uncommitted entries forward", store.group);
-      store.moveBefore = position;
-      replica.host.wal.changed();
     }
   }
 

@@ -49,12 +49,13 @@ final class Batch {
     }
   }
 
-  void addMoves(Store store) {
+  /** Copies the uncommitted entries that lie before a position. */
+  void addMoves(Store store, long before) {
     EntryLog log = store.log;
-    for (long index = store.commit + 1; index <= store.durable; index++) {
+    for (long index = Math.max(store.commit, log.base()) + 1; index <= store.durable; index++) {
       byte[] data = log.dataAt(index);
       long from = log.walPositionAt(index);
-      if (data != null && from < store.moveBefore) {
+      if (data != null && from < before) {
         if (!fits(WalRecord.HEADER_BYTES + data.length)) {
           return;
         }
@@ -62,7 +63,6 @@ final class Batch {
         moves.add(new Move(store, index, from, to));
       }
     }
-    store.moveBefore = 0;
   }
 
   /** An entry never reaches the disk before the term in which it was taken. */

@@ -85,7 +85,7 @@ public final class Consensus implements Component {
     }
   }
 
-  /** Passes on every leadership, and for the next half minute takes one only if nobody else can. */
+  /** Passes on every leadership, and for the next ten seconds takes one only if nobody else can. */
   public void handOver() {
     host.startLeaving();
   }
@@ -146,9 +146,9 @@ public final class Consensus implements Component {
     }
     agedBefore = position;
     agingAtMillis = host.now() + AGING_MILLIS;
-    boolean move = host.wal.isWorthMoving();
+    host.wal.vacate(position);
     for (Replica replica : replicas) {
-      replica.applier.vacate(position, move);
+      replica.applier.vacate(position);
     }
     return true;
   }

@@ -85,6 +85,8 @@ final class Handover {
     boolean stable = membership.stage() == Membership.Stage.STABLE;
     if (host.isLeaving()) {
       start("it is stopping", Handover::isWilling);
+    } else if (replica.hasUnmendedDamage()) {
+      start("its log is damaged", Handover::isWilling);
     } else if (slowDiskMillis >= SLOW_DISK_PATIENCE_MILLIS) {
       start("its disk is slow", peer -> relievesDisk(peer, own));
     } else if (own.isOutOfRoom() && leadership.majorityRoom() == Room.AVAILABLE) {
@@ -148,7 +150,7 @@ final class Handover {
     }
     if (!outdone) {
       slowDiskMillis = 0;
-    } else if (host.wal.isWriting()) {
+    } else if (host.wal.isBusy()) {
       slowDiskMillis += Component.TICK_MILLIS;
     }
   }

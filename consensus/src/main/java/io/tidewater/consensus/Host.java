@@ -6,7 +6,7 @@ import java.io.IOException;
 /** What the replicas on one node share. */
 final class Host {
   private static final long WINDOW_BYTES_MAX = 16 << 20;
-  private static final long LEAVING_MILLIS = 30_000;
+  private static final long LEAVING_MILLIS = 10_000;
 
   final Platform platform;
   final int self;

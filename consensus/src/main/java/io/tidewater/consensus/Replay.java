@@ -18,7 +18,8 @@ final class Replay {
       Entry.Kind kind,
       long position,
       int length,
-      byte[] data) {
+      byte[] data,
+      long commit) {
     boolean follows(Slot other) {
       return index == other.index + 1 && previousTerm == other.term;
     }
@@ -27,7 +28,8 @@ final class Replay {
   private final List<Slot> slots = new ArrayList<>();
   private Standing.Saved saved = new Standing.Saved(Standing.NEW, 0);
   private Position end = Position.START;
-  private long commit;
+  private Position savedEnd = Position.START;
+  private long savedCommit;
   private long lastRecordPosition;
 
   void accept(WalRecord record, long position, int length) {
@@ -35,7 +37,8 @@ final class Replay {
     if (record.type() == WalRecord.Type.STATE) {
       saved = Standing.Saved.CODEC.decode(record.data());
       end = new Position(record.term(), record.index());
-      commit = record.commit();
+      savedEnd = end;
+      savedCommit = record.commit();
       truncateAfter(record.index());
       if (!slots.isEmpty() && slots.getLast().index == end.index() && !endsLog(slots.getLast())) {
         slots.clear();
@@ -50,12 +53,13 @@ final class Replay {
             record.kind(),
             position,
             length,
-            record.data());
+            record.data(),
+            record.commit());
     if (record.type() == WalRecord.Type.APPENDED) {
       truncateAfter(slot.index - 1);
       slots.add(slot);
       end = new Position(slot.term, slot.index);
-      commit = Math.max(commit, record.commit());
+
       return;
     }
     int at = Collections.binarySearch(slots, slot, Comparator.comparingLong(Slot::index));
@@ -80,10 +84,12 @@ final class Replay {
       log.append(
           slot.term, slot.kind, slot.length, slot.kind == Entry.Kind.PROPOSAL ? null : slot.data);
       log.place(slot.index, slot.position);
+      store.commit = Math.max(store.commit, slot.commit);
     }
     store.written = log.last();
     store.durable = log.last();
-    store.commit = damaged ? 0 : Math.min(commit, log.last());
+    // A commit index holds only for the log that it was written with, which damage may have hidden.
+    store.commit = Math.max(store.commit, log.contains(savedEnd) ? savedCommit : 0);
     store.checkpointed(Math.min(saved.checkpointed(), log.last()));
     boolean lost = !log.end().equals(end) || lastRecordPosition < damagedBefore;
     store.save(lost ? saved.standing().afterLoss() : saved.standing());

@@ -27,6 +27,7 @@ final class Replica implements Group {
   private List<Integer> aim = List.of();
   private int preferredLeader;
   private long unreadableThrough;
+  private long lastBeat;
   private boolean closed;
 
   Replica(Host host, Store store) {
@@ -112,6 +113,10 @@ final class Replica implements Group {
   }
 
   void tick(long beat) {
+    if (hasUnmendedDamage() && beat != lastBeat) {
+      applier.wantCheckpoint(unreadableThrough);
+    }
+    lastBeat = beat;
     if (leadership != null) {
       leadership.tick(beat);
     } else {
@@ -214,12 +219,17 @@ final class Replica implements Group {
     return Math.max(log.base(), unreadableThrough);
   }
 
+  /** Until a checkpoint covers a damaged entry, this replica has no way to pass it on. */
+  boolean hasUnmendedDamage() {
+    return unreadableThrough > store.checkpointed;
+  }
+
   /** An entry failed its checksum as it was read back. */
   void foundDamaged(long index) {
     LOG.error("Entry {} of group {} is damaged in the write-ahead log", index, store.group);
     if (index <= store.applied) {
       unreadableThrough = Math.max(unreadableThrough, index);
-      applier.wantCheckpoint(index);
+
     } else {
       stepDown();
       store.truncateAfter(index - 1);
@@ -240,7 +250,10 @@ final class Replica implements Group {
         room == Room.AVAILABLE && host.wal.ring.isShortOfSpace() ? Room.RECLAIMING : room,
         host.wal.lagMillis(),
         accepting,
-        accepting && unappliedBytes <= host.windowBytes() && !host.isLeaving());
+        accepting
+            && unappliedBytes <= host.windowBytes()
+            && !host.isLeaving()
+            && !hasUnmendedDamage());
   }
 
   private void startFrom(Checkpoint checkpoint) {

@@ -99,6 +99,10 @@ final class Ring implements WalReader {
     return segments.isEmpty() ? 0 : Segment.startOf(segments.firstKey());
   }
 
+  long oldestPinnedEnd() {
+    return Segment.startOf(pinnedFrom + 1);
+  }
+
   /** Starts a segment. It needs a {@linkplain #freeSegments free} one. */
   Segment advance(long salt) {
     long sequence = segments.isEmpty() ? 1 : segments.lastKey() + 1;

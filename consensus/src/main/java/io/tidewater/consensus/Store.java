@@ -16,9 +16,6 @@ final class Store {
 
   long durable;
 
-  /** Uncommitted entries that lie before this position are to be copied forward. */
-  long moveBefore;
-
   /** Something has happened that the replica should act on at the next flush. */
   boolean stirred;
 
@@ -54,7 +51,12 @@ final class Store {
   }
 
   boolean hasUnwritten() {
-    return hasUnwrittenStanding() || written < log.last() || moveBefore != 0;
+    return hasUnwrittenStanding() || written < log.last();
+  }
+
+  boolean hasUnwrittenBesideProposals() {
+    return hasUnwrittenStanding()
+        || (written < log.last() && log.kindAt(written + 1) != Entry.Kind.PROPOSAL);
   }
 
   WalRecord stateRecord() {
@@ -156,6 +158,20 @@ final class Store {
       }
     }
     return oldestPosition;
+  }
+
+  boolean hasUncommittedBefore(long walPosition) {
+    return oldestPosition() < walPosition && lastLyingBefore(walPosition, commit, durable) != 0;
+  }
+
+  /** The first uncommitted entry that must be read back before it can be moved, or 0. */
+  long firstUnloadedBefore(long walPosition) {
+    for (long index = Math.max(commit, log.base()) + 1; index <= durable; index++) {
+      if (log.dataAt(index) == null && log.walPositionAt(index) < walPosition) {
+        return index;
+      }
+    }
+    return 0;
   }
 
   /** The last entry in a range that lies before a position, or 0. Moves break their order. */

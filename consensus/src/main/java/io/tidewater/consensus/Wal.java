@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +40,11 @@ final class Wal {
   private boolean segmentUsedUp;
   private boolean mayHaveWork = true;
   private boolean writing;
-  private int lastServedFirst = -1;
+  private boolean starved;
+  private long moveBefore;
+  private int firstServed = -1;
   private long backlogBytes;
-  private long writeStartedMillis;
+  private long busySinceMillis;
   private long lastWriteMillis;
   private long retryAtMillis;
   private long spaceCheckAtMillis;
@@ -92,13 +95,14 @@ final class Wal {
     return backlogBytes / Math.min(BACKLOG_BYTES_MAX, ring.capacityBytes() / 16);
   }
 
-  boolean isWriting() {
-    return writing;
+  /** It is writing, or has something to write and no room for it. */
+  boolean isBusy() {
+    return writing || starved;
   }
 
   /** How long the last write took, or the present one has taken if that is longer. */
   long lagMillis() {
-    return Math.max(lastWriteMillis, writing ? time.millis() - writeStartedMillis : 0);
+    return Math.max(lastWriteMillis, isBusy() ? time.millis() - busySinceMillis : 0);
   }
 
   /** Frees the segments that no store needs any longer. */
@@ -111,13 +115,18 @@ final class Wal {
     mayHaveWork = true;
   }
 
-  /** False if so much is uncommitted that copying it forward would free nothing. */
-  boolean isWorthMoving() {
+  /** Copies forward the uncommitted entries before a position, unless that would free nothing. */
+  void vacate(long position) {
     long uncommittedBytes = 0;
     for (Store store : stores.values()) {
       uncommittedBytes += store.log.bytesBetween(store.commit, store.durable);
     }
-    return uncommittedBytes <= Math.max(ring.pinnedBytes() - ring.segmentBytes * 3L / 2, 1 << 12);
+    long worthBytes = Math.max(ring.pinnedBytes() - ring.segmentBytes * 3L / 2, 0);
+    if (uncommittedBytes <= worthBytes && any(store -> store.hasUncommittedBefore(position))) {
+      LOG.debug("Uncommitted entries are copied forward");
+      moveBefore = position;
+    }
+    mayHaveWork = true;
   }
 
   void tick() {
@@ -132,30 +141,47 @@ final class Wal {
       return;
     }
     mayHaveWork = false;
-    if (removals.isEmpty() && stores.values().stream().noneMatch(Store::hasUnwritten)) {
+    if (removals.isEmpty()
+        && moveBefore == 0
+        && ring.freeSegments() > 0
+        && !any(Store::hasUnwritten)) {
+      starved = false;
       return;
     }
     Batch batch = segmentUsedUp && mayAdvance() ? gatherInNewSegment() : gather();
     if (batch.records.isEmpty() && batch.overflowed() && mayAdvance()) {
       batch = gatherInNewSegment();
     }
+    boolean wasStarved = starved;
+    starved = batch.records.isEmpty() && any(Store::hasUnwritten);
     if (!batch.records.isEmpty()) {
       write(batch);
+    } else if (starved && !wasStarved) {
+      LOG.debug("Entries wait for a checkpoint to free the write-ahead log");
+      busySinceMillis = time.millis();
     }
   }
 
-  /** The last free segment is kept for standings and moves, without which none is ever freed. */
+  /**
+   * The last free segment takes no proposals, and first takes all that is uncommitted in the oldest
+   * pinned one. A full ring thus waits only for checkpoints, and never for a commit that needs
+   * room.
+   */
   private boolean mayAdvance() {
-    int free = ring.freeSegments();
-    return free > 1 || (free == 1 && (!removals.isEmpty() || anyStoreNeedsTheReserve()));
+    if (ring.freeSegments() != 1) {
+      return ring.freeSegments() > 1;
+    }
+    long oldestEnd = ring.oldestPinnedEnd();
+    boolean needed =
+        !removals.isEmpty()
+            || any(Store::hasUnwrittenBesideProposals)
+            || (moveBefore != 0 && any(store -> store.hasUncommittedBefore(oldestEnd)));
+    return needed && !any(store -> store.firstUnloadedBefore(oldestEnd) != 0);
   }
 
-  private boolean anyStoreNeedsTheReserve() {
+  private boolean any(Predicate<Store> test) {
     for (Store store : stores.values()) {
-      if (store.hasUnwrittenStanding()
-          || store.moveBefore != 0
-          || (store.written < store.log.last()
-              && store.log.kindAt(store.written + 1) != Entry.Kind.PROPOSAL)) {
+      if (test.test(store)) {
         return true;
       }
     }
@@ -182,21 +208,32 @@ final class Wal {
           batch.addStanding(store);
         }
       }
-      // Groups take turns at going first, so that a busy one cannot keep another off the disk.
-      Integer first = stores.higherKey(lastServedFirst);
-      lastServedFirst = first == null ? -1 : first;
-      stores.tailMap(lastServedFirst, true).values().forEach(store -> addEntries(batch, store));
-      stores.headMap(lastServedFirst, false).values().forEach(store -> addEntries(batch, store));
+      addMoves(batch);
+      addEntries(batch);
     }
     segmentUsedUp = batch.overflowed() && leftBytes < BATCH_BYTES_MAX;
     return batch;
   }
 
-  private void addEntries(Batch batch, Store store) {
-    if (store.moveBefore != 0) {
-      batch.addMoves(store);
+  private void addMoves(Batch batch) {
+    long before = ring.freeSegments() > 0 ? moveBefore : ring.oldestPinnedEnd();
+    if (before != 0 && Segment.sequenceOf(before) <= Segment.sequenceOf(nextPosition)) {
+      stores.values().forEach(store -> batch.addMoves(store, before));
     }
-    batch.addEntries(store, ring.freeSegments() > 0);
+    moveBefore = batch.overflowed() ? moveBefore : 0;
+  }
+
+  /** Groups take turns at going first, so that a busy one cannot keep another off the disk. */
+  private void addEntries(Batch batch) {
+    boolean withProposals = ring.freeSegments() > 0;
+    Integer next = stores.higherKey(firstServed);
+    firstServed = next == null ? -1 : next;
+    for (Store store : stores.tailMap(firstServed, true).values()) {
+      batch.addEntries(store, withProposals);
+    }
+    for (Store store : stores.headMap(firstServed, false).values()) {
+      batch.addEntries(store, withProposals);
+    }
   }
 
   private void write(Batch batch) {
@@ -205,7 +242,7 @@ final class Wal {
     long previousEnd = durableEnd;
     int removalCount = removals.size();
     writing = true;
-    writeStartedMillis = time.millis();
+    busySinceMillis = time.millis();
     platform
         .background()
         .run(
@@ -227,7 +264,7 @@ final class Wal {
 
   private void finished() {
     writing = false;
-    lastWriteMillis = time.millis() - writeStartedMillis;
+    lastWriteMillis = time.millis() - busySinceMillis;
     backlogBytes = 0;
     for (Store store : stores.values()) {
       backlogBytes += store.log.bytesBetween(store.durable, store.log.last());

@@ -1,0 +1,94 @@
+package io.tidewater.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+class ElectionTest {
+  private static final long WAL_BYTES = 1 << 20;
+
+  private static Cluster busy(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.startLoad(2, 5_000);
+    cluster.world.runFor(500 + seed * 13);
+    return cluster;
+  }
+
+  @Seeds
+  void aKilledLeaderIsReplacedWithinAQuarterSecond(long seed) {
+    Cluster cluster = busy(seed);
+    cluster.host(1).crash();
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(250);
+  }
+
+  @Seeds
+  void aSilentLeaderIsReplacedWellWithinASecond(long seed) {
+    Cluster cluster = busy(seed);
+    cluster.host(1).pause();
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(650);
+    cluster.host(1).resume();
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(50);
+    assertThat(cluster.machine(1, 1).leading).isFalse();
+  }
+
+  @Seeds
+  void aLeaderThatCannotHearIsReplacedWithinASecond(long seed) {
+    Cluster cluster = busy(seed);
+    cluster.world.network().cutOneWay(2, 1);
+    cluster.world.network().cutOneWay(3, 1);
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(850);
+  }
+
+  @Seeds
+  void aFollowerThatWasPausedOrCutOffDeposesNobody(long seed) {
+    Cluster cluster = busy(seed);
+    long term = cluster.replica(1).term();
+    cluster.host(2).pause();
+    cluster.world.runFor(3_000);
+    cluster.host(2).resume();
+    cluster.world.runFor(1_000);
+    cluster.world.network().cut(1, 3);
+    cluster.world.runFor(3_000);
+    cluster.world.network().heal();
+    cluster.awaitHealthy(2_000);
+    assertThat(cluster.nodes()).allMatch(node -> cluster.replica(node).term() == term);
+  }
+
+  @Seeds
+  void aPauseOfTheWholeMachineCausesNoElection(long seed) {
+    Cluster cluster = busy(seed);
+    long term = cluster.replica(1).term();
+    cluster.nodes().forEach(node -> cluster.host(node).pause());
+    cluster.world.runFor(5_000);
+    cluster.nodes().forEach(node -> cluster.host(node).resume());
+    assertThat(cluster.longestStallMillis(1, 1_000)).isLessThan(50);
+    assertThat(cluster.replica(1).term()).isEqualTo(term);
+  }
+
+  @Seeds
+  void aLeaderIsElectedThoughEveryDiskIsSlow(long seed) {
+    Cluster cluster = busy(seed);
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(500_000));
+    cluster.world.runFor(2_000);
+    cluster.host(1).crash();
+    cluster.await("another leads", () -> cluster.leader(1) != 0, 15_000);
+  }
+
+  @Seeds
+  void idleGroupsShareAFewMessagesAndStillFailOver(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    for (int group = 2; group <= 10; group++) {
+      cluster.found(group, List.of(1, 2, 3));
+    }
+    cluster.world.runFor(3_000);
+    AtomicInteger messages = new AtomicInteger();
+    cluster.world.network().tap((_, _, _) -> messages.incrementAndGet() > 0);
+    long term = cluster.replica(1).term();
+    cluster.world.runFor(10_000 + seed * 40);
+    assertThat(messages.get()).isBetween(100, 140);
+    assertThat(cluster.replica(1).term()).isEqualTo(term);
+    cluster.host(1).pause();
+    cluster.await("another leads", () -> cluster.leader(1) != 1, 1_000);
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidewater.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+
+class HandoverTest {
+  private static Cluster busyAndPreferringNodeOne(long seed, int nodes) {
+    Cluster cluster = new Cluster(seed, nodes, 1 << 20);
+    cluster.found(1, List.of(1, 2, 3));
+    cluster.aim(1, List.of(1, 2, 3), 1);
+    cluster.startLoad(1, 5_000);
+    cluster.world.runFor(500);
+    return cluster;
+  }
+
+  @Seeds
+  void aStoppingLeaderPausesBrieflyAndLeavesNoProposalInDoubt(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    cluster.consensus(1).handOver();
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(30);
+    assertThat(cluster.consensus(1).leadsAny()).isFalse();
+    assertThat(cluster.machine(1, 1).leftInDoubt).isZero();
+  }
+
+  @Seeds
+  void aLeaderWithASlowDiskHandsOverUntilItsDiskRecovers(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    cluster.host(1).drive().setLatencyMicros(600_000);
+    cluster.await("another leads", () -> cluster.leader(1) > 1, 2_000);
+    assertThat(cluster.world.runUntil(() -> cluster.leader(1) == 1, 10_000)).isFalse();
+    cluster.host(1).drive().setLatencyMicros(300);
+    cluster.await("it leads again", () -> cluster.leader(1) == 1, 10_000);
+  }
+
+  @Seeds
+  void aLeaderOutOfRoomHandsOverOnlyWhileAMajorityHasRoom(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    cluster.machine(2, 1).room = Room.EXHAUSTED;
+    cluster.world.runFor(200);
+    assertThat(cluster.replica(1).majorityRoom()).isEqualTo(Room.AVAILABLE);
+    cluster.machine(1, 1).room = Room.EXHAUSTED;
+    assertThat(cluster.world.runUntil(() -> cluster.leader(1) != 1, 1_000)).isFalse();
+    assertThat(cluster.replica(1).majorityRoom()).isEqualTo(Room.EXHAUSTED);
+    cluster.machine(2, 1).room = Room.AVAILABLE;
+    cluster.await("another leads", () -> cluster.leader(1) > 1, 500);
+    assertThat(cluster.world.runUntil(() -> cluster.leader(1) == 1, 10_000)).isFalse();
+  }
+
+  @Seeds
+  void aLeaderWhoseRingIsCloggedByAnotherGroupHandsOver(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    cluster.found(2, List.of(2, 1, 3));
+    cluster.machine(1, 2).checkpointing = false;
+    cluster.world.runFor(3_000);
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(100);
+    assertThat(cluster.leader(1)).isNotEqualTo(1);
+  }
+
+  @Seeds
+  void aGroupMovesToOtherNodesWithoutStalling(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 6);
+    cluster.aim(1, List.of(4, 5, 6), 5);
+    assertThat(cluster.longestStallMillis(1, 3_000)).isLessThan(100);
+    assertThat(cluster.leader(1)).isEqualTo(5);
+    cluster.awaitHealthy(1_000);
+  }
+
+  @Seeds
+  void aDeadVoterIsReplaced(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 4);
+    cluster.host(3).powerLoss();
+    cluster.aim(1, List.of(1, 2, 4), 0);
+    cluster.awaitHealthy(3_000);
+    cluster.host(1).crash();
+    cluster.commit(1, 10, 100);
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidewater.consensus;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What all replicas of one group have done, checked as they do it. */
+final class History {
+  private record Applied(long term, long digest) {}
+
+  private final int group;
+  private final TreeMap<Long, Applied> applied = new TreeMap<>();
+  private final Map<Long, Integer> leaders = new HashMap<>();
+
+  History(int group) {
+    this.group = group;
+  }
+
+  /** The index of the last proposal that any replica applied. */
+  long last() {
+    return applied.isEmpty() ? 0 : applied.lastKey();
+  }
+
+  long digestAt(long index) {
+    Map.Entry<Long, Applied> entry = applied.floorEntry(index);
+    return entry == null ? 0 : entry.getValue().digest;
+  }
+
+  int size() {
+    return applied.size();
+  }
+
+  /** The digest covers every proposal so far, so a skipped or lost one shows too. */
+  void applied(int node, long index, long term, long digest) {
+    Applied entry = new Applied(term, digest);
+    boolean agrees = index > last() || entry.equals(applied.get(index));
+    check(agrees, "node %d applies another entry %d than an earlier replica", node, index);
+    applied.put(index, entry);
+  }
+
+  /** A late leader of an old term may lack what its successor committed, and nothing else. */
+  void leads(int node, long term, long index, long digest) {
+    check(leaders.put(term, node) == null, "node %d is a second leader of term %d", node, term);
+    check(digest == digestAt(index), "node %d leads term %d with another state", node, term);
+    Map.Entry<Long, Applied> next = applied.higherEntry(index);
+    check(next == null || next.getValue().term >= term, "node %d lacks entries in %d", node, term);
+  }
+
+  private void check(boolean holds, String format, int node, long number) {
+    if (!holds) {
+      throw new AssertionError("group " + group + ": " + format.formatted(node, number));
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.tidewater.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.world.Drive;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+class ReturningReplicaTest {
+  private static final int A = 1;
+  private static final int B = 2;
+  private static final int C = 3;
+  private static final long WAL_BYTES = 1 << 20;
+
+  private record Held(int from, int to, ConsensusMessage message) {}
+
+  /** Entries are saved on A and B while C is away, A goes down, and B returns without them. */
+  private static Cluster afterBForgets(long seed, boolean wiped, boolean rebooted) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.commit(1, 5, 100);
+    cluster.host(C).crash();
+    Drive.Snapshot old = cluster.host(B).drive().snapshot();
+    cluster.commit(1, 5, 100);
+    cluster.host(A).crash();
+    Consumer<Drive> loss = wiped ? Drive::wipe : drive -> drive.rollBackTo(old);
+    if (rebooted) {
+      cluster.reboot(B, loss);
+    } else {
+      cluster.restart(B, loss);
+    }
+    cluster.host(C).start();
+    return cluster;
+  }
+
+  private static void assertNobodyLeads(Cluster cluster) {
+    assertThat(cluster.world.runUntil(() -> cluster.leader(1) != 0, 10_000)).isFalse();
+  }
+
+  /** Takes chosen messages off the network, for the test to deliver later. */
+  private static List<Held> hold(Cluster cluster, BiPredicate<Held, Signal> chosen) {
+    List<Held> held = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((from, to, message) -> {
+          Held next = new Held(from, to, (ConsensusMessage) message);
+          boolean matches = next.message.signals().stream().anyMatch(s -> chosen.test(next, s));
+          return !(matches && held.add(next));
+        });
+    return held;
+  }
+
+  private static void deliver(Cluster cluster, List<Held> held) {
+    assertThat(held).isNotEmpty();
+    held.forEach(h -> cluster.host(h.to).execute(node -> node.receive(h.from, h.message)));
+  }
+
+  @Seeds
+  void twoReplicasDoNotServeUntilTheOnlyOneWithTheEntriesIsBack(long seed) {
+    Cluster cluster = afterBForgets(seed, seed % 2 == 0, seed % 4 < 2);
+    assertNobodyLeads(cluster);
+    assertThat(cluster.replica(B).trouble()).contains("waiting for nodes [1]");
+    cluster.host(A).start();
+    cluster.awaitHealthy(2_000);
+  }
+
+  @Seeds
+  void anOldDiskStaysSuspectThroughFurtherRestarts(long seed) {
+    Cluster cluster = afterBForgets(seed, false, false);
+    cluster.world.runFor(500);
+    cluster.restart(B, _ -> {});
+    assertNobodyLeads(cluster);
+  }
+
+  @Seeds
+  void theFloorHoldsWhenTheOnlyCopyLeavesAgainAfterThePoll(long seed) {
+    Cluster cluster = afterBForgets(seed, false, true);
+    cluster.host(A).start();
+    cluster.await("B settles", () -> cluster.replica(B).trouble().contains("votes only"), 1_000);
+    cluster.host(A).crash();
+    cluster.world.runFor(50);
+    cluster.restart(B, _ -> {});
+    assertNobodyLeads(cluster);
+    cluster.host(A).start();
+    cluster.awaitHealthy(2_000);
+  }
+
+  @Seeds
+  void anOperatorCanAcceptTheRisk(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.commit(1, 5, 100);
+    cluster.world.runFor(100);
+    cluster.host(A).crash();
+    cluster.reboot(B, _ -> {});
+    assertNobodyLeads(cluster);
+    cluster.consensus(B).acceptRisk(1);
+    cluster.commit(1, 5, 100);
+  }
+
+  @Seeds
+  void aProcessRestartWithOnePeerDownIsNoOutage(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.startLoad(2, 5_000);
+    cluster.host(C).powerLoss();
+    for (int node : List.of(B, A, B, A)) {
+      cluster.world.runFor(200);
+      cluster.restart(node, _ -> {});
+      assertThat(cluster.longestStallMillis(1, 1_500)).isLessThan(750);
+    }
+  }
+
+  @Seeds
+  void aWholeClusterReturnsFromAPowerCutEvenWithOneDiskEmpty(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.startLoad(1, 5_000);
+    cluster.world.runFor(1_000);
+    cluster.nodes().forEach(node -> cluster.host(node).powerLoss());
+    cluster.host(1 + (int) (seed % 3)).drive().wipe();
+    cluster.nodes().forEach(node -> cluster.host(node).start());
+    cluster.awaitHealthy(2_000);
+  }
+
+  @Seeds
+  void aLeaderOfFiveReadmitsAWipedReplicaWhileAnotherIsDown(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 5, WAL_BYTES);
+    cluster.commit(1, 300, 1_000);
+    cluster.host(5).crash();
+    cluster.reboot(B, Drive::wipe);
+    cluster.await("B catches up", () -> cluster.replica(B).trouble().isEmpty(), 1_000);
+    cluster.host(A).crash();
+    cluster.commit(1, 5, 100);
+  }
+
+  @Seeds
+  void aReturningReplicaDoesNotHelpADeposedLeaderCommit(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.commit(1, 5, 100);
+    cluster.world.runFor(20);
+    Drive.Snapshot old = cluster.host(B).drive().snapshot();
+    cluster.world.network().partition(List.of(A), List.of(B, C));
+    cluster.host(A).pause();
+    cluster.commit(1, 5, 100);
+    cluster.host(C).crash();
+    cluster.restart(B, drive -> drive.rollBackTo(old));
+    cluster.world.network().heal();
+    cluster.host(A).resume();
+    long last = cluster.history(1).last();
+    cluster.startLoad(5, 100);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.history(1).last()).isEqualTo(last);
+    cluster.host(C).start();
+    cluster.awaitHealthy(2_000);
+  }
+
+  @Seeds
+  void anAcknowledgementInFlightIsVoidOnceItsSenderHasPolled(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.host(C).crash();
+    List<Held> acks = hold(cluster, (_, signal) -> signal instanceof Signal.Ack);
+    cluster.offer(1, 100);
+    cluster.world.runFor(20);
+    cluster.restart(B, Drive::wipe);
+    cluster.await("B has polled A", () -> cluster.replica(B).trouble().contains("[3]"), 200);
+    deliver(cluster, acks);
+    cluster.world.runFor(1_000);
+    assertThat(cluster.history(1).size()).isZero();
+  }
+
+  @Seeds
+  void aVoteInFlightIsVoidOnceItsSenderHasPolled(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    long term = cluster.replica(A).term();
+    List<Held> votes = hold(cluster, (_, s) -> s instanceof Signal.Vote && s.term() > term);
+    cluster.host(A).crash();
+    cluster.await("a vote is cast", () -> !votes.isEmpty(), 1_000);
+    int voter = votes.getFirst().from;
+    cluster.restart(voter, Drive::wipe);
+    cluster.await("it has polled", () -> cluster.replica(voter).trouble().contains("[1]"), 200);
+    deliver(cluster, votes);
+    cluster.world.runFor(5);
+    assertThat(cluster.consensus(votes.getFirst().to).leadsAny()).isFalse();
+  }
+
+  @Seeds
+  void aDiskFromBeforeAMoveFindsTheNewVoters(long seed) {
+    Cluster cluster = new Cluster(seed, 5, WAL_BYTES);
+    cluster.found(1, List.of(A, B, C));
+    Drive.Snapshot old = cluster.host(B).drive().snapshot();
+    cluster.aim(1, List.of(B, 4, 5), 0);
+    cluster.awaitHealthy(3_000);
+    cluster.commit(1, 5, 100);
+    cluster.host(4).crash();
+    cluster.host(5).crash();
+    cluster.restart(B, drive -> drive.rollBackTo(old));
+    assertNobodyLeads(cluster);
+    assertThat(cluster.replica(B).trouble()).contains("waiting for nodes [4, 5]");
+    cluster.host(4).start();
+    cluster.host(5).start();
+    cluster.awaitHealthy(3_000);
+  }
+
+  @Seeds
+  void aFounderRolledBackToItsTimeAloneListensBeforeItLeads(long seed) {
+    Cluster cluster = new Cluster(seed, 3, WAL_BYTES);
+    cluster.found(1, List.of(A));
+    cluster.commit(1, 5, 100);
+    Drive.Snapshot old = cluster.host(A).drive().snapshot();
+    cluster.aim(1, List.of(A, B, C), 0);
+    cluster.awaitHealthy(1_000);
+    cluster.commit(1, 5, 100);
+    cluster.reboot(A, drive -> drive.rollBackTo(old));
+    cluster.commit(1, 5, 100);
+    cluster.awaitHealthy(2_000);
+  }
+
+  @Seeds
+  void aSoleVoterReturnsFromAPowerCut(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 1, WAL_BYTES);
+    cluster.startLoad(1, 5_000);
+    cluster.world.runFor(500);
+    cluster.reboot(A, _ -> {});
+    cluster.awaitHealthy(1_500);
+  }
+}
