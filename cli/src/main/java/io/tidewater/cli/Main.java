@@ -27,6 +27,7 @@ import picocli.CommandLine.Command;
     abbreviateSynopsis = true,
     usageHelpAutoWidth = true,
     subcommands = {
+      DemoCommand.class,
       DevCommand.class,
       ServerCommand.class,
       InitCommand.class,
@@ -41,6 +42,7 @@ import picocli.CommandLine.Command;
       BulkCommand.Purge.class,
       BulkCommand.RetryNow.class,
       NodeCommands.class,
+      BenchCommand.class,
       CertsCommand.class,
       TokenCommand.class,
       AutoComplete.GenerateCompletion.class,
