@@ -185,7 +185,9 @@ final class LogCluster {
       int shard = Objects.requireNonNull(topology.shardOf(JobKey.hashOf(id))).id();
       Host<LogNode> leader =
           hosts.stream()
-              .filter(host -> host.isUp() && host.program().groups.get(shard).canPropose())
+              .filter(host ->
+                  host.isUp()
+                      && Objects.requireNonNull(host.program().groups.get(shard)).canPropose())
               .findFirst()
               .orElse(null);
       List<Message> replies = new ArrayList<>();
