@@ -91,7 +91,7 @@ final class NodeCommands {
   }
 
   /** Gives a node a duty, and can wait until the cluster has carried it out. */
-  private abstract static class DutyCommand extends ClientCommand {
+  abstract static class DutyCommand extends ClientCommand {
     @Parameters(paramLabel = "NODE", description = "Its number in `node list`.")
     private int id;
 

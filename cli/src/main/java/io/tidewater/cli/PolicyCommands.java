@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
     })
 final class PolicyCommands {
   /** A command on one policy, which ends by showing what is then in force. */
-  private abstract static class OnePolicy extends ClientCommand {
+  abstract static class OnePolicy extends ClientCommand {
     @Parameters(index = "0", paramLabel = "QUEUE")
     String queue = "";
 
