@@ -96,6 +96,11 @@ public final class Control implements Component {
             group.trouble()));
   }
 
+  /** Asks for this node's queues to be moved, as it is about to stop. */
+  public void announceStop() {
+    heartbeats.announceStop();
+  }
+
   public void receive(int from, ControlMessage message) {
     ControlMachine control = replicas.control();
     Controller leading = controller();

@@ -19,6 +19,7 @@ public sealed interface ControlMessage extends Message {
    * acknowledges the map.
    *
    * @param boot a random number for this life of the node
+   * @param dispatching false once the node knows that it takes no work, and its dispatcher is empty
    * @param queueRates jobs a second that this node's dispatcher starts, for the busy queues
    */
   @Tag(75)
@@ -29,6 +30,8 @@ public sealed interface ControlMessage extends Message {
       long mapVersion,
       int formatVersionMax,
       boolean ready,
+      boolean stopping,
+      boolean dispatching,
       long diskBytes,
       long diskQuotaBytes,
       List<Led> led,

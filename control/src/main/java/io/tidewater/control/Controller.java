@@ -121,8 +121,9 @@ final class Controller {
     long nowMillis = platform.clock().monotonicMillis();
     // Each delta goes to every member, so a large cluster takes fewer and larger steps.
     long stepMillis = cache.map().members().size();
-    if (canPropose()
-        && nowMillis - plannedAtMillis >= (roster.hasNews() ? stepMillis : PLAN_MILLIS)) {
+    long pauseMillis =
+        roster.isUrgent() ? stepMillis / 10 : roster.hasNews() ? stepMillis : PLAN_MILLIS;
+    if (canPropose() && nowMillis - plannedAtMillis >= pauseMillis) {
       plannedAtMillis = nowMillis;
       Draft draft = new Draft(cache.map());
       Planner.plan(draft, roster.survey(cache.map(), nowMillis));

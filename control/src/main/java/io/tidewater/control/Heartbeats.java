@@ -34,6 +34,7 @@ final class Heartbeats {
   private int unanswered;
   private long turns;
   private boolean everLed;
+  private boolean stopping;
 
   Heartbeats(
       Platform platform,
@@ -67,6 +68,12 @@ final class Heartbeats {
   /** Whether a leader of this node's cluster has answered it in this life. */
   boolean everLed() {
     return everLed;
+  }
+
+  /** The leader then marks the node down, so that its queues move before it has gone. */
+  void announceStop() {
+    stopping = true;
+    dueAtMillis = platform.clock().monotonicMillis();
   }
 
   /** Something waits for the leader, so find out soon whether it is still there. */
@@ -129,6 +136,8 @@ final class Heartbeats {
             cache.version(),
             StoredFile.FORMAT_VERSION_MAX,
             stats.ready(),
+            stopping,
+            isDispatching(),
             stats.diskBytes(),
             stats.diskQuotaBytes(),
             replicas.led(),
@@ -148,6 +157,11 @@ final class Heartbeats {
         wantsHeartbeat,
         changes.whole(),
         changes.deltas());
+  }
+
+  private boolean isDispatching() {
+    ClusterMap.Member listed = cache.topology().member(self.id());
+    return listed == null || listed.takesWork() || tiers.holdsJobs();
   }
 
   private boolean hasNews() {

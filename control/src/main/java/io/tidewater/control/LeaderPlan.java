@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +40,9 @@ final class LeaderPlan {
 
   private void relieveUnwillingLeaders() {
     for (Shard shard : draft.shards()) {
-      if (!draft.member(shard.preferredLeader()).takesWork()) {
+      ClusterMap.Member leader = draft.member(shard.preferredLeader());
+      if (leader.duty() != ClusterMap.Duty.ACTIVE
+          || (leader.down() && survey.isLost(leader.id()))) {
         shard.target().stream()
             .filter(node ->
                 canLead(node)

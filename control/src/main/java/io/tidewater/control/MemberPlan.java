@@ -11,15 +11,15 @@ final class MemberPlan {
   private MemberPlan() {}
 
   static void plan(Draft draft, Survey survey) {
-    Set<String> liveAddresses = new HashSet<>();
     for (Survey.Node node : survey.responsive().values()) {
       Member described = node.member();
       Member listed = draft.findMember(described.id());
-      liveAddresses.add(described.address());
       if (listed == null) {
         draft.put(described, "node " + described.id() + " joins");
       } else {
-        draft.put(described.with(listed.duty(), false), "node " + described.id() + " is back");
+        draft.put(
+            described.with(listed.duty(), node.stopping()),
+            "node " + described.id() + (node.stopping() ? " is stopping" : " is back"));
       }
     }
     // A leader that has lost touch with most nodes is more likely cut off than they are dead.
@@ -28,14 +28,19 @@ final class MemberPlan {
     Set<Integer> holders = new HashSet<>();
     draft.groups().forEach(group -> holders.addAll(group.replicas()));
     for (Member member : List.copyOf(draft.members())) {
-      boolean superseded =
-          !survey.isResponsive(member.id()) && liveAddresses.contains(member.address());
-      if (member.duty() == Duty.REMOVING && !holders.contains(member.id())) {
-        draft.removeMember(member.id());
-      } else if (superseded
-          || (trusted && survey.silenceOf(member.id()) >= survey.pacing().downMillis())) {
-        draft.put(member.with(member.duty(), true), "node " + member.id() + " is down");
+      int id = member.id();
+      if (member.duty() == Duty.REMOVING && !holders.contains(id) && hasSeenLeasesOut(id, survey)) {
+        draft.removeMember(id);
+      } else if (trusted && survey.isLost(id)) {
+        draft.put(member.with(member.duty(), true), "node " + id + " is down");
       }
     }
+  }
+
+  /** A lease that outlasts the wait is long since recorded in its shard, and so survives. */
+  private static boolean hasSeenLeasesOut(int node, Survey survey) {
+    return (survey.isResponsive(node) && !survey.node(node).dispatching())
+        || survey.isLost(node)
+        || survey.calmMillis() >= survey.pacing().downMillis();
   }
 }

@@ -203,6 +203,7 @@ final class MovePlan {
     }
     // The control group is so small that replacing its members is no stampede.
     return member.down()
+        && survey.isLost(node)
         && (!massOutage
             || group.id() == CONTROL_GROUP
             || survey.silenceOf(node) >= survey.pacing().massOutageMillis());

@@ -56,6 +56,7 @@ final class Roster {
   private long surveyedAtMillis;
   private long remindedVersion;
   private boolean news = true;
+  private boolean urgent;
 
   Roster(ClusterMap map, Pacing pacing, long nowMillis) {
     this.pacing = pacing;
@@ -68,6 +69,11 @@ final class Roster {
   /** Whether planning again is likely to find something to do. */
   boolean hasNews() {
     return news;
+  }
+
+  /** Whether jobs are waiting for the next plan. */
+  boolean isUrgent() {
+    return urgent;
   }
 
   /** Whether the latest map has yet to be sent to the members. */
@@ -112,7 +118,8 @@ final class Roster {
             || before.boot() != heartbeat.boot()
             || before.mapVersion() != heartbeat.mapVersion()
             || !before.led().equals(heartbeat.led())
-            || !heartbeat.finishedSplits().isEmpty();
+            || before.dispatching() != heartbeat.dispatching();
+    urgent |= heartbeat.stopping() || !heartbeat.finishedSplits().isEmpty();
     entry.last = heartbeat;
     entry.heardAtMillis = nowMillis;
     entry.toldVersion = topology.map().version();
@@ -157,6 +164,7 @@ final class Roster {
 
   Survey survey(ClusterMap map, long nowMillis) {
     news = false;
+    urgent = false;
     Set<Integer> members =
         map.members().stream().map(ClusterMap.Member::id).collect(Collectors.toSet());
     entries
@@ -177,7 +185,13 @@ final class Roster {
       }
       responsive.put(
           node,
-          new Survey.Node(last.member(), last.boot(), last.diskBytes(), last.diskQuotaBytes()));
+          new Survey.Node(
+              last.member(),
+              last.boot(),
+              last.diskBytes(),
+              last.diskQuotaBytes(),
+              last.stopping(),
+              last.dispatching()));
       finishedSplits.addAll(last.finishedSplits());
       last.queueRates().forEach((queue, rate) -> rates.merge(queue, rate, Long::sum));
       for (Led led : last.led()) {
@@ -187,6 +201,17 @@ final class Roster {
             (a, b) -> a.led().term() >= b.led().term() ? a : b);
       }
     });
+    // A member whose address another node has taken is not about to come back.
+    Set<String> liveAddresses =
+        responsive.values().stream()
+            .map(node -> node.member().address())
+            .collect(Collectors.toSet());
+    for (ClusterMap.Member member : map.members()) {
+      if (liveAddresses.contains(member.address())) {
+        silentMillis.computeIfPresent(
+            member.id(), (_, millis) -> Math.max(millis, pacing.downMillis()));
+      }
+    }
     Set<Integer> settled = new TreeSet<>();
     Set<Integer> overdue = new TreeSet<>();
     for (ClusterMap.Shard group : map.groups()) {

@@ -22,7 +22,7 @@ final class StatsTree {
   private static final long BUDGET_MILLIS = 3_000;
   private static final long LEVEL_MILLIS = 300;
   private static final long RESEND_MILLIS = 150;
-  private static final long SILENCE_MILLIS = 450;
+  private static final long SILENCE_MILLIS = 600;
 
   /** One node's part in one gathering. */
   private static final class Sum {
@@ -43,14 +43,13 @@ final class StatsTree {
   private static final class Branch {
     final Sum sum;
     final List<Integer> nodes;
-    final long askedAtMillis;
+    long heardAtMillis;
     long resendAtMillis;
-    boolean underWay;
 
     Branch(Sum sum, List<Integer> nodes, long askedAtMillis) {
       this.sum = sum;
       this.nodes = nodes;
-      this.askedAtMillis = askedAtMillis;
+      this.heardAtMillis = askedAtMillis;
     }
   }
 
@@ -86,7 +85,7 @@ final class StatsTree {
   void receive(Gathering sign) {
     Branch branch = branches.get(sign.id());
     if (branch != null) {
-      branch.underWay = true;
+      branch.heardAtMillis = platform.clock().monotonicMillis();
     }
   }
 
@@ -105,11 +104,11 @@ final class StatsTree {
     long nowMillis = platform.clock().monotonicMillis();
     for (Map.Entry<Long, Branch> entry : List.copyOf(branches.entrySet())) {
       Branch branch = entry.getValue();
-      long waitedMillis = nowMillis - branch.askedAtMillis;
+      long waitedMillis = nowMillis - branch.heardAtMillis;
       boolean broken =
           waitedMillis >= RESEND_MILLIS && platform.network().isBroken(branch.nodes.getFirst());
       boolean late = nowMillis >= branch.sum.deadlineMillis;
-      if (late || (!branch.underWay && (broken || waitedMillis >= SILENCE_MILLIS))) {
+      if (late || broken || waitedMillis >= SILENCE_MILLIS) {
         branches.remove(entry.getKey());
         if (!late) {
           // Silent nodes often come in runs, such as a zone, so the rest fan out afresh.

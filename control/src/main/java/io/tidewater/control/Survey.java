@@ -28,7 +28,13 @@ record Survey(
     long watchedMillis,
     Pacing pacing) {
   /** A node as it describes itself. */
-  record Node(ClusterMap.Member member, long boot, long diskBytes, long diskQuotaBytes) {}
+  record Node(
+      ClusterMap.Member member,
+      long boot,
+      long diskBytes,
+      long diskQuotaBytes,
+      boolean stopping,
+      boolean dispatching) {}
 
   boolean isCalm() {
     return calmMillis >= pacing.calmMillis();
@@ -40,6 +46,11 @@ record Survey(
 
   boolean isResponsive(int node) {
     return responsive.containsKey(node);
+  }
+
+  /** Whether the node has been silent for so long that it is not merely restarting. */
+  boolean isLost(int node) {
+    return silenceOf(node) >= pacing.downMillis();
   }
 
   long silenceOf(int node) {

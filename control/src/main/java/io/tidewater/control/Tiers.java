@@ -26,5 +26,8 @@ public interface Tiers {
   /** Jobs a second that this node's dispatcher starts, by queue. */
   Map<String, Long> queueRates();
 
+  /** Whether this node's dispatcher has any job buffered or leased. */
+  boolean holdsJobs();
+
   NodeStats stats(boolean withTypes);
 }

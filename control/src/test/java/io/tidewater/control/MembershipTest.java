@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Duty;
 import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ControlRequest.SetDuty;
@@ -186,6 +187,37 @@ class MembershipTest {
     assertThat(cluster.node(1).stoppedBecause).contains("removed from the cluster");
     assertThat(cluster.map().coversAllHashes()).isTrue();
     assertReplicasMatchTheMap(cluster);
+  }
+
+  @Test
+  void aGracefulRestartMovesQueuesAtOnceAndNoReplica() {
+    TestCluster cluster = TestCluster.founded(1, 5);
+    List<ClusterMap.Shard> shards = cluster.map().shards();
+    cluster.node(4).announceStop();
+    cluster.world.runFor(100);
+    assertThat(cluster.running())
+        .noneMatch(node -> new Topology(node.map()).dispatchersOf("default", 0).contains(4));
+
+    cluster.machine(4).crash();
+    cluster.world.runFor(4_000);
+    cluster.machine(4).start();
+    cluster.world.runFor(2_000);
+    assertThat(cluster.map().members()).allMatch(Member::takesWork);
+    assertThat(cluster.map().shards()).isEqualTo(shards);
+  }
+
+  @Test
+  void aNodeLeavesOnlyOnceItsDispatcherIsEmpty() {
+    TestCluster cluster = TestCluster.founded(1, 4);
+    cluster.node(4).holdsJobs = true;
+    cluster.ask(1, id -> new SetDuty(id, 4, Duty.REMOVING));
+    cluster.world.runFor(4_000);
+    assertThat(holdsNothing(cluster, 4)).isTrue();
+    assertThat(cluster.map().removed()).isEmpty();
+
+    cluster.node(4).holdsJobs = false;
+    cluster.world.runFor(1_500);
+    assertThat(cluster.map().removed()).containsExactly(4);
   }
 
   @Test

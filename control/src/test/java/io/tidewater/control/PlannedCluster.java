@@ -84,7 +84,12 @@ final class PlannedCluster {
         responsive.put(
             id,
             new Survey.Node(
-                member, boots.getOrDefault(id, 1L), diskBytes.getOrDefault(id, 0L), QUOTA_BYTES)));
+                member,
+                boots.getOrDefault(id, 1L),
+                diskBytes.getOrDefault(id, 0L),
+                QUOTA_BYTES,
+                false,
+                false)));
     Set<Integer> settled = new TreeSet<>();
     Set<Integer> finished = new TreeSet<>();
     if (ordersComplete) {
@@ -92,7 +97,7 @@ final class PlannedCluster {
       map.splits().forEach(split -> finished.add(split.child()));
     }
     Draft draft = new Draft(map);
-    Pacing pacing = new Pacing(30_000, 900_000, 2_000, 128L << 30, true);
+
     Planner.plan(
         draft,
         new Survey(
@@ -104,7 +109,7 @@ final class PlannedCluster {
             queueRates,
             60_000,
             60_000,
-            pacing));
+            Pacing.DEFAULT));
     moves += (int) draft.regrouped().stream().filter(id -> id != ClusterMap.CONTROL_GROUP).count();
     if (draft.hasChanges()) {
       map = draft.delta().applyTo(map);

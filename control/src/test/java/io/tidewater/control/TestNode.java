@@ -46,6 +46,7 @@ final class TestNode implements Program, Tiers {
 
   final Map<Integer, Group> shards = new TreeMap<>();
   @Nullable String stoppedBecause;
+  boolean holdsJobs;
 
   private final int id;
   private final TestCluster cluster;
@@ -89,6 +90,10 @@ final class TestNode implements Program, Tiers {
 
   boolean ready() {
     return stoppedBecause == null && control.ready();
+  }
+
+  void announceStop() {
+    control.announceStop();
   }
 
   boolean leadsControl() {
@@ -183,6 +188,11 @@ final class TestNode implements Program, Tiers {
   @Override
   public Map<String, Long> queueRates() {
     return Map.of();
+  }
+
+  @Override
+  public boolean holdsJobs() {
+    return holdsJobs;
   }
 
   /** Each shard has one unfinished job. */

@@ -104,7 +104,7 @@ public record ClusterMap(
   /**
    * A node. IDs start at 1; {@code address} is the native {@code host:port}.
    *
-   * @param down it has been silent for so long that others take over its work
+   * @param down it has stopped, or been silent for so long that others take over its work
    */
   public record Member(
       int id,

@@ -185,14 +185,26 @@ public final class Node implements Component {
         withTypes ? dispatcher.typeStats() : List.of());
   }
 
-  /** Starts to hand over this node's leaderships. Keep driving it until {@link #mayStop}. */
+  /**
+   * Starts to hand over this node's leaderships and queues. Keep driving it until {@link #mayStop}.
+   */
   public void beginStop() {
     stopping = true;
     consensus.handOver();
+    control.announceStop();
   }
 
   public boolean mayStop() {
-    return stopping && !consensus.leadsAny();
+    return stopping && !consensus.leadsAny() && !(hasOtherDispatcher() && holdsJobs());
+  }
+
+  private boolean hasOtherDispatcher() {
+    return topology().map().members().stream()
+        .anyMatch(member -> member.id() != self && member.dispatch() && member.takesWork());
+  }
+
+  private boolean holdsJobs() {
+    return dispatcher.typeStats().stream().anyMatch(type -> type.buffered() + type.running() > 0);
   }
 
   /** The worker's map is out of date, as this node has no dispatch role. */
@@ -252,6 +264,11 @@ public final class Node implements Component {
     @Override
     public Map<String, Long> queueRates() {
       return dispatcher.jobsPerSecond();
+    }
+
+    @Override
+    public boolean holdsJobs() {
+      return Node.this.holdsJobs();
     }
 
     @Override
