@@ -24,6 +24,8 @@
     <module>simulator</module>
     <module>bench</module>
     <module>cli</module>
+    <module>embedded</module>
+    <module>examples</module>
   </modules>
 
   <properties>
@@ -124,6 +126,25 @@
             <version>3.11.0</version>
             <configuration><java><googleJavaFormat><version>2.0.0</version></googleJavaFormat></java></configuration>
             <executions><execution><goals><goal>check</goal></goals></execution></executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- -Prelease adds a jar of sources and one of Javadoc to each module. -->
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.3.1</version>
+            <executions><execution><goals><goal>jar-no-fork</goal></goals></execution></executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <configuration><doclint>all,-missing</doclint></configuration>
+            <executions><execution><goals><goal>jar</goal></goals></execution></executions>
           </plugin>
         </plugins>
       </build>

@@ -8,6 +8,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.transport.TransportException.Kind;
 import java.net.SocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
@@ -232,6 +233,8 @@ public final class Connection implements Link {
     ByteBuf out = current.alloc().directBuffer();
     int start = Frames.begin(out, Frames.HANDSHAKE);
     Frames.HANDSHAKES.write(out, handshake);
+    // An HTTP port dialled by mistake answers a finished line at once, and so gives itself away.
+    out.writeCharSequence("\r\n\r\n", StandardCharsets.US_ASCII);
     Frames.end(out, start);
     current.writeAndFlush(out);
   }

@@ -1,0 +1,153 @@
+package io.tidewater.embedded;
+
+import io.tidewater.client.Tidewater;
+import io.tidewater.server.Founder;
+import io.tidewater.server.MemoryPlan;
+import io.tidewater.server.Server;
+import io.tidewater.server.ServerConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One node in this process, on free loopback ports and a temporary directory. It runs the same code
+ * as any other node, with one copy of each job.
+ *
+ * <pre>{@code
+ * @AutoClose static final EmbeddedTidewater TIDEWATER = EmbeddedTidewater.start();
+ * }</pre>
+ */
+public final class EmbeddedTidewater implements AutoCloseable {
+  private static final Duration START_LIMIT = Duration.ofSeconds(60);
+  private static final long QUOTA_BYTES = 512 << 20;
+  private static final long MEMORY_BYTES = 384 << 20;
+  private static final long DISPATCH_BYTES = 16 << 20;
+
+  private final ServerConfig config;
+  private final Tidewater client;
+  private Server server;
+
+  private EmbeddedTidewater(ServerConfig config) throws IOException {
+    this.config = config;
+    server = serve(config);
+    client = Tidewater.connect(config.advertise());
+  }
+
+  /** Returns once the node takes jobs. */
+  public static EmbeddedTidewater start() {
+    try {
+      Path data = Files.createTempDirectory("tidewater-");
+      try {
+        return new EmbeddedTidewater(configure(data));
+      } catch (IOException | RuntimeException e) {
+        delete(data);
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start an embedded Tidewater: " + e.getMessage(), e);
+    }
+  }
+
+  /** The {@code host:port} for {@link Tidewater#connect}. */
+  public String address() {
+    return config.advertise();
+  }
+
+  /** The base URL of the HTTP and SQS interfaces and the dashboard. */
+  public String httpUrl() {
+    return config.httpUrl();
+  }
+
+  /** A client that is closed with the node. */
+  public Tidewater client() {
+    return client;
+  }
+
+  /** Stops the node and starts it again, on the same ports and with the same jobs. */
+  public synchronized void restart() {
+    server.close();
+    try {
+      server = serve(config);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stops the node and deletes its data. */
+  @Override
+  public synchronized void close() {
+    client.abort();
+    client.close();
+    server.close();
+    try {
+      delete(config.data());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ServerConfig configure(Path data) throws IOException {
+    InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    try (ServerSocket own = new ServerSocket(0, 1, loopback);
+        ServerSocket http = new ServerSocket(0, 1, loopback)) {
+      String address = "127.0.0.1:" + own.getLocalPort();
+      return new ServerConfig(
+          data,
+          /* id= */ 1,
+          /* listen= */ address,
+          /* advertise= */ address,
+          /* httpListen= */ "127.0.0.1:" + http.getLocalPort(),
+          /* zone= */ "",
+          /* log= */ true,
+          /* dispatch= */ true,
+          /* seeds= */ List.of(address),
+          QUOTA_BYTES,
+          MemoryPlan.of(MEMORY_BYTES, DISPATCH_BYTES, 1),
+          /* connectionsMax= */ 0,
+          /* tlsFolder= */ null,
+          /* tokensFile= */ null,
+          /* insecure= */ false);
+    }
+  }
+
+  private static Server serve(ServerConfig config) throws IOException {
+    Server server = Server.start(config);
+    Instant deadline = Instant.now().plus(START_LIMIT);
+    try (Founder founder = new Founder(null, "")) {
+      founder.found(config.advertise(), 1, 1, deadline);
+      while (!server.isReady()) {
+        if (Instant.now().isAfter(deadline)) {
+          throw new IOException(
+              "the node is not ready: " + founder.whyNotReady(config.advertise()));
+        }
+        Thread.sleep(10);
+      }
+      return server;
+    } catch (IOException e) {
+      server.close();
+      throw e;
+    } catch (InterruptedException e) {
+      server.close();
+      Thread.currentThread().interrupt();
+      throw new IOException("the start was interrupted", e);
+    }
+  }
+
+  private static void delete(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.1.0</version></parent>
+  <artifactId>tidewater-examples</artifactId>
+  <description>Small programs that use the Java client</description>
+  <properties><maven.compiler.release>17</maven.compiler.release><maven.compiler.testRelease>25</maven.compiler.testRelease></properties>
+  <dependencies>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-embedded</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <configuration><includeScope>runtime</includeScope><outputDirectory>${project.build.directory}/lib</outputDirectory></configuration>
+        <executions><execution><phase>package</phase><goals><goal>copy-dependencies</goal></goals></execution></executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
