@@ -164,7 +164,7 @@ class NodeTest {
           instanceof ShardReply.Enqueued reply) {
         return reply.results().getFirst().status();
       }
-      world.runFor(10 * tries);
+      world.runFor(10L * tries);
     }
     throw new AssertionError("no node took job " + id);
   }
