@@ -4,15 +4,20 @@ import org.jspecify.annotations.Nullable;
 
 /** One type's use of one pool's slots, now and in the past. */
 final class Claim {
-  static final int BYTES = 144;
+  static final int BYTES = 176;
 
   private static final double USUAL_SPAN = 20.0 * Nanos.SECOND;
+  private static final long USUAL_SPAN_MIN = 2 * Nanos.SECOND;
   private static final int RUNS_AVERAGED = 8;
 
   final JobType type;
   final Pool pool;
   final long id;
   int running;
+  int countedAsSlowed;
+
+  /** The start of its latest job that was quick beside those that wait. */
+  long quickStartAt = Nanos.NEVER;
 
   /** Where it waits; null if it does not. */
   @Nullable Lane lane;
@@ -20,20 +25,25 @@ final class Claim {
   /** Slot time used over weight, on the pool's virtual clock. */
   double virtualTime;
 
-  /** Its place in the fair lane, which must not change while it is there. */
-  double rankBySlots;
+  /** Its place in a sorted lane, which must not change while it is there. */
+  double rank;
 
-  double rankByTime;
+  double tieRank;
 
   private int finished;
   private double meanRun;
+  private long lastRun;
+  private long runBeforeLast;
+  private long finishedAt = Nanos.NEVER;
 
   /** It may wrap; only differences are used. */
   private long startTimesSum;
 
-  private double usualRun;
+  // What it was like while the pool had slots for all. Both means decay alike.
   private double usualRunning;
-  private long changedAt;
+  private double usualFinishesPerNano;
+  private long calmFor;
+  private long changedAt = Nanos.NEVER;
 
   Claim(JobType type, Pool pool, long id) {
     this.type = type;
@@ -43,51 +53,75 @@ final class Claim {
 
   /** Counts running jobs too, so that it rises while a stalled type completes nothing. */
   double runTime(long now) {
-    long ages = running * now - startTimesSum;
-    return meanRun + (double) ages / Math.max(running, Math.min(finished + 1, 4));
+    return meanRun + meanAge(now) * running / Math.max(running, Math.min(finished + 1, 4));
+  }
+
+  /** Of its running jobs. */
+  double meanAge(long now) {
+    return running == 0 ? 0 : (double) (running * now - startTimesSum) / running;
   }
 
   double meanRun() {
     return meanRun;
   }
 
-  /** Whether its jobs take several times as long as they used to, or very long by any measure. */
-  boolean hasSlowed(long now) {
-    return runTime(now) > (usualRun > 0 ? 4 * usualRun + 50 * Nanos.MILLI : Nanos.SECOND);
+  /** Whether {@link #runTime} rests on enough jobs, and late enough ones, to risk another slot. */
+  boolean isProven(long since, long now) {
+    boolean justFinished = now - finishedAt < 2 * meanRun + 20 * Nanos.MILLI;
+    return running <= finished && (justFinished || (running == 0 && finishedAt - lastRun >= since));
   }
 
-  /** Whether enough of its jobs have finished to trust {@link #runTime} with one more slot. */
-  boolean isProven() {
-    return running <= finished;
+  /** Its running jobs, plus its last two if they were long. */
+  int strikes(double longRun) {
+    return running + (lastRun <= longRun ? 0 : runBeforeLast <= longRun ? 1 : 2);
   }
 
-  /** The mean number of slots that it held while the pool had enough for all. */
+  /** How many times longer than its usual job its latest one has been. */
+  double surprise(long now) {
+    double usualRun = hasPast() ? usualRunning / usualFinishesPerNano : 0;
+    return (running > 0 ? meanAge(now) : lastRun) / (usualRun + 10 * Nanos.MILLI);
+  }
+
+  /** The mean number of slots that it held. */
   double usualRunning() {
     return usualRunning;
   }
 
+  boolean hasPast() {
+    return calmFor >= USUAL_SPAN_MIN && usualFinishesPerNano > 0;
+  }
+
+  /** Whether its jobs take several times as long as they used to, by Little's law. */
+  boolean hasSlowed(long now) {
+    return hasPast() && runTime(now) > 4 * usualRunning / usualFinishesPerNano + 50 * Nanos.MILLI;
+  }
+
   void started(long now, boolean calm) {
-    learn(now, calm);
+    learn(0, now, calm);
     running++;
     startTimesSum += now;
   }
 
   void finished(long startedAt, long now, boolean calm) {
-    learn(now, calm);
+    learn(1, now, calm);
     running--;
     startTimesSum -= startedAt;
     finished = Math.min(finished + 1, 1 << 30);
-    meanRun += (now - startedAt - meanRun) / Math.min(finished, Math.max(RUNS_AVERAGED, running));
-    if (calm) {
-      usualRun = usualRun == 0 ? meanRun : Math.min(meanRun, usualRun * 1.001);
-    }
-    virtualTime += (now - startedAt) / type.policy.weight();
+    finishedAt = now;
+    runBeforeLast = lastRun;
+    lastRun = now - startedAt;
+    meanRun += (lastRun - meanRun) / Math.min(finished, Math.max(RUNS_AVERAGED, running));
+    virtualTime += lastRun / type.policy.weight();
   }
 
-  private void learn(long now, boolean calm) {
-    if (calm) {
-      double elapsed = (double) (now - changedAt);
-      usualRunning += (running - usualRunning) * elapsed / (elapsed + USUAL_SPAN);
+  private void learn(int finishes, long now, boolean calm) {
+    if (calm && changedAt != Nanos.NEVER) {
+      long elapsed = now - changedAt;
+      // A slowdown becomes the usual only if it lasts for minutes without causing a shortage.
+      double span = elapsed + (hasSlowed(now) ? 16 * USUAL_SPAN : USUAL_SPAN);
+      usualRunning += (running - usualRunning) * elapsed / span;
+      usualFinishesPerNano += (finishes - usualFinishesPerNano * elapsed) / span;
+      calmFor += elapsed;
     }
     changedAt = now;
   }

@@ -63,7 +63,8 @@ final class Leases {
     type.throttle.started(now);
     type.queue.starts++;
     claim.pool.running++;
-    claim.pool.lanes.started(claim, lane, now);
+    claim.pool.diagnosis.started(claim, lane, now);
+    claim.pool.lanes.started(claim, lane);
     return lease;
   }
 
@@ -224,7 +225,8 @@ final class Leases {
     Pool pool = lease.claim.pool;
     pool.running--;
     pool.usedAt = now;
-    pool.lanes.finished(lease, now);
+    pool.diagnosis.finished(lease, now);
+    pool.lanes.finished(lease.claim, now);
     agenda.wake(pool);
   }
 

@@ -24,6 +24,7 @@ final class Pool {
   final JobQueue queue;
   final Key key;
   final Lanes lanes = new Lanes(this);
+  final Diagnosis diagnosis = new Diagnosis(this);
   final Reserve reserve = new Reserve(this);
 
   /** In order of arrival. */

@@ -198,7 +198,7 @@ final class Prefetcher {
 
   private static boolean isQuick(JobType type, long now) {
     for (Claim claim : type.claims) {
-      if (claim.pool.lanes.isQuick(claim, now)) {
+      if (claim.pool.diagnosis.isQuick(claim, now)) {
         return type.throttle.allows(type.running, now);
       }
     }

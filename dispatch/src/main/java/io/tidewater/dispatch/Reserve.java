@@ -5,12 +5,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The slots of a pool that backlogged types leave free, so that a type that is keeping up need not
  * wait for a slow job to end. Nothing is kept free unless such a type has been seen lately.
+ *
+ * <p>The reserve is a sixteenth. When handlers have just slowed down it is a half, and narrows over
+ * a minute: more slots do not help work that waits in a line, and each rare type behind the same
+ * downstream will take a slot or two before it is found out.
  */
 final class Reserve {
   private static final long COMPANY_LASTS = 10 * Nanos.SECOND;
-  private static final long POLL_COMPANY_LASTS = 3 * Nanos.SECOND;
-  private static final long POLL_WAIT_TOLERATED = 50 * Nanos.MILLI;
-  private static final long POLL_PROBE_EVERY = 10 * Nanos.SECOND;
+  private static final double NARROWS_OVER = 60.0 * Nanos.SECOND;
 
   private final Pool pool;
   private @Nullable Claim lastTimely;
@@ -18,65 +20,44 @@ final class Reserve {
   private long otherTimelyAt = Nanos.NEVER;
 
   /**
-   * Pollers do not say how many more jobs they could take, and one that is refused a job looks the
-   * same whether it is the last or not. So the backlog is limited only once a quick type has been
-   * left without a poll, to a little under what it held then.
+   * A poller does not say how much more it could run, so a lone one may stand for any number of
+   * slots. Only polls that were seen waiting side by side are known to be spare.
    */
-  private int polledBacklogMax = Integer.MAX_VALUE;
-
-  private int polledBacklogPeak;
-  private long limitedAt = Nanos.NEVER;
+  private int sparePollsPeak;
 
   Reserve(Pool pool) {
     this.pool = pool;
   }
 
-  /** Whether a type that is not prompt may take a free slot. */
-  boolean admits(Claim claim, long now) {
-    long sinceCompany = now - (claim == lastTimely ? otherTimelyAt : lastTimelyAt);
-    int backlog = pool.lanes.runningBacklog();
-    if (pool.key.polled()) {
-      probe(now);
-      return backlog < polledBacklogMax || sinceCompany > POLL_COMPANY_LASTS;
+  /** Whether the claim may take a free slot by way of this lane. */
+  boolean admits(Claim claim, Lane lane, long now) {
+    int spare = (pool.key.polled() ? pool.takers.size() : pool.freeSlots) - 1;
+    sparePollsPeak = Math.clamp(sparePollsPeak, spare, spare + pool.running);
+    int backlog = pool.diagnosis.runningBacklog();
+    if (lane == Lane.PROMPT
+        || backlog < pool.slots() / 8
+        || now - (claim == lastTimely ? otherTimelyAt : lastTimelyAt) > COMPANY_LASTS) {
+      return true;
     }
-    int slots = pool.slots();
-    return pool.freeSlots > (slots + 8) / 16 || backlog < slots / 8 || sinceCompany > COMPANY_LASTS;
+    int narrow = ((pool.key.polled() ? sparePollsPeak : pool.slots()) + 8) / 16;
+    double youth =
+        pool.diagnosis.isSlowdown() ? 1 - pool.diagnosis.shortFor(now) / NARROWS_OVER : 0;
+    int wide = (int) (youth * (pool.key.polled() ? sparePollsPeak : backlog + spare) / 2);
+    return spare
+        >= switch (lane) {
+          case PROMPT, CATCHING_UP -> narrow / 4;
+          case TRIAL -> narrow / 2;
+          case RETRIAL -> Math.max(narrow, wide / 2);
+          case FAIR -> Math.max(narrow, wide);
+        };
   }
 
-  /** A type started a job without having been behind, or by being quick. */
+  /** A type started a job without having been behind, or ahead of the backlog. */
   void timelyStart(Claim claim, long now) {
     if (claim != lastTimely) {
       lastTimely = claim;
       otherTimelyAt = lastTimelyAt;
     }
     lastTimelyAt = now;
-  }
-
-  /** The pool has no free slot for a type whose jobs are short. */
-  void quickTypeWaits(Claim claim, long now) {
-    int backlog = pool.lanes.runningBacklog();
-    long waited = claim.type.waitedFor(now);
-    if (backlog >= 2
-        && backlog <= polledBacklogMax
-        && waited > POLL_WAIT_TOLERATED
-        && claim.meanRun() > 0
-        && claim.lane != Lane.FAIR) {
-      polledBacklogPeak = Math.max(polledBacklogPeak, backlog);
-      polledBacklogMax = Math.max((polledBacklogPeak + 1) / 2, backlog - (backlog + 7) / 8);
-      limitedAt = now;
-    }
-  }
-
-  /** Tries a little more now and then, in case the pollers have grown in number. */
-  private void probe(long now) {
-    if (polledBacklogMax == Integer.MAX_VALUE || now - limitedAt < POLL_PROBE_EVERY) {
-      return;
-    }
-    limitedAt = now;
-    polledBacklogMax += (polledBacklogMax + 7) / 8;
-    if (polledBacklogMax > polledBacklogPeak) {
-      polledBacklogMax = Integer.MAX_VALUE;
-      polledBacklogPeak = 0;
-    }
   }
 }

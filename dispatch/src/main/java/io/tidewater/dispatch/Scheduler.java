@@ -36,9 +36,7 @@ final class Scheduler {
       startWhereSlotsAbound(type, now);
       if (type.canStart(now)) {
         for (Claim claim : type.claims) {
-          if (claim.lane == null || claim.lane != claim.pool.lanes.laneOf(claim, now)) {
-            claim.pool.lanes.place(claim, now);
-          }
+          claim.pool.lanes.confirm(claim, now);
           agenda.wake(claim.pool);
         }
       }
@@ -61,7 +59,11 @@ final class Scheduler {
           && pool.freeSlots - type.buffered >= pool.slots() / 4
           && pool.lanes.isEmpty()) {
         while (pool.freeSlots > 0 && type.canStart(now)) {
-          start(claim, pool.lanes.laneOf(claim, now), now);
+          Lane lane = pool.diagnosis.laneOf(claim, now);
+          if (!pool.reserve.admits(claim, lane, now)) {
+            break;
+          }
+          start(claim, lane, now);
         }
       }
     }

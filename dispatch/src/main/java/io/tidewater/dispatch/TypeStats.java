@@ -40,7 +40,8 @@ final class TypeStats {
     if (type.claims.stream().allMatch(claim -> claim.pool.lanes.isEmpty())) {
       return Cause.NONE;
     }
-    return type.claims.stream().anyMatch(claim -> claim.hasSlowed(now))
+    return type.claims.stream()
+            .anyMatch(claim -> claim.hasSlowed(now) || claim.meanRun() > Nanos.SECOND)
         ? Cause.SLOW_HANDLERS
         : Cause.WORKERS_BUSY;
   }

@@ -1,0 +1,42 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.NullUnmarked;
+
+/** A job as a {@link FakeShard} keeps it, with what has happened to it. */
+@NullUnmarked
+final class FakeJob {
+  private static final Map<Integer, byte[]> PAYLOADS = new HashMap<>();
+
+  final String type;
+  final int payloadBytes;
+  final long firstDueAt;
+  JobKey key;
+  long dueAt;
+  int attempts;
+  int starts;
+  long firstStartAt = -1;
+  boolean dispatched;
+  boolean finished;
+
+  FakeJob(String type, int payloadBytes, long dueAt) {
+    this.type = type;
+    this.payloadBytes = payloadBytes;
+    this.firstDueAt = dueAt;
+    this.dueAt = dueAt;
+  }
+
+  long dueAtMillis() {
+    return Rig.WALL_START_MILLIS + dueAt / Nanos.MILLI;
+  }
+
+  Relayed relayed() {
+    byte[] payload = PAYLOADS.computeIfAbsent(payloadBytes, byte[]::new);
+    var job = new Job("0123456789abcdef", Rig.QUEUE, type, 0, 0, Map.of(), payload);
+    return new Relayed(key, attempts, dueAtMillis(), job);
+  }
+}

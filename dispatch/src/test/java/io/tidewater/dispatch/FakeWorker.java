@@ -1,0 +1,113 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerReply.Delivery;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A well-behaved worker. It subscribes, or polls again each time its last batch is done. */
+final class FakeWorker {
+  /** Runs a job, and passes on its outcome when it is done. */
+  interface Handler {
+    void run(FakeJob job, Consumer<Outcome.Action> done);
+  }
+
+  private int running;
+
+  int started;
+
+  private final Rig rig;
+  private final List<String> types;
+  private final int slots;
+  private final boolean polls;
+  private final Handler handler;
+  private final FakeLink[] links;
+  private final List<LeaseToken> leases = new ArrayList<>();
+  private int home;
+  private long lastId;
+
+  FakeWorker(Rig rig, List<String> types, int slots, boolean polls, Handler handler) {
+    this.rig = rig;
+    this.types = types;
+    this.slots = slots;
+    this.polls = polls;
+    this.handler = handler;
+    this.links = new FakeLink[rig.nodes.size() + 1];
+    ask(anyNode());
+  }
+
+  static Handler sleeping(Rig rig, long millis) {
+    return (_, done) -> rig.after(millis * Nanos.MILLI, () -> done.accept(Outcome.Action.COMPLETE));
+  }
+
+  private int anyNode() {
+    return 1 + rig.random.nextInt(rig.nodes.size());
+  }
+
+  private void ask(int node) {
+    home = node;
+    linkTo(node)
+        .request(
+            polls
+                ? new WorkerRequest.Poll(++lastId, Rig.QUEUE, types, slots, 20_000, 3_600_000)
+                : new WorkerRequest.Subscribe(
+                    ++lastId, Rig.QUEUE, types, slots, 3_600_000, List.copyOf(leases)));
+  }
+
+  private void receive(Message message) {
+    switch (message) {
+      case WorkerReply.Deliveries deliveries -> {
+        deliveries.jobs().forEach(this::start);
+        if (polls && deliveries.jobs().isEmpty()) {
+          ask(anyNode());
+        }
+      }
+      case WorkerReply.Move move -> ask(move.node());
+      case Refusal.Redirect redirect -> ask(redirect.leader());
+      case WorkerReply.Settled _ -> {}
+      default -> throw new AssertionError("the worker was sent " + message);
+    }
+  }
+
+  private void start(Delivery delivery) {
+    LeaseToken lease = delivery.lease();
+    FakeJob job =
+        rig.shards.get((int) lease.key().hash() - 1).unfinished.get(lease.key().sequence());
+    if (job.starts++ == 0) {
+      job.firstStartAt = rig.now;
+    }
+    started++;
+    running++;
+    if (links.length > 2) {
+      leases.add(lease);
+    }
+    handler.run(job, action -> finish(lease, action));
+  }
+
+  private void finish(LeaseToken lease, Outcome.Action action) {
+    running--;
+    leases.remove(lease);
+    var report = new WorkerRequest.Report(++lastId, List.of(Outcome.of(lease, action)));
+    linkTo(lease.dispatcher()).request(report);
+    if (!polls && home != lease.dispatcher()) {
+      linkTo(home).request(report);
+    }
+    if (polls && running == 0) {
+      // An HTTP worker waits for the answer to its report.
+      rig.after(4 * Nanos.MILLI, () -> ask(anyNode()));
+    }
+  }
+
+  private FakeLink linkTo(int node) {
+    if (links[node] == null) {
+      links[node] = new FakeLink(rig, rig.node(node), this::receive);
+    }
+    return links[node];
+  }
+}

@@ -1,0 +1,194 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.DispatchMessage;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.RelayMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.NullUnmarked;
+
+/**
+ * Real dispatchers among fake shards and workers, in simulated time. It is much leaner than a whole
+ * simulated cluster, so that ten million jobs take well under a minute.
+ */
+@NullUnmarked
+final class Rig implements Clock {
+  static final String QUEUE = "default";
+  static final long HOP = 200_000;
+  static final long WALL_START_MILLIS = 1_800_000_000_000L;
+
+  /** Shards answer to node numbers from here up. */
+  static final int SHARD_NODES = 1_000;
+
+  private record Event(long at, long order, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return at != other.at ? Long.compare(at, other.at) : Long.compare(order, other.order);
+    }
+  }
+
+  final SplittableRandom random;
+  final long memoryBytes;
+  final List<Node> nodes = new ArrayList<>();
+  final List<FakeShard> shards = new ArrayList<>();
+  Topology topology;
+  long now;
+
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Map<TypeName, Policy> policies = new LinkedHashMap<>();
+  private final int width;
+  private long eventsMade;
+
+  Rig(long seed, long memoryBytes, int width, int shardCount) {
+    this.random = new SplittableRandom(seed);
+    this.memoryBytes = memoryBytes;
+    this.width = width;
+    for (int id = 1; id <= width; id++) {
+      nodes.add(new Node(id));
+    }
+    publishTopology();
+    for (int id = 1; id <= shardCount; id++) {
+      shards.add(new FakeShard(this, id, nodeFor(id)));
+    }
+  }
+
+  @Override
+  public long wallMillis() {
+    return WALL_START_MILLIS + now / Nanos.MILLI;
+  }
+
+  @Override
+  public long monotonicNanos() {
+    return now;
+  }
+
+  Node node(int id) {
+    return nodes.get(id - 1);
+  }
+
+  Node nodeFor(int spread) {
+    return node(width == 1 ? 1 : topology.dispatchersOf(QUEUE, spread).getFirst());
+  }
+
+  void setPolicy(String type, Policy policy) {
+    policies.put(new TypeName(QUEUE, type), policy);
+    publishTopology();
+  }
+
+  void after(long nanos, Runnable action) {
+    events.add(new Event(now + nanos, eventsMade++, action));
+  }
+
+  void every(long nanos, Runnable action) {
+    after(
+        nanos,
+        () -> {
+          action.run();
+          every(nanos, action);
+        });
+  }
+
+  void runMillis(long millis) {
+    long end = now + millis * Nanos.MILLI;
+    while (!events.isEmpty() && events.peek().at() <= end) {
+      Event event = events.remove();
+      now = event.at();
+      event.action().run();
+    }
+    now = end;
+  }
+
+  private void publishTopology() {
+    List<ClusterMap.Member> members =
+        nodes.stream()
+            .map(node -> new ClusterMap.Member(node.id, "", "", "", false, true))
+            .toList();
+    topology =
+        new Topology(
+            new ClusterMap(
+                1,
+                eventsMade,
+                1,
+                3,
+                members,
+                List.of(),
+                List.of(),
+                new LinkedHashMap<>(policies),
+                Map.of(QUEUE, width)));
+    nodes.forEach(node -> node.handle(dispatcher -> dispatcher.topologyChanged(topology)));
+  }
+
+  /** A dispatcher in its node's loop: a batch of events, then a flush. */
+  final class Node implements Network {
+    final int id;
+    final Dispatcher dispatcher;
+    long peakBytes;
+    private final List<Consumer<Dispatcher>> inbox = new ArrayList<>();
+    private long pausedUntil;
+
+    Node(int id) {
+      this.id = id;
+      var platform = new Platform(id, Rig.this, random.split(), this, null, null, null);
+      dispatcher = new Dispatcher(platform, memoryBytes);
+      every(
+          Dispatcher.TICK_MILLIS * Nanos.MILLI,
+          () -> {
+            if (now > pausedUntil) {
+              handle(Dispatcher::tick);
+            }
+          });
+    }
+
+    void pauseMillis(long millis) {
+      pausedUntil = now + millis * Nanos.MILLI;
+    }
+
+    void handle(Consumer<Dispatcher> event) {
+      if (inbox.isEmpty()) {
+        after(HOP, this::runBatch);
+      }
+      inbox.add(event);
+    }
+
+    @Override
+    public void send(int to, Message message) {
+      if (message instanceof DispatchMessage between) {
+        after(HOP, () -> node(to).handle(other -> other.receive(id, between)));
+      } else {
+        FakeShard shard = shards.get(to - SHARD_NODES - 1);
+        after(HOP, () -> shard.receive((RelayMessage.ToRelay) message));
+      }
+    }
+
+    @Override
+    public boolean isBroken(int node) {
+      return false;
+    }
+
+    private void runBatch() {
+      if (now < pausedUntil) {
+        after(pausedUntil - now, this::runBatch);
+        return;
+      }
+      for (int i = 0; i < inbox.size(); i++) {
+        inbox.get(i).accept(dispatcher);
+        peakBytes = Math.max(peakBytes, dispatcher.usedBytes());
+      }
+      inbox.clear();
+      dispatcher.flush();
+      peakBytes = Math.max(peakBytes, dispatcher.usedBytes());
+    }
+  }
+}

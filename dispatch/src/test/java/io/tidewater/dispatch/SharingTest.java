@@ -1,0 +1,167 @@
+package io.tidewater.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.Outcome;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.NullUnmarked;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What types get of the slots, at one dispatcher and across several. */
+@NullUnmarked
+class SharingTest {
+  private final Map<String, Long> slotMillis = new HashMap<>();
+  private final Map<Integer, Integer> startsByNode = new HashMap<>();
+  private Rig rig;
+  private int running;
+  private int runningPeak;
+
+  @ParameterizedTest(name = "{0} slots")
+  @ValueSource(ints = {1, 4, 64})
+  void backlogsShareSlotTimeByWeightWhateverTheLengthOfTheirJobs(int slots) {
+    start(1);
+    rig.setPolicy("100", Policies.weight(3));
+    addWorker(slots, false);
+    enqueue("10", 1_500 * slots);
+    enqueue("100", 400 * slots);
+    rig.runMillis(10_000);
+    slotMillis.clear();
+    rig.runMillis(20_000);
+    assertThat((double) slotMillis.get("100") / slotMillis.get("10")).isBetween(2.6, 3.6);
+  }
+
+  @ParameterizedTest(name = "{0} slots")
+  @ValueSource(ints = {1, 8, 100})
+  void aLoneTypeGetsEverySlot(int slots) {
+    start(1);
+    addWorker(slots, false);
+    enqueue("1000", 1_000);
+    rig.runMillis(500);
+    assertThat(running).isEqualTo(slots);
+  }
+
+  @ParameterizedTest(name = "{0} dispatchers, {1} a second")
+  @CsvSource({"1, 2", "1, 500", "3, 2", "3, 500"})
+  void aRateLimitHoldsAndIsReached(int dispatchers, int rate) {
+    start(dispatchers);
+    rig.setPolicy("1", Policies.rate(rate));
+    addWorkers(12);
+    enqueue("1", 20_000);
+    rig.runMillis(20_000);
+    assertThat(slotMillis.get("1")).isBetween(rate * 18L, rate * 20L + 1 + rate / 10);
+  }
+
+  @ParameterizedTest(name = "{0} dispatchers, {1} at once")
+  @CsvSource({"1, 1", "1, 10", "3, 1", "3, 10"})
+  void aConcurrencyLimitHoldsAndStarvesNoDispatcher(int dispatchers, int limit) {
+    start(dispatchers);
+    rig.setPolicy("200", Policies.concurrency(limit));
+    addWorkers(12);
+    enqueue("200", 6_000);
+    rig.runMillis(20_000);
+    assertThat(runningPeak).isEqualTo(limit);
+    assertThat(slotMillis.get("200")).isGreaterThan(limit * 14_000L);
+    assertThat(startsByNode)
+        .hasSize(dispatchers)
+        .allSatisfy((_, n) -> assertThat(n).isGreaterThan(10));
+  }
+
+  @ParameterizedTest(name = "{0} dispatchers")
+  @ValueSource(ints = {1, 3})
+  void aPauseAppliesAtOnceAndCanBeLifted(int dispatchers) {
+    start(dispatchers);
+    addWorkers(6);
+    enqueue("10", 10_000);
+    rig.runMillis(200);
+    rig.setPolicy("10", Policies.paused(true));
+    rig.runMillis(1);
+    slotMillis.clear();
+    rig.runMillis(2_000);
+    assertThat(slotMillis).isEmpty();
+    rig.setPolicy("10", Policies.paused(false));
+    rig.runMillis(10_000);
+    assertThat(rig.shards).allMatch(shard -> shard.unfinished.isEmpty());
+  }
+
+  @ParameterizedTest(name = "polling: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLoneWorkerIsOfferedEveryJobOfAWideQueueWithinASecond(boolean polls) {
+    start(5);
+    addWorker(2, polls);
+    for (int i = 0; i < 60; i++) {
+      FakeJob job = rig.shards.get(rig.random.nextInt(6)).enqueue("1", 100, 0);
+      rig.runMillis(i % 2 == 0 ? 1_000 : 6_000);
+      assertThat(job.firstStartAt).isBetween(job.firstDueAt, job.firstDueAt + Nanos.SECOND);
+    }
+  }
+
+  @ParameterizedTest(name = "polling: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLoneBusyWorkerServesEveryDispatcher(boolean polls) {
+    start(3);
+    addWorker(2, polls);
+    enqueue("10", 60_000);
+    rig.runMillis(10_000);
+    assertThat(startsByNode).hasSize(3).allSatisfy((_, n) -> assertThat(n).isGreaterThan(200));
+    assertThat(slotMillis.get("10")).isGreaterThan(10_000);
+    assertThat(runningPeak).isEqualTo(2);
+  }
+
+  @ParameterizedTest(name = "polling: {0}")
+  @ValueSource(booleans = {false, true})
+  void idleWorkersGoToTheDispatcherThatHasTheBacklog(boolean polls) {
+    start(3);
+    for (int i = 0; i < 90; i++) {
+      addWorker(4, polls);
+    }
+    for (int i = 0; i < 20_000; i++) {
+      rig.shards.getFirst().enqueue("100", 100, 0);
+    }
+    rig.runMillis(1_500);
+    slotMillis.clear();
+    rig.runMillis(3_000);
+    assertThat(slotMillis.get("100")).isGreaterThan(360 * 3_000L * 8 / 10);
+  }
+
+  private void start(int dispatchers) {
+    rig = new Rig(1, 64_000_000, dispatchers, 6);
+    rig.runMillis(10);
+  }
+
+  private void addWorkers(int count) {
+    for (int i = 0; i < count; i++) {
+      addWorker(4, false);
+    }
+  }
+
+  /** A type is named for the milliseconds that its jobs take. */
+  private void addWorker(int slots, boolean polls) {
+    new FakeWorker(
+        rig,
+        List.of(),
+        slots,
+        polls,
+        (job, done) -> {
+          long millis = Long.parseLong(job.type);
+          slotMillis.merge(job.type, millis, Long::sum);
+          startsByNode.merge(rig.nodeFor((int) job.key.hash()).id, 1, Integer::sum);
+          runningPeak = Math.max(runningPeak, ++running);
+          rig.after(
+              millis * Nanos.MILLI,
+              () -> {
+                running--;
+                done.accept(Outcome.Action.COMPLETE);
+              });
+        });
+  }
+
+  private void enqueue(String type, int count) {
+    for (int i = 0; i < count; i++) {
+      rig.shards.get(i % rig.shards.size()).enqueue(type, 100, 0);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidewater.dispatch;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The parts of a workload file (workloads/FORMAT.md) that bear on scheduling. */
+record Workload(
+    String name,
+    int seconds,
+    long memoryBytes,
+    List<Group> groups,
+    Map<String, Steps> downstreams,
+    Fleet fleet,
+    List<Condition> conditions) {
+
+  /** Pairs of a time in seconds and the value from then on. */
+  record Steps(double... pairs) {
+    static Steps of(double value) {
+      return new Steps(0, value);
+    }
+
+    double at(double seconds) {
+      int i = 0;
+      while (i + 2 < pairs.length && pairs[i + 2] <= seconds) {
+        i += 2;
+      }
+      return pairs[i + 1];
+    }
+
+    Steps times(double factor) {
+      double[] scaled = pairs.clone();
+      for (int i = 1; i < scaled.length; i += 2) {
+        scaled[i] *= factor;
+      }
+      return new Steps(scaled);
+    }
+  }
+
+  record Lognormal(double medianMillis, double p99Millis, double capMillis) {}
+
+  record Group(
+      String name,
+      int types,
+      double zipf,
+      Steps jobsPerSecond,
+      Lognormal handler,
+      double failShare,
+      double delayShare,
+      List<String> calls) {
+    Group(String name, int types, double zipf, Steps rate, Lognormal handler, String... calls) {
+      this(name, types, zipf, rate, handler, 0.002, 0, List.of(calls));
+    }
+
+    Group with(double fails, double delays) {
+      return new Group(name, types, zipf, jobsPerSecond, handler, fails, delays, calls);
+    }
+  }
+
+  record Fleet(int workers, int slots, boolean polls, int dispatchers) {
+    Fleet(int workers, int slots) {
+      this(workers, slots, false, 1);
+    }
+  }
+
+  sealed interface Condition {
+    int from();
+
+    int to();
+  }
+
+  record Wait(Set<String> groups, int from, int to, double p, boolean eachType, double maxMillis)
+      implements Condition {}
+
+  record DownstreamUse(String downstream, int from, int to, double min) implements Condition {}
+
+  record BacklogBound(int from, int to, double max) implements Condition {}
+
+  /** The share of the fleet's slots that the group holds. */
+  record SlotShare(String group, int from, int to, double min) implements Condition {}
+
+  Workload with(String newName, Fleet newFleet) {
+    return new Workload(newName, seconds, memoryBytes, groups, downstreams, newFleet, conditions);
+  }
+
+  Workload withMemory(String newName, long bytes) {
+    return new Workload(newName, seconds, bytes, groups, downstreams, fleet, conditions);
+  }
+}

@@ -1,0 +1,196 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.Workload.BacklogBound;
+import io.tidewater.dispatch.Workload.DownstreamUse;
+import io.tidewater.dispatch.Workload.Fleet;
+import io.tidewater.dispatch.Workload.Group;
+import io.tidewater.dispatch.Workload.Lognormal;
+import io.tidewater.dispatch.Workload.SlotShare;
+import io.tidewater.dispatch.Workload.Steps;
+import io.tidewater.dispatch.Workload.Wait;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Incidents for the {@link Model}. All but the first exist to catch a policy fitted to it. */
+final class Workloads {
+  private static final long NODE_MEMORY = 85_000_000;
+  private static final Lognormal SHORT = new Lognormal(5, 50, 1_000);
+
+  private Workloads() {}
+
+  /** workloads/brownout.json, with one node's share of the memory. */
+  static Workload brownout(double k) {
+    Steps rate = new Steps(0, 15_000, 10, 45_000).times(k);
+    Set<String> healthy = Set.of("push", "previews", "other");
+    Set<String> all = Set.of("push", "previews", "other", "search", "billing", "audit");
+    return new Workload(
+        "brownout-" + k,
+        230,
+        (long) (NODE_MEMORY * Math.max(1, k)),
+        List.of(
+            new Group("push", 200, 1.1, rate.times(0.35), new Lognormal(3, 30, 500), "all"),
+            new Group("previews", 300, 1, rate.times(0.1), new Lognormal(40, 800, 5_000), "all")
+                .with(0.02, 0),
+            new Group("search", 500, 1, rate.times(0.25), SHORT, "db", "all"),
+            new Group(
+                "billing", 150, 0.8, rate.times(0.049), new Lognormal(20, 200, 2_000), "db", "all"),
+            new Group("audit", 50, 0, rate.times(0.001), SHORT, "db", "all").with(0, 0),
+            new Group("other", 2_800, 1, rate.times(0.25), new Lognormal(4, 100, 5_000), "all")
+                .with(0.002, 0.02)),
+        Map.of(
+            "db", new Steps(0, 27_000, 30, 2_700, 60, 27_000).times(k),
+            "all", new Steps(0, 90_000, 140, 5_000, 170, 90_000).times(k)),
+        new Fleet((int) (3_000 * k), 4),
+        List.of(
+            new Wait(healthy, 30, 60, 99, false, 100),
+            new Wait(healthy, 60, 125, 99, false, 100),
+            new Wait(healthy, 30, 125, 99, true, 1_000),
+            new Wait(Set.of("audit"), 30, 60, 90, false, 10_000),
+            new DownstreamUse("db", 32, 60, 0.9),
+            new DownstreamUse("db", 63, 77, 0.85),
+            new BacklogBound(100, 138, 10_000 * k),
+            new DownstreamUse("all", 142, 170, 0.9),
+            new BacklogBound(215, 230, 10_000 * k),
+            new Wait(all, 215, 230, 99, false, 100)));
+  }
+
+  /** The database falls to the given share of what is asked of it, for the given seconds. */
+  private static Workload slowDatabase(
+      String name, double share, int from, int to, Group healthy, Fleet fleet, double maxMillis) {
+    return new Workload(
+        name,
+        to + 25,
+        NODE_MEMORY,
+        List.of(healthy, new Group("stored", 300, 0.9, Steps.of(1_500), SHORT, "db")),
+        Map.of("db", new Steps(0, 6_000, from, 1_500 * share, to, 6_000)),
+        fleet,
+        List.of(
+            new Wait(Set.of("healthy"), from, to + 20, 99, false, maxMillis),
+            new Wait(Set.of("healthy"), from, to + 20, 99, true, 10 * maxMillis),
+            new DownstreamUse("db", from + 2, to, 0.9),
+            new BacklogBound(to + 20, to + 25, 2_000)));
+  }
+
+  private static Group healthy(double rate, Lognormal handler) {
+    return new Group("healthy", 100, 1.1, Steps.of(rate), handler);
+  }
+
+  /** Nothing comes back from the database, so no slot that it takes is ever freed. */
+  static Workload stall() {
+    return slowDatabase("stall", 0.001, 20, 40, healthy(3_000, SHORT), new Fleet(250, 8), 100);
+  }
+
+  /** The slots fill so slowly that the growth could pass for normal. */
+  static Workload creep() {
+    Group healthy = healthy(3_000, new Lognormal(30, 300, 2_000));
+    return slowDatabase("creep", 0.95, 10, 70, healthy, new Fleet(250, 8), 100);
+  }
+
+  /** The dispatcher starts in the middle of the incident, and has no past to go by. */
+  static Workload coldStart() {
+    Group healthy = healthy(3_000, new Lognormal(30, 300, 2_000));
+    return slowDatabase("cold-start", 0.2, 0, 30, healthy, new Fleet(250, 8), 100);
+  }
+
+  /** Healthy jobs take a second, longer than the sick ones at first, and fill 40% of the fleet. */
+  static Workload longHealthy() {
+    Group healthy = healthy(700, new Lognormal(1_000, 3_000, 10_000));
+    return slowDatabase("long-healthy", 0.2, 30, 60, healthy, new Fleet(250, 8), 100);
+  }
+
+  /** Healthy types fill 70% of the fleet. */
+  static Workload busyFleet() {
+    Group healthy = healthy(6_000, new Lognormal(30, 300, 2_000));
+    return slowDatabase("busy-fleet", 0.2, 30, 50, healthy, new Fleet(50, 8), 100);
+  }
+
+  static Workload pollers(int batch) {
+    var fleet = new Fleet(400 / batch, batch, true, 1);
+    return slowDatabase("pollers-" + batch, 0.1, 10, 30, healthy(1_000, SHORT), fleet, 250);
+  }
+
+  /** One type dumps far more than the fleet can run, among types that keep up. */
+  static Workload burst() {
+    var dump = new Steps(0, 5, 10, 20_000, 15, 5);
+    return new Workload(
+        "burst",
+        40,
+        NODE_MEMORY,
+        List.of(
+            healthy(2_000, SHORT),
+            new Group("bulk", 1, 0, dump, new Lognormal(2_000, 4_000, 9_000))),
+        Map.of(),
+        new Fleet(250, 8),
+        List.of(
+            new Wait(Set.of("healthy"), 10, 40, 99, false, 100),
+            new SlotShare("bulk", 12, 40, 0.9)));
+  }
+
+  /** Two backlogs, one with jobs a hundred times as long as the other's. */
+  static Workload twoBacklogs() {
+    return new Workload(
+        "two-backlogs",
+        20,
+        NODE_MEMORY,
+        List.of(
+            new Group("short", 1, 0, Steps.of(20_000), new Lognormal(10, 20, 50)),
+            new Group("long", 1, 0, Steps.of(500), new Lognormal(1_000, 2_000, 5_000))),
+        Map.of(),
+        new Fleet(25, 8),
+        List.of(new SlotShare("short", 8, 20, 0.42), new SlotShare("long", 8, 20, 0.42)));
+  }
+
+  /** A lone backlog whose jobs take longer the more of them run, though more do get done. */
+  static Workload loneBacklog() {
+    var rate = Steps.of(3_000);
+    return new Workload(
+        "lone-backlog",
+        30,
+        NODE_MEMORY,
+        List.of(new Group("bulk", 20, 1, rate, new Lognormal(200, 4_000, 20_000))),
+        Map.of(),
+        new Fleet(100, 8),
+        List.of(new SlotShare("bulk", 5, 30, 0.92)));
+  }
+
+  /** workloads/smoke.json without its crash, and held to a stricter wait. */
+  static Workload smoke() {
+    return new Workload(
+        "smoke",
+        20,
+        8_000_000,
+        List.of(
+            new Group("fast", 30, 1, Steps.of(350), new Lognormal(2, 20, 200)).with(0.01, 0.05),
+            new Group("stored", 10, 1, Steps.of(150), SHORT, "db")),
+        Map.of("db", new Steps(0, 400, 6, 40, 10, 400)),
+        new Fleet(20, 8),
+        List.of(new Wait(Set.of("fast"), 3, 20, 99, false, 100), new BacklogBound(18, 20, 200)));
+  }
+
+  static List<Workload> small() {
+    return List.of(
+        brownout(0.02),
+        smoke(),
+        stall(),
+        creep(),
+        coldStart(),
+        longHealthy(),
+        busyFleet(),
+        burst(),
+        twoBacklogs(),
+        loneBacklog(),
+        pollers(1),
+        pollers(10),
+        coldStart().with("cold-start-wide", new Fleet(250, 8, false, 3)),
+        coldStart().withMemory("cold-start-8MB", 8_000_000));
+  }
+
+  static List<Workload> large() {
+    return List.of(
+        brownout(0.1),
+        brownout(1),
+        brownout(1).with("brownout-wide", new Fleet(3_000, 4, false, 3)),
+        brownout(3));
+  }
+}
