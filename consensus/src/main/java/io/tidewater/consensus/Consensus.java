@@ -111,8 +111,9 @@ public final class Consensus implements Component {
   public void tick() {
     host.time.tick();
     host.wal.tick();
-    // All groups beat together, so that their heartbeats to a node share a message.
-    long beat = host.now() / Leadership.HEARTBEAT_MILLIS;
+    // All groups beat together, so that their heartbeats to a node share a message. They do so by
+    // the real clock, as followers count the time in which this node was held up.
+    long beat = Math.floorDiv(host.platform.clock().monotonicMillis(), Leadership.HEARTBEAT_MILLIS);
     for (Replica replica : replicas) {
       replica.tick(beat);
     }

@@ -226,7 +226,7 @@ final class Election {
   /** A node that would lead badly lets the others try first. */
   private long handicapMillis() {
     return Math.min(HANDICAP_MILLIS_MAX, host.wal.lagMillis())
-        + (host.isLeaving() ? JITTER_MILLIS : 0);
+        + (host.isLeaving() || replica.hasMuchToApply() ? JITTER_MILLIS : 0);
   }
 
   private void waitFor(long millis) {

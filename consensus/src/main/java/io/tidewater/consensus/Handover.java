@@ -24,6 +24,7 @@ final class Handover {
   private static final long BEHIND_MILLIS_MAX = 1000;
   private static final long STEADY_MILLIS = 300;
   private static final long SLOW_DISK_PATIENCE_MILLIS = 400;
+  private static final long CRAMPED_PATIENCE_MILLIS = 2000;
 
   /** How long a node that was slow or out of room must do well before it gets its group back. */
   private static final long PROBATION_MILLIS = 5000;
@@ -36,6 +37,7 @@ final class Handover {
   private long toldAtMillis;
   private long retryAtMillis;
   private long slowDiskMillis;
+  private long crampedMillis;
   private int preferred;
   private long preferredTrustedAtMillis;
 
@@ -61,6 +63,7 @@ final class Handover {
     Health own = replica.health();
     watchPreferred(own);
     watchDisk(own);
+    watchRoom(own);
     if (host.now() >= retryAtMillis && replica.store.commit >= leadership.firstIndex) {
       consider(own);
     }
@@ -89,8 +92,9 @@ final class Handover {
       start("its log is damaged", Handover::isWilling);
     } else if (slowDiskMillis >= SLOW_DISK_PATIENCE_MILLIS) {
       start("its disk is slow", peer -> relievesDisk(peer, own));
-    } else if (own.isOutOfRoom() && leadership.majorityRoom() == Room.AVAILABLE) {
-      start("it is out of room", peer -> isFit(peer, own));
+    } else if (crampedMillis > (own.isOutOfRoom() ? 0 : CRAMPED_PATIENCE_MILLIS)) {
+      start(
+          "it is out of room", peer -> isFit(peer, own) && peer.health().room() == Room.AVAILABLE);
     } else if (membership.stage() == Membership.Stage.JOINT
         && !membership.to().contains(host.self)) {
       start("it is being removed", peer -> isWilling(peer) && membership.to().contains(peer.node));
@@ -135,7 +139,8 @@ final class Handover {
     }
     Peer peer = leadership.peer(preferred);
     if (peer == null || !isFit(peer, own) || !peer.isWithin(CLOSE_BEHIND_MILLIS)) {
-      boolean ailing = peer != null && isAiling(peer.health(), own);
+      boolean ailing =
+          peer != null && !peer.health().equals(Health.UNKNOWN) && isAiling(peer.health(), own);
       preferredTrustedAtMillis =
           Math.max(
               preferredTrustedAtMillis, host.now() + (ailing ? PROBATION_MILLIS : STEADY_MILLIS));
@@ -155,6 +160,14 @@ final class Handover {
     }
   }
 
+  private void watchRoom(Health own) {
+    boolean cramped = own.isOutOfRoom() || host.wal.ring.isShortOfSpace();
+    crampedMillis =
+        cramped && leadership.majorityRoom() == Room.AVAILABLE
+            ? crampedMillis + Component.TICK_MILLIS
+            : 0;
+  }
+
   private static boolean relievesDisk(Peer peer, Health own) {
     return own.hasMuchSlowerDiskThan(peer.health()) && isFit(peer, own);
   }
@@ -168,6 +181,8 @@ final class Handover {
   }
 
   private static boolean isAiling(Health other, Health own) {
-    return other.isOutOfRoom() || other.hasMuchSlowerDiskThan(own);
+    return other.isOutOfRoom()
+        || other.room().compareTo(own.room()) > 0
+        || other.hasMuchSlowerDiskThan(own);
   }
 }

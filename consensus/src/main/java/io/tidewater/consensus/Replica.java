@@ -239,6 +239,10 @@ final class Replica implements Group {
     }
   }
 
+  boolean hasMuchToApply() {
+    return log.bytesBetween(store.applied, store.commit) > host.windowBytes();
+  }
+
   Health health() {
     Room room = applier.room();
     long unappliedBytes = log.bytesBetween(store.applied, store.commit);
@@ -250,10 +254,7 @@ final class Replica implements Group {
         room == Room.AVAILABLE && host.wal.ring.isShortOfSpace() ? Room.RECLAIMING : room,
         host.wal.lagMillis(),
         accepting,
-        accepting
-            && unappliedBytes <= host.windowBytes()
-            && !host.isLeaving()
-            && !hasUnmendedDamage());
+        accepting && !hasMuchToApply() && !host.isLeaving() && !hasUnmendedDamage());
   }
 
   private void startFrom(Checkpoint checkpoint) {

@@ -67,6 +67,19 @@ class ElectionTest {
   }
 
   @Seeds
+  void aLeaderWhoseLoopIsHeldUpAgainAndAgainStaysLeader(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    long term = cluster.replica(1).term();
+    for (int i = 0; i < 8; i++) {
+      cluster.host(1).pause();
+      cluster.world.runFor(240);
+      cluster.host(1).resume();
+      cluster.world.runFor(10);
+    }
+    assertThat(cluster.replica(1).term()).isEqualTo(term);
+  }
+
+  @Seeds
   void aLeaderIsElectedThoughEveryDiskIsSlow(long seed) {
     Cluster cluster = busy(seed);
     cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(500_000));

@@ -58,6 +58,14 @@ class HandoverTest {
   }
 
   @Seeds
+  void aLeaderThatCannotReclaimItsRingHandsOver(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    cluster.machine(1, 1).checkpointing = false;
+    cluster.await("another leads", () -> cluster.leader(1) > 1, 3_000);
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(100);
+  }
+
+  @Seeds
   void aGroupMovesToOtherNodesWithoutStalling(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 6);
     cluster.aim(1, List.of(4, 5, 6), 5);
