@@ -62,6 +62,14 @@ final class MapCache {
     return map().version();
   }
 
+  /**
+   * The map by which replicas may be opened. A damaged file forbids removals in every life until it
+   * is replaced, so nothing need be written first, and the control group may need those replicas.
+   */
+  ClusterMap openable() {
+    return chainBroken ? map() : durable;
+  }
+
   ClusterMap durable() {
     return durable;
   }

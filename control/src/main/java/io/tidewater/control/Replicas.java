@@ -113,9 +113,9 @@ final class Replicas {
           .forEach(this::remove);
     }
     seenDurableVersion = cache.durable().version();
-    Set<Integer> durablyListed = groupsHere(cache.durable()).keySet();
+    Set<Integer> openable = groupsHere(cache.openable()).keySet();
     for (ClusterMap.Shard shard : listed.values()) {
-      if (!open.containsKey(shard.id()) && durablyListed.contains(shard.id())) {
+      if (!open.containsKey(shard.id()) && openable.contains(shard.id())) {
         openReplica(shard);
       }
       Group group = open.get(shard.id());

@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
@@ -34,8 +35,8 @@ final class Admission {
       EnqueueResult.failed(
           Status.QUOTA_EXHAUSTED,
           "the queue's disk quota is exhausted; enqueue resumes as its jobs finish");
-  private static final EnqueueResult ALREADY_ANSWERED =
-      EnqueueResult.failed(Status.UNKNOWN, "the sender no longer waits for this job");
+  private static final EnqueueResult OVERTAKEN =
+      EnqueueResult.failed(Status.UNKNOWN, "a later request of the same sender came first");
 
   private record Waiting(Call call, Enqueue request, long[] hashes) {}
 
@@ -125,13 +126,14 @@ final class Admission {
       LOG.debug("shard {} recognised a resend", leader.shard());
       return EnqueueResult.SAVED;
     }
-    if (proposals.marks().isAnswered(request.sender(), serial)) {
-      return ALREADY_ANSWERED;
+    if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
+      return OVERTAKEN;
     }
     TypeName existing = holderOfId(job.id(), jobsWithId.apply(job.id()));
     if (existing != null || !hasRoom || !queueQuotas.tryAdmit(job)) {
-      // The raised floor keeps a delayed copy of an earlier request from making a job later.
-      proposals.mark(request.sender(), request.floor(), new long[0]);
+      // The fence keeps a delayed copy of an earlier request from making a job later.
+      proposals.mark(
+          new Changes.Mark(request.sender(), request.floor(), request.requestId(), new long[0]));
       return existing != null
           ? EnqueueResult.duplicateOf(existing.queue(), existing.type())
           : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
@@ -144,7 +146,7 @@ final class Admission {
             Math.min(job.dueAtMillis(), now + Limits.DELAY_MILLIS_MAX));
     proposals.add(
         new Job(job.id(), job.queue(), job.type(), now, dueAt, job.headers(), job.payload()));
-    proposals.mark(request.sender(), request.floor(), new long[] {serial});
+    proposals.mark(new Changes.Mark(request.sender(), request.floor(), 0, new long[] {serial}));
     leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
     return EnqueueResult.SAVED;
   }

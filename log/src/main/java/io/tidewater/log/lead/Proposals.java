@@ -100,8 +100,7 @@ public final class Proposals {
     }
   }
 
-  void mark(long sender, long floor, long[] serials) {
-    Changes.Mark mark = new Changes.Mark(sender, floor, serials);
+  void mark(Changes.Mark mark) {
     open().marks.add(mark);
     marks.apply(mark, clock.monotonicMillis());
   }

@@ -18,8 +18,12 @@ public record Changes(
     @Nullable Range range,
     long nextSequence) {
 
-  /** A sender's jobs that this shard has saved, from the lowest serial that it may still resend. */
-  public record Mark(long sender, long floor, long[] serials) {}
+  /**
+   * A sender's jobs that this shard has saved, from the lowest serial that it may still resend.
+   *
+   * @param fence its latest request in which a job was answered without being saved
+   */
+  public record Mark(long sender, long floor, long fence, long[] serials) {}
 
   /** The dispatchers that may hold jobs of a queue. */
   public record Holders(String queue, List<Holder> holders) {}

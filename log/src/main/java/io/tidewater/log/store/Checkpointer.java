@@ -72,7 +72,7 @@ public final class Checkpointer {
   /** Runs the action once nothing more is being read or written. */
   public void stop(Runnable action) {
     afterStop = action;
-    if (!running) {
+    if (!running || retry != null) {
       store.gate.afterReadsInFlight(action);
     }
   }
@@ -198,6 +198,9 @@ public final class Checkpointer {
               noteFull(failure);
               notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
               retry = () -> commit(written, done);
+              if (afterStop != null) {
+                end();
+              }
             });
   }
 

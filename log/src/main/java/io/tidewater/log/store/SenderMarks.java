@@ -17,6 +17,7 @@ public final class SenderMarks {
 
   private static final class Sender {
     long floor;
+    long fence;
     long seenMillis;
     long[] serials = new long[4];
     int start;
@@ -52,6 +53,7 @@ public final class SenderMarks {
     Sender sender = senders.computeIfAbsent(mark.sender(), _ -> new Sender());
     sender.seenMillis = nowMillis;
     sender.raiseFloor(mark.floor());
+    sender.fence = Math.max(sender.fence, mark.fence());
     for (long serial : mark.serials()) {
       sender.add(serial);
     }
@@ -63,10 +65,10 @@ public final class SenderMarks {
         && Arrays.binarySearch(sender.serials, sender.start, sender.end, serial) >= 0;
   }
 
-  /** The sender already has its answer, so this is a delayed copy of an old request. */
-  public boolean isAnswered(long senderId, long serial) {
+  /** The sender may have its answer from a later request, which this one must not contradict. */
+  public boolean isOvertaken(long senderId, long requestId, long serial) {
     Sender sender = senders.get(senderId);
-    return sender != null && serial < sender.floor;
+    return sender != null && (serial < sender.floor || requestId < sender.fence);
   }
 
   public void forgetOld(long nowMillis) {
@@ -81,7 +83,10 @@ public final class SenderMarks {
     senders.forEach((id, sender) ->
         marks.add(
             new Changes.Mark(
-                id, sender.floor, Arrays.copyOfRange(sender.serials, sender.start, sender.end))));
+                id,
+                sender.floor,
+                sender.fence,
+                Arrays.copyOfRange(sender.serials, sender.start, sender.end))));
     return marks;
   }
 }

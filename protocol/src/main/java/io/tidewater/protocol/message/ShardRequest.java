@@ -12,7 +12,8 @@ public sealed interface ShardRequest extends Request {
 
   /**
    * Answered by {@link ShardReply.Enqueued}. A sender is a random number for each client, which
-   * numbers its jobs upward from 1 and keeps a job's serial when it resends it.
+   * numbers its jobs upward from 1 and keeps a job's serial when it resends it. Its request IDs
+   * only grow.
    *
    * @param floor the sender's lowest serial that still awaits an answer
    */

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.consensus.ConsensusMessage;
+import io.tidewater.consensus.Signal;
 import io.tidewater.control.CannotServeException;
 import io.tidewater.control.Pacing;
 import io.tidewater.platform.DiskFullException;
@@ -227,6 +229,13 @@ public final class Cluster {
 
   private boolean watch(int from, int to, Message message) {
     audits.relays().sent(from, to, message);
+    if (electionsForbidden && message instanceof ConsensusMessage consensus) {
+      // A handover has no trial vote, so one means that a leader was taken for lost.
+      Check.NO_NEEDLESS_ELECTION.require(
+          consensus.signals().stream()
+              .noneMatch(signal -> signal instanceof Signal.VoteRequest request && request.trial()),
+          () -> "n" + from + " sends " + Describe.value(message));
+    }
     return true;
   }
 
@@ -254,7 +263,6 @@ public final class Cluster {
         Check.ONE_LEADER_A_TERM.require(
             earlier == null || earlier == stats.id(),
             () -> "n" + earlier + " and n" + stats.id() + " both led " + replica);
-        Check.NO_NEEDLESS_ELECTION.require(earlier != null || !electionsForbidden, stats::toString);
       }
     }
   }

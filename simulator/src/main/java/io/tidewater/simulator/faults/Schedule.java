@@ -45,7 +45,7 @@ public final class Schedule {
   private void expectCalm() {
     cluster.audits().runs().expectPromptOffers();
     if (!stage.scenario.growing() && stage.scenario.logNodes() == stage.scenario.copies()) {
-      stage.thenAfter(3_000, cluster::forbidElections);
+      cluster.forbidElections();
     }
   }
 
