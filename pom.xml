@@ -26,6 +26,7 @@
     <module>cli</module>
     <module>embedded</module>
     <module>examples</module>
+    <module>acceptance</module>
   </modules>
 
   <properties>

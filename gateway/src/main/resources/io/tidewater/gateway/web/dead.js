@@ -1,6 +1,6 @@
 import { call } from './api.js';
 import { $, el, link, row, typeName } from './dom.js';
-import { duration, plural } from './format.js';
+import { plural } from './format.js';
 import { redriveOne, showJob } from './job.js';
 
 const PAGE = 8;
@@ -14,10 +14,12 @@ export function showDeadOf({ queue, type }) {
   load();
 }
 
-/** The list holds still while it is read, and fills itself only while it has less than a page. */
+/** The list follows the total, but holds still while it is being read. */
 export function noteDeadTotal(total) {
-  if (total !== view.total && (view.jobs.length < PAGE || total === 0)) load();
+  const beingRead = view.jobs.length > PAGE || $('#dead tbody').matches(':hover, :focus-within');
+  if (total === view.total || beingRead) return;
   view.total = total;
+  load();
 }
 
 async function load(more = false) {
@@ -39,7 +41,7 @@ function draw() {
     typeName(job),
     el('span', { title: job.error ?? '' }, job.error ?? ''),
     job.attempts,
-    `${duration(Math.max(0, Date.now() - job.died_at_ms))} ago`,
+    new Date(job.died_at_ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' }),
     link('Redrive', () => redriveOne(job).then(note, ({ message }) => note(message)).then(() => load())),
   )));
   $('#dead-shown').textContent = view.jobs.length ? `${plural(view.jobs.length, 'dead letter')} shown` : 'No dead letters';

@@ -3,6 +3,8 @@ import { $ } from './dom.js';
 import { bytes, count, duration, plural } from './format.js';
 import { isBehind, sum } from './trends.js';
 
+const FORECAST_MS_MAX = 7 * 86_400_000;
+
 function figure(id, value, note, tone = '') {
   const box = $(id);
   box.className = tone;
@@ -37,10 +39,10 @@ function showClearing({ clearsInMs, growthPerSecond }, anyBehind) {
 
 function showFilling(nodes) {
   const share = (node) => node.disk_bytes / node.disk_quota_bytes;
-  const [node] = nodes.toSorted((a, b) => a.fillsInMs - b.fillsInMs || share(b) - share(a));
+  const [node] = nodes.toSorted((a, b) => (a.fillsInMs ?? Infinity) - (b.fillsInMs ?? Infinity) || share(b) - share(a));
   if (!node) return;
   const note = `node ${node.id} uses ${bytes(node.disk_bytes)} of ${bytes(node.disk_quota_bytes)}`;
   if (node.fillsInMs === undefined) figure('#fills', '–', note);
-  else if (node.fillsInMs < Infinity) figure('#fills', duration(node.fillsInMs), note, node.fillsInMs < 3_600_000 ? 'bad' : '');
+  else if (node.fillsInMs < FORECAST_MS_MAX) figure('#fills', duration(node.fillsInMs), note, node.fillsInMs < 3_600_000 ? 'bad' : '');
   else figure('#fills', 'Not filling', note, share(node) > 0.8 ? 'warn' : 'good');
 }

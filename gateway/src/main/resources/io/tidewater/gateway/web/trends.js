@@ -14,7 +14,7 @@ export class Trends {
   /** Adds `inRate`, `outRate` and `clearsInMs` to each type, and `fillsInMs` to each node. */
   add(stats) {
     const types = new Map(stats.types.map((type) => [JSON.stringify([type.queue, type.type]), type]));
-    const now = { time: stats.time_ms, types, nodes: stats.nodes, waiting: sum(stats.types, 'waiting') };
+    const now = { time: stats.time_ms, types, bytes: sum(stats.types, 'bytes'), waiting: sum(stats.types, 'waiting') };
     // Sums that lack a shard would look like a sudden drain.
     if (stats.missing_shards.length > 0) {
       this.#recent = [];
@@ -33,9 +33,12 @@ export class Trends {
       Object.assign(type, { inRate: rate('enqueued'), outRate: rate('completed'), failRate: rate('failed') });
       type.clearsInMs = timeToZero(first.types.get(key)?.waiting ?? 0, type.waiting, spanMs);
     }
-    for (const node of stats.nodes) {
-      const free = ({ disk_quota_bytes, disk_bytes }) => Math.max(0, disk_quota_bytes - disk_bytes);
-      node.fillsInMs = timeToZero(free(first.nodes.find(({ id }) => id === node.id) ?? node), free(node), spanMs);
+    // A disk's own growth misleads: a new write-ahead log grows to its size even with no backlog.
+    const storing = stats.nodes.filter((node) => node.replicas.some(({ shard }) => shard > 0));
+    const growthBytes = ((now.bytes - first.bytes) * stats.copies) / storing.length;
+    for (const node of storing) {
+      const freeBytes = Math.max(0, node.disk_quota_bytes - node.disk_bytes);
+      node.fillsInMs = timeToZero(freeBytes + growthBytes, freeBytes, spanMs);
     }
     stats.clearsInMs = timeToZero(first.waiting, now.waiting, spanMs);
     stats.growthPerSecond = (1000 * (now.waiting - first.waiting)) / spanMs;

@@ -29,7 +29,9 @@ function draw() {
   const words = $('#search').value.toLowerCase().split(/\s+/);
   const found = view.types.filter((type) => words.every((word) => `${type.queue}/${type.type}`.toLowerCase().includes(word)));
   const shown = found.filter((type) => !view.cause || causeOf(type) === view.cause);
-  shown.sort((a, b) => (view.sort === 'type' ? 0 : (b[view.sort] ?? 0) - (a[view.sort] ?? 0)) || (a.type < b.type ? -1 : 1));
+  // Waits of under a second would only shuffle the rows.
+  const rank = (type) => (view.sort === 'oldest_age_ms' && !isBehind(type) ? 0 : (type[view.sort] ?? 0));
+  shown.sort(view.sort === 'type' ? (a, b) => (a.type < b.type ? -1 : 1) : (a, b) => rank(b) - rank(a) || b.enqueued - a.enqueued);
 
   $('#causes').replaceChildren(...Object.entries(CAUSES).flatMap(([cause, [label, tone]]) => {
     const size = found.filter((type) => causeOf(type) === cause).length;

@@ -1,0 +1,44 @@
+package io.tidewater.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Runs the tests in {@code js/}. They need Node.js, and Chromium on the path or in {@code
+ * CHROMIUM}.
+ */
+@ExtendWith(SharedCluster.class)
+class JavaScriptTest {
+  @BeforeAll
+  static void install() throws Exception {
+    run(Map.of(), "npm", "ci", "--prefer-offline", "--no-audit", "--no-fund", "--ignore-scripts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sqs.test.js", "dashboard.test.js"})
+  void passes(String file, LocalCluster cluster) throws Exception {
+    run(
+        Map.of("TIDEWATER_HTTP", cluster.nodes().getFirst().http()),
+        "node",
+        "--test",
+        "--test-timeout=120000",
+        file);
+  }
+
+  private static void run(Map<String, String> environment, String... command) throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(command).directory(Path.of("js").toFile()).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+}

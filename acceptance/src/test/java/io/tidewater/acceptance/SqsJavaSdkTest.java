@@ -1,0 +1,222 @@
+package io.tidewater.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.cli.LocalCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import software.amazon.awssdk.core.SdkBytes;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.DeleteMessageBatchRequestEntry;
+import software.amazon.awssdk.services.sqs.model.Message;
+import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
+import software.amazon.awssdk.services.sqs.model.MessageNotInflightException;
+import software.amazon.awssdk.services.sqs.model.QueueNameExistsException;
+import software.amazon.awssdk.services.sqs.model.ReceiptHandleIsInvalidException;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
+import software.amazon.awssdk.services.sqs.model.SqsException;
+import software.amazon.awssdk.services.sqs.model.TooManyEntriesInBatchRequestException;
+
+/** The SDK itself verifies the MD5 of every body and of every set of attributes. */
+@ExtendWith(SharedCluster.class)
+class SqsJavaSdkTest {
+  private final Api api;
+  private final SqsClient sqs;
+  private final String queue = UUID.randomUUID().toString();
+  private final String url;
+
+  SqsJavaSdkTest(LocalCluster cluster) {
+    api = new Api(cluster);
+    sqs =
+        SqsClients.of(
+            cluster.nodes().getLast().http(), "dummy", "dummy", UrlConnectionHttpClient.builder());
+    url = sqs.getQueueUrl(r -> r.queueName(queue)).queueUrl();
+  }
+
+  @AfterEach
+  void close() {
+    sqs.close();
+  }
+
+  @Test
+  void aMessageKeepsItsBodyIdAndAttributes() {
+    Map<String, MessageAttributeValue> attributes =
+        Map.of(
+            "text", MessageAttributeValue.builder().dataType("String").stringValue("é 😀").build(),
+            "size",
+                MessageAttributeValue.builder().dataType("Number.int").stringValue("42").build(),
+            "blob",
+                MessageAttributeValue.builder()
+                    .dataType("Binary")
+                    .binaryValue(SdkBytes.fromByteArray(new byte[] {0, -1}))
+                    .build());
+    String id =
+        sqs.sendMessage(r ->
+                r.queueUrl(url)
+                    .messageBody("héllo\n<😀>")
+                    .messageGroupId("mail")
+                    .messageAttributes(attributes))
+            .messageId();
+    assertThat(api.get("/v1/jobs/" + UUID.fromString(id)).ok().get("type").asString())
+        .isEqualTo("mail");
+
+    Message message = receive(url);
+    assertThat(message.messageId()).isEqualTo(id);
+    assertThat(message.body()).isEqualTo("héllo\n<😀>");
+    assertThat(message.messageAttributes()).isEqualTo(attributes);
+    assertThat(message.attributesAsStrings())
+        .containsEntry("ApproximateReceiveCount", "1")
+        .containsEntry("MessageGroupId", "mail");
+    sqs.deleteMessage(r -> r.queueUrl(url).receiptHandle(message.receiptHandle()));
+    api.get("/v1/jobs/" + id).error(404);
+    assertThatThrownBy(() ->
+            sqs.changeMessageVisibility(
+                r -> r.queueUrl(url).receiptHandle(message.receiptHandle()).visibilityTimeout(9)))
+        .isInstanceOf(MessageNotInflightException.class);
+  }
+
+  @Test
+  void aDeduplicationIdHoldsWithinItsQueue() {
+    List<String> ids =
+        Stream.of(url, url, url + "-other")
+            .map(target ->
+                sqs.sendMessage(
+                        r -> r.queueUrl(target).messageBody("x").messageDeduplicationId("once"))
+                    .messageId())
+            .toList();
+    assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
+    assertThat(receive(url).messageId()).isEqualTo(ids.get(0));
+    assertThat(receive(url + "-other").messageId()).isEqualTo(ids.get(2));
+    assertThat(sqs.receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(1)).messages()).isEmpty();
+  }
+
+  @Test
+  void eachEntryOfABatchHasItsOwnResult() {
+    List<SendMessageBatchRequestEntry> entries =
+        IntStream.range(0, 11)
+            .mapToObj(i ->
+                SendMessageBatchRequestEntry.builder()
+                    .id("e" + i)
+                    .messageBody(i == 3 ? "\0" : "m" + i)
+                    .build())
+            .toList();
+    assertThatThrownBy(() -> sqs.sendMessageBatch(r -> r.queueUrl(url).entries(entries)))
+        .isInstanceOf(TooManyEntriesInBatchRequestException.class);
+    var sent = sqs.sendMessageBatch(r -> r.queueUrl(url).entries(entries.subList(0, 10)));
+    assertThat(sent.successful()).hasSize(9);
+    assertThat(sent.failed())
+        .singleElement()
+        .matches(failure -> failure.id().equals("e3") && failure.senderFault());
+
+    var deleted =
+        sqs.deleteMessageBatch(r ->
+            r.queueUrl(url)
+                .entries(
+                    DeleteMessageBatchRequestEntry.builder()
+                        .id("good")
+                        .receiptHandle(receive(url).receiptHandle())
+                        .build(),
+                    DeleteMessageBatchRequestEntry.builder().id("bad").receiptHandle("?").build()));
+    assertThat(deleted.successful()).singleElement().matches(entry -> entry.id().equals("good"));
+    assertThat(deleted.failed())
+        .singleElement()
+        .matches(entry -> entry.code().equals("ReceiptHandleIsInvalid"));
+    assertThatThrownBy(() -> sqs.deleteMessage(r -> r.queueUrl(url).receiptHandle("?")))
+        .isInstanceOf(ReceiptHandleIsInvalidException.class);
+  }
+
+  @Test
+  void aMessageReceivedTooOftenMovesToItsDeadLetterQueue() throws InterruptedException {
+    String redrive =
+        "{\"deadLetterTargetArn\":\"arn:aws:sqs:us-east-1:000000000000:"
+            + queue
+            + "-dead\",\"maxReceiveCount\":\"2\"}";
+    sqs.createQueue(r ->
+        r.queueName(queue)
+            .attributesWithStrings(Map.of("VisibilityTimeout", "2", "RedrivePolicy", redrive)));
+    String id = sqs.sendMessage(r -> r.queueUrl(url).messageBody("poison")).messageId();
+    Message first = receive(url);
+    sqs.changeMessageVisibility(
+        r -> r.queueUrl(url).receiptHandle(first.receiptHandle()).visibilityTimeout(0));
+    assertThat(receive(url).attributesAsStrings()).containsEntry("ApproximateReceiveCount", "2");
+    Api.eventually(() -> {
+      assertThat(sqs.receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(1)).messages()).isEmpty();
+      api.get("/v1/jobs/" + id).error(404);
+    });
+    assertThat(receive(url + "-dead"))
+        .extracting(Message::messageId, Message::body)
+        .containsExactly(id, "poison");
+  }
+
+  @Test
+  void queuesAreCreatedListedCountedPurgedAndDeleted() throws InterruptedException {
+    Map<String, String> attributes = Map.of("VisibilityTimeout", "600", "DelaySeconds", "900");
+    sqs.createQueue(r -> r.queueName(queue).attributesWithStrings(attributes));
+    assertThat(
+            sqs.createQueue(r -> r.queueName(queue).attributesWithStrings(attributes)).queueUrl())
+        .isEqualTo(url);
+    assertThatThrownBy(() ->
+            sqs.createQueue(
+                r -> r.queueName(queue).attributesWithStrings(Map.of("DelaySeconds", "1"))))
+        .isInstanceOf(QueueNameExistsException.class);
+    assertThat(sqs.listQueues(r -> r.queueNamePrefix(queue)).queueUrls()).containsExactly(url);
+
+    sqs.sendMessage(r -> r.queueUrl(url).messageBody("later"));
+    for (int i = 0; i < 3; i++) {
+      sqs.sendMessage(r -> r.queueUrl(url).messageBody("now").delaySeconds(0));
+    }
+    receive(url);
+    Api.eventually(() ->
+        assertThat(attributes())
+            .containsAllEntriesOf(attributes)
+            .containsEntry("ApproximateNumberOfMessages", "2")
+            .containsEntry("ApproximateNumberOfMessagesNotVisible", "1")
+            .containsEntry("ApproximateNumberOfMessagesDelayed", "1"));
+    sqs.purgeQueue(r -> r.queueUrl(url));
+    Api.eventually(() ->
+        assertThat(attributes())
+            .containsEntry("ApproximateNumberOfMessages", "0")
+            .containsEntry("ApproximateNumberOfMessagesDelayed", "0"));
+    sqs.deleteQueue(r -> r.queueUrl(url));
+    Api.eventually(
+        () -> assertThat(sqs.listQueues(r -> r.queueNamePrefix(queue)).queueUrls()).isEmpty());
+  }
+
+  @Test
+  void fifoQueuesAreRefused() {
+    assertThatThrownBy(() -> sqs.createQueue(r -> r.queueName("orders.fifo")))
+        .isInstanceOf(SqsException.class)
+        .hasMessageContaining("FIFO");
+  }
+
+  @Test
+  void bytesThatAreNotTextArriveInBase64() {
+    api.post("/v1/jobs", "{'jobs':[{'queue':%s,'type':'t','payload_base64':'/wA='}]}", queue).ok();
+    Message message = receive(url);
+    assertThat(message.body()).isEqualTo("/wA=");
+    assertThat(message.messageAttributes()).containsKey("tidewater.encoding");
+  }
+
+  private Map<String, String> attributes() {
+    return sqs.getQueueAttributes(r -> r.queueUrl(url).attributeNamesWithStrings("All"))
+        .attributesAsStrings();
+  }
+
+  private Message receive(String from) {
+    return sqs.receiveMessage(r ->
+            r.queueUrl(from)
+                .waitTimeSeconds(20)
+                .messageAttributeNames("All")
+                .messageSystemAttributeNamesWithStrings("All"))
+        .messages()
+        .getFirst();
+  }
+}

@@ -1,0 +1,151 @@
+package io.tidewater.acceptance;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.cli.LocalCluster;
+import io.tidewater.server.security.TokenFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.SqsException;
+
+/** One node with TLS and tokens. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TokensTest {
+  private static final String PRODUCER = "the-producers-secret";
+  private static final String WORKER = "the-workers-own-secret";
+
+  private LocalCluster cluster;
+  private TrustManager[] trust;
+  private Api anonymous;
+
+  @BeforeAll
+  void start(@TempDir Path directory) throws Exception {
+    List<String> all = List.of("*");
+    List<String> mail = List.of("mail", "sqs");
+    new TokenFile(
+            TokenFile.newSecret(),
+            List.of(
+                new TokenFile.Entry("dev", TokenFile.newSecret(), all, all, all),
+                new TokenFile.Entry("producer", PRODUCER, mail, List.of(), List.of()),
+                new TokenFile.Entry("worker", WORKER, List.of(), mail, List.of())))
+        .write(directory.resolve("tokens.json"));
+    cluster =
+        LocalCluster.start(
+            new LocalCluster.Settings(directory)
+                .nodes(1)
+                .secure(true)
+                .memoryBytes(512 << 20)
+                .quotaBytes(300 << 20));
+
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    try (InputStream pem = Files.newInputStream(requireNonNull(cluster.access().authority()))) {
+      authorities.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    TrustManagerFactory factory =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(authorities);
+    trust = factory.getTrustManagers();
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust, null);
+    anonymous =
+        new Api(
+            HttpClient.newBuilder().sslContext(tls).build(),
+            List.of(cluster.nodes().getFirst().http()),
+            List.of());
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void onlyPagesWithNoDataAreOpen() {
+    anonymous.get("/healthz").ok();
+    anonymous.get("/readyz").ok();
+    assertThat(anonymous.get("/").status()).isEqualTo(200);
+    anonymous.get("/v1/stats").error(401);
+    anonymous.get("/metrics").error(401);
+    as("wrong").get("/v1/dead").error(401);
+    as(WORKER).get("/metrics").error(403);
+    assertThat(as(cluster.access().token()).get("/metrics").text()).contains("tidewater_ready 1");
+  }
+
+  @Test
+  void aTokenDoesOnlyWhatItsRightsAllow() {
+    assertThat(
+            as(PRODUCER)
+                .post(
+                    "/v1/jobs",
+                    "{'jobs':[{'queue':'mail','type':'t'},{'queue':'bills','type':'t'}]}")
+                .statuses())
+        .containsExactly("saved", "invalid");
+    as(PRODUCER).post("/v1/jobs", "{'jobs':[{'queue':'bills','type':'t'}]}").error(403);
+    as(WORKER).post("/v1/jobs", "{'jobs':[{'queue':'mail','type':'t'}]}").error(403);
+    as(PRODUCER).post("/v1/leases", "{'queue':'mail'}").error(403);
+    as(WORKER).post("/v1/purge", "{'queue':'mail'}").error(403);
+    as(WORKER).call("PUT", "/v1/policies/mail/t", "{'paused':true}").error(403);
+    assertThat(as(WORKER).report(as(WORKER).lease("mail", 1).getFirst(), "complete", ""))
+        .isEqualTo("ok");
+  }
+
+  @Test
+  void anSqsRequestIsSignedWithATokenAndHasItsRights() {
+    try (SqsClient producer = sqs("producer", PRODUCER);
+        SqsClient worker = sqs("worker", WORKER);
+        SqsClient mistyped = sqs("producer", WORKER);
+        SqsClient unknown = sqs("nobody", PRODUCER)) {
+      String url = producer.getQueueUrl(r -> r.queueName("sqs")).queueUrl();
+      assertRefused(mistyped, url, "SignatureDoesNotMatch");
+      assertRefused(unknown, url, "InvalidClientTokenId");
+      assertRefused(worker, url, "AccessDenied");
+      producer.sendMessage(r -> r.queueUrl(url).messageBody("signed é"));
+      assertThat(
+              worker
+                  .receiveMessage(r -> r.queueUrl(url).maxNumberOfMessages(10).waitTimeSeconds(20))
+                  .messages())
+          .singleElement()
+          .matches(message -> message.body().equals("signed é"));
+    }
+    assertThat(anonymous.with("x-amz-target", "AmazonSQS.ListQueues").post("/", "{}").status())
+        .isEqualTo(403);
+  }
+
+  private static void assertRefused(SqsClient sqs, String url, String code) {
+    assertThatThrownBy(() -> sqs.sendMessage(r -> r.queueUrl(url).messageBody("refused")))
+        .isInstanceOfSatisfying(
+            SqsException.class, e -> assertThat(e.awsErrorDetails().errorCode()).isEqualTo(code));
+  }
+
+  private Api as(String secret) {
+    return anonymous.with("authorization", "Bearer " + secret);
+  }
+
+  private SqsClient sqs(String name, String secret) {
+    return SqsClients.of(
+        cluster.nodes().getFirst().http(),
+        name,
+        secret,
+        UrlConnectionHttpClient.builder().tlsTrustManagersProvider(() -> trust));
+  }
+}
