@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Poll;
+import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.List;
@@ -76,7 +77,8 @@ public final class Leases {
 
   /**
    * Gives {@code OK}, {@code STALE} or, if the cluster did not answer in time, {@code UNKNOWN} for
-   * each. It fails with a {@link TidewaterException} if the cluster refuses the request.
+   * each. It fails with a {@link TidewaterException} if one is invalid, in which case none is sent,
+   * or if the cluster refuses them.
    */
   public CompletableFuture<List<Outcome.Status>> report(List<Outcome> outcomes) {
     List<Outcome> copy = List.copyOf(outcomes);
@@ -84,6 +86,11 @@ public final class Leases {
       Objects.requireNonNull(outcome.lease().key(), "lease");
       Objects.requireNonNull(outcome.action(), "action");
       Objects.requireNonNull(outcome.error(), "error");
+      String problem = Limits.check(outcome);
+      if (problem != null) {
+        return CompletableFuture.failedFuture(
+            new TidewaterException.NotDone(Failure.INVALID, problem));
+      }
     }
     return engine.call(core -> {
       List<CompletableFuture<Outcome.Status>> results =

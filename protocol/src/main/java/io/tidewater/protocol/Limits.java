@@ -13,6 +13,7 @@ public final class Limits {
   public static final int HEADER_BYTES_MAX = 8 << 10;
   public static final int ERROR_CHARS_MAX = 2_000;
   public static final long DELAY_MILLIS_MAX = 10 * 366 * 86_400_000L;
+  public static final long LEASE_MILLIS_MAX = 12 * 3_600_000L;
 
   private Limits() {}
 
@@ -42,6 +43,21 @@ public final class Limits {
       return "delay_ms must be from 0 to " + DELAY_MILLIS_MAX + ", got " + job.delayMillis();
     }
     return job.headers().isEmpty() ? null : checkHeaders(job.headers());
+  }
+
+  public static @Nullable String check(Outcome outcome) {
+    if (outcome.action() == Outcome.Action.EXPIRE) {
+      return "action must not be EXPIRE, which only the server decides";
+    }
+    boolean extend = outcome.action() == Outcome.Action.EXTEND;
+    long max = extend ? LEASE_MILLIS_MAX : DELAY_MILLIS_MAX;
+    return outcome.millis() < Outcome.BY_POLICY || outcome.millis() > max
+        ? (extend ? "lease_ms" : "retry_in_ms")
+            + " must be from 0 to "
+            + max
+            + ", got "
+            + outcome.millis()
+        : null;
   }
 
   private static @Nullable String checkHeaders(Map<String, String> headers) {

@@ -26,8 +26,8 @@ public record Demand(String queue, List<String> types, int count, long leaseMill
     if (problem == null && count < 1) {
       return "the number of jobs must be at least 1, got " + count;
     }
-    if (problem == null && (leaseMillis < 0 || leaseMillis > Limits.DELAY_MILLIS_MAX)) {
-      return "lease_ms must be at most " + Limits.DELAY_MILLIS_MAX + ", got " + leaseMillis;
+    if (problem == null && (leaseMillis < 0 || leaseMillis > Limits.LEASE_MILLIS_MAX)) {
+      return "lease_ms must be at most " + Limits.LEASE_MILLIS_MAX + ", got " + leaseMillis;
     }
     return problem;
   }

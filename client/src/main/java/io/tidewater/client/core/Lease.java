@@ -35,9 +35,14 @@ public final class Lease {
     return delivery.lease().dispatcher();
   }
 
+  /** What a renewal asks for. A policy may grant more at first than an extension can. */
+  long lengthMillis() {
+    return Math.min(delivery.leaseMillis(), Limits.LEASE_MILLIS_MAX);
+  }
+
   /** A third of the lease, which leaves time for a renewal to survive a failover. */
   long renewalMillis() {
-    return Math.max(1, delivery.leaseMillis() / 3);
+    return Math.max(1, lengthMillis() / 3);
   }
 
   long runEndsAtMillis() {

@@ -50,7 +50,13 @@ final class Settlements extends Courier<Settlements.Pending> {
   CompletableFuture<Outcome.Status> report(Outcome outcome) {
     Pending pending = new Pending(trimmed(outcome));
     ledger.add(pending);
-    fresh.add(pending);
+    // A node would reject the whole batch, and with it other callers' outcomes.
+    String problem = Limits.check(outcome);
+    if (problem != null) {
+      ledger.fail(pending, Failure.INVALID, problem);
+    } else {
+      fresh.add(pending);
+    }
     return pending.result;
   }
 

@@ -188,7 +188,7 @@ public final class Subscription implements Part {
       upkeep.ringBy(lease.renewAtMillis);
       return;
     }
-    long millis = Math.min(lease.delivery().leaseMillis(), lease.runEndsAtMillis() - now);
+    long millis = Math.min(lease.lengthMillis(), lease.runEndsAtMillis() - now);
     lease.renewing = true;
     lease.renewAtMillis = now + lease.renewalMillis();
     settlements

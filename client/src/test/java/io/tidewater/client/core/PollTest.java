@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
@@ -11,6 +12,7 @@ import io.tidewater.protocol.message.WorkerRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 final class PollTest {
@@ -66,6 +68,19 @@ final class PollTest {
     cluster.dead.add(other);
     deliver(cluster.expect(WorkerRequest.Poll.class, 110), 1);
     assertThat(poll.jobs().join()).hasSize(1);
+  }
+
+  @Test
+  void anInvalidOutcomeFailsAloneAndSpoilsNoBatch() {
+    LeaseToken lease = FakeCluster.delivery(first, 1).lease();
+    Outcome good = Outcome.of(lease, Outcome.Action.COMPLETE);
+    CompletableFuture<Outcome.Status> bad =
+        cluster.core.report(new Outcome(lease, Outcome.Action.EXTEND, "", Long.MAX_VALUE));
+    CompletableFuture<Outcome.Status> pending = cluster.core.report(good);
+    assertThat(cluster.expect(WorkerRequest.Report.class, 10).message().outcomes())
+        .containsExactly(good);
+    assertThatThrownBy(() -> bad.getNow(null)).hasMessageContaining("lease_ms");
+    assertThat(pending).isNotDone();
   }
 
   @Test
