@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -119,15 +120,11 @@ public record Figures(
     return objections;
   }
 
-  /** Most parts are in order already, and the sort merges such runs in linear time. */
   private static <T> List<T> sumByName(
       Stream<T> rows, Function<T, TypeName> name, BinaryOperator<T> add) {
-    List<T> sums = new ArrayList<>();
-    for (T row : rows.sorted(Comparator.comparing(name)).toList()) {
-      boolean repeats = !sums.isEmpty() && name.apply(sums.getLast()).equals(name.apply(row));
-      sums.add(repeats ? add.apply(sums.removeLast(), row) : row);
-    }
-    return sums;
+    Map<TypeName, T> sums = new LinkedHashMap<>();
+    rows.forEach(row -> sums.merge(name.apply(row), row, add));
+    return sums.values().stream().sorted(Comparator.comparing(name)).toList();
   }
 
   private static LogType add(LogType a, LogType b) {

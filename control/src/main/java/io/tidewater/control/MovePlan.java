@@ -199,7 +199,8 @@ final class MovePlan {
   private boolean mustGo(int node, Shard group, boolean massOutage) {
     Member member = draft.member(node);
     if (member.duty() != Duty.ACTIVE || (!member.log() && group.id() != CONTROL_GROUP)) {
-      return true;
+      // Nodes tend to be removed in batches, and a replica should not move to the next to go.
+      return survey.isCalm() || survey.isLost(node);
     }
     // The control group is so small that replacing its members is no stampede.
     return member.down()

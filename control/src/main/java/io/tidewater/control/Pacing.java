@@ -7,7 +7,7 @@ package io.tidewater.control;
  *     restart, which costs far less than copying them
  * @param massOutageMillis the same when many nodes vanish together, as those tend to return
  *     together
- * @param calmMillis how long after a join to start balancing, since nodes are added in batches
+ * @param calmMillis how long to wait after a node joins or starts to drain, as more tend to follow
  * @param shardBytesMax the size at which a shard is split even though there are enough of them
  * @param splits whether shards are split at all
  */

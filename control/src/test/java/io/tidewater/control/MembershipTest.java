@@ -13,7 +13,6 @@ import io.tidewater.protocol.message.ControlRequest.SetDuty;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -252,28 +251,6 @@ class MembershipTest {
         (ControlReply.MapUpdate)
             cluster.ask(apart.preferredLeader(), id -> new ControlRequest.FetchMap(id, 0, 0));
     assertThat(update.applyTo(ClusterMap.NONE).shards()).isEqualTo(map.shards());
-  }
-
-  @Test
-  void anIdleNodeSendsNoMoreInALargeClusterThanInASmallOne() {
-    assertThat(medianIdleMessages(120)).isLessThan(2 * medianIdleMessages(10));
-  }
-
-  private static long medianIdleMessages(int nodes) {
-    TestCluster cluster = TestCluster.founded(1, nodes);
-    cluster.world.runFor(2_000);
-    long[] counts = new long[nodes];
-    cluster
-        .world
-        .network()
-        .tap((from, to, _) -> {
-          counts[from - 1]++;
-          counts[to - 1]++;
-          return true;
-        });
-    cluster.world.runFor(5_000);
-    Arrays.sort(counts);
-    return counts[nodes / 2];
   }
 
   private static void crashNowAndThen(TestCluster cluster, int first, int last) {

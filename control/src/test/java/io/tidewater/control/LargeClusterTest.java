@@ -1,0 +1,80 @@
+package io.tidewater.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs 150 nodes; {@code -Dnodes=1000} takes a few minutes. */
+class LargeClusterTest {
+  private static final int NODES = Integer.getInteger("nodes", 150);
+
+  @Test
+  void aLargeClusterFormsIdlesCheaplyAndLosesAZoneCalmly() {
+    TestCluster cluster = TestCluster.founded(1, NODES);
+    long formedMillis = cluster.world.nowMillis();
+    assertThat(formedMillis).isLessThan(120_000);
+    assertThat(cluster.map().shards()).hasSize(NODES);
+
+    long[] small = idleMessagesPerSecond(TestCluster.founded(1, 10), 10);
+    long[] large = idleMessagesPerSecond(cluster, NODES);
+    assertThat(large[NODES / 2]).isLessThan(2 * small[5]);
+
+    TypeName name = new TypeName("default", "mail");
+    var pause =
+        new PolicyChange(
+            new Policy(null, null, null, null, null, null, null, true, null), List.of());
+    long askedMillis = cluster.world.nowMillis();
+    cluster.send(NODES, id -> new ControlRequest.ChangePolicy(id, name, pause));
+    cluster.await(
+        "every node has the policy",
+        () -> cluster.running().stream().allMatch(node -> node.map().policies().containsKey(name)),
+        1_000);
+    long policyMillis = cluster.world.nowMillis() - askedMillis;
+
+    List<Integer> zone =
+        IntStream.rangeClosed(1, NODES).filter(node -> node % 3 == 1).boxed().toList();
+    List<List<Integer>> before =
+        cluster.map().shards().stream().map(ClusterMap.Shard::replicas).toList();
+    zone.forEach(node -> cluster.machine(node).powerLoss());
+    cluster.world.runFor(2_000);
+    var stats =
+        (ControlReply.Stats) cluster.ask(2, id -> new ControlRequest.GetStats(id, true, false));
+    assertThat(stats.silent()).isEqualTo(zone);
+    assertThat(stats.shardsMissing()).isEmpty();
+    cluster.await(
+        "the control group has left the zone",
+        () -> Collections.disjoint(cluster.map().controlNodes(), zone),
+        40_000);
+    assertThat(cluster.map().shards()).extracting(ClusterMap.Shard::replicas).isEqualTo(before);
+
+    System.out.printf(
+        "%d nodes, simulated: formed in %d ms; a policy spread in %d ms; idle messages a second: median %d, most %d (among 10: %d, %d)%n",
+        NODES, formedMillis, policyMillis, large[NODES / 2], large[NODES - 1], small[5], small[9]);
+  }
+
+  /** Sent and received by each node, sorted. */
+  private static long[] idleMessagesPerSecond(TestCluster cluster, int nodes) {
+    cluster.world.runFor(3_000);
+    long[] counts = new long[nodes];
+    cluster
+        .world
+        .network()
+        .tap((from, to, _) -> {
+          counts[from - 1]++;
+          counts[to - 1]++;
+          return true;
+        });
+    cluster.world.runFor(5_000);
+    return Arrays.stream(counts).map(count -> count / 5).sorted().toArray();
+  }
+}
