@@ -1,14 +1,18 @@
 package io.tidewater.cli;
 
+import java.io.Console;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Shows on standard error how a long command is getting on. A quick one shows nothing. */
 final class Progress implements AutoCloseable {
-  private final boolean terminal = System.console() != null && System.console().isTerminal();
-  private final java.util.concurrent.ScheduledExecutorService timer =
+  private final boolean terminal =
+      Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+  private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final long startNanos = System.nanoTime();
   private volatile boolean shown;

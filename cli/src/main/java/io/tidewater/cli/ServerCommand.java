@@ -72,7 +72,7 @@ final class ServerCommand implements Callable<Integer> {
   private static void awaitEnd(Server server) {
     try {
       server.ended().join();
-      LoggerFactory.getLogger(Server.class).info("Stopped");
+
       Runtime.getRuntime().halt(0);
     } catch (CompletionException e) {
       halt(Objects.requireNonNullElse(e.getCause(), e));

@@ -47,7 +47,7 @@ public final class Units {
     if (spans.equals("0")) {
       return Duration.ZERO;
     }
-    if (spans.matches("p(\\d+d)?(t(\\d+h)?(\\d+m)?(\\d+(\\.\\d+)?s)?)?")) {
+    if (spans.matches("p(?=.*[dhms]$)(\\d{1,9}d)?(t(\\d{1,9}h)?(\\d+m)?(\\d+(\\.\\d+)?s)?)?")) {
       return Duration.parse(spans);
     }
     BigDecimal millis = BigDecimal.ZERO;

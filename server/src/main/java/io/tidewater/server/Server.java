@@ -77,6 +77,7 @@ public final class Server implements AutoCloseable {
         }
       }
       disk.close();
+      LOG.info("Stopped");
       ended.complete(null);
     } catch (Throwable failure) {
       // Nothing is closed: that could wait for the very disk that failed, and the process must end.

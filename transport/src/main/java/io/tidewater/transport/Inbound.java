@@ -12,6 +12,8 @@ import java.util.List;
 
 /** Turns a connection's bytes into batches of messages. */
 final class Inbound extends ByteToMessageDecoder {
+  private static final int KEPT_BYTES_MAX = 128 << 10;
+
   private final Connection connection;
   private final Codec<Message> codec;
   private final Pulse pulse;
@@ -51,6 +53,14 @@ final class Inbound extends ByteToMessageDecoder {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     discardSomeReadBytes();
+    // A buffer that grew for one large frame must not stay with a client that now has to wait.
+    ByteBuf kept = internalBuffer();
+    if (kept.capacity() > KEPT_BYTES_MAX
+        && kept.readableBytes() < kept.capacity() / 4
+        && (!context.channel().config().isAutoRead()
+            || Frames.pendingBytes(kept) < kept.capacity() / 4)) {
+      kept.discardReadBytes().capacity(kept.readableBytes());
+    }
   }
 
   @Override

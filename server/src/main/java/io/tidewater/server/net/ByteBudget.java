@@ -29,6 +29,10 @@ final class ByteBudget {
     return true;
   }
 
+  synchronized boolean isAwaited() {
+    return !waiting.isEmpty();
+  }
+
   /** Call it with no lock held: those who waited retry within the call, oldest first. */
   void release(long bytes) {
     List<Runnable> woken;

@@ -181,6 +181,15 @@ final class ClientLink implements Link {
     clients.endpoint().closed(guard == null ? this : guard);
   }
 
+  boolean closeIfStalledFor(long ticks) {
+    boolean stalled = gate.countWastedTick() > ticks;
+    if (stalled) {
+      LOG.debug("Closing {}, which stopped inside a large frame", connection.remoteAddress());
+      close();
+    }
+    return stalled;
+  }
+
   void closeUnlessAmong(Tokens tokens) {
     if (guard != null && !guard.isAmong(tokens)) {
       close();

@@ -6,9 +6,13 @@ import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries what happens on a client's connection from its I/O thread to the state machines. */
 final class ClientSession implements Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
+
   private final NodeLoop loop;
   private final ReadGate gate;
   private final ClientLink link;
@@ -49,6 +53,7 @@ final class ClientSession implements Receiver {
 
   @Override
   public void closed(Connection connection, TransportException cause) {
+    LOG.debug("The client at {} has gone: {}", connection.remoteAddress(), cause.getMessage());
     gate.close();
     loop.execute(link::closed);
   }

@@ -9,7 +9,12 @@ package io.tidewater.server.net;
 public record NetLimits(int connectionsMax, long socketBytes, long unansweredEnqueueBytes) {
   /** A buffer may be twice the size of the frame that grows in it. */
   long partialFrameBytes() {
-    return socketBytes / 8;
+    return socketBytes / 6;
+  }
+
+  /** A connection that waits keeps its last read, so reads get smaller as clients get more. */
+  int readBytesAmong(int clients) {
+    return Math.clamp(socketBytes / 8 / (clients + 1), 16 << 10, 64 << 10);
   }
 
   long unsentToPeersBytes() {

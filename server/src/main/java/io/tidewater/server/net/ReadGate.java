@@ -7,12 +7,10 @@ import java.util.function.Consumer;
  * of buffering or refusing. Thread-safe.
  */
 final class ReadGate {
-  /** The most that one read takes, and so how far each connection can overrun a budget. */
-  static final int READ_BYTES_MAX = 64 << 10;
-
   private static final int UNHANDLED_BYTES_MAX = 4 << 20;
 
   private final Consumer<Boolean> reading;
+  private final int readBytes;
   private final ByteBudget enqueues;
   private final ByteBudget partialFrames;
   private final Runnable retry = this::decide;
@@ -22,8 +20,12 @@ final class ReadGate {
   private long unhandledBytes;
   private int frameBytes;
   private int reservedBytes;
+  private int silentTicks;
 
-  ReadGate(Consumer<Boolean> reading, ByteBudget enqueues, ByteBudget partialFrames) {
+  /** {@code readBytes} is the most that one read takes, and so how far it can overrun a budget. */
+  ReadGate(
+      Consumer<Boolean> reading, int readBytes, ByteBudget enqueues, ByteBudget partialFrames) {
+    this.readBytes = readBytes;
     this.reading = reading;
     this.enqueues = enqueues;
     this.partialFrames = partialFrames;
@@ -43,10 +45,17 @@ final class ReadGate {
 
   /** A read has ended inside a frame of this size. */
   synchronized void incomplete(int bytes) {
-    if (bytes > READ_BYTES_MAX && frameBytes == 0) {
+    silentTicks = 0;
+    if (bytes > readBytes && frameBytes == 0) {
       frameBytes = bytes;
       decide();
     }
+  }
+
+  /** Counts a tick in which others waited for room, and returns how many this client has wasted. */
+  synchronized int countWastedTick() {
+    silentTicks += reservedBytes > 0 ? 1 : 0;
+    return silentTicks;
   }
 
   synchronized void handled(int bytes) {
@@ -76,6 +85,7 @@ final class ReadGate {
       freed = reservedBytes;
       frameBytes = 0;
       reservedBytes = 0;
+      silentTicks = 0;
       decide();
     }
     if (freed > 0) {

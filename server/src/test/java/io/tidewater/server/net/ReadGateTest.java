@@ -13,7 +13,7 @@ class ReadGateTest {
 
   private final class Client {
     boolean reading = true;
-    final ReadGate gate = new ReadGate(on -> reading = on, enqueues, partialFrames);
+    final ReadGate gate = new ReadGate(on -> reading = on, 64 << 10, enqueues, partialFrames);
   }
 
   @Test

@@ -1,0 +1,106 @@
+package io.tidewater.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.tidewater");
+
+  private static final String[] STATE_MACHINES = {
+    "io.tidewater.consensus..",
+    "io.tidewater.log..",
+    "io.tidewater.relay..",
+    "io.tidewater.dispatch..",
+    "io.tidewater.control..",
+    "io.tidewater.server.node.."
+  };
+
+  /** What would make a run differ from one with the same seed. */
+  private static final List<String> OUTSIDE_WORLD =
+      List.of(
+          "java.lang.System.(currentTimeMillis|nanoTime|identityHashCode|getenv|getProperty)\\(.*",
+          "java.time.\\w+.(now|system\\w*)\\(.*",
+          "java.lang.Math.random\\(\\)",
+          "java.util.UUID.randomUUID\\(\\)",
+          "java.util.(Splittable)?Random.<init>\\(\\)",
+          "java.util.concurrent.(Executors|ForkJoinPool|ThreadLocalRandom|CompletableFuture|locks.LockSupport)\\..*",
+          "java.lang.(Thread|Runtime|ProcessBuilder)\\..*",
+          "java.util.Timer\\..*",
+          ".*\\.parallel(Stream)?\\(\\)");
+
+  @Test
+  void modulesDependOneWay() {
+    slices().matching("io.tidewater.(*)..").should().beFreeOfCycles().check(CLASSES);
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("shared")
+        .definedBy("io.tidewater.protocol..")
+        .layer("platform")
+        .definedBy("io.tidewater.platform..")
+        .layer("state machines")
+        .definedBy(STATE_MACHINES)
+        .layer("client")
+        .definedBy("io.tidewater.transport..", "io.tidewater.client..")
+        .layer("users of the client")
+        .definedBy("io.tidewater.gateway..", "io.tidewater.bench..")
+        .layer("runtime")
+        .definedBy("io.tidewater.server", "io.tidewater.server.(net|runtime|security|storage)")
+        .whereLayer("shared")
+        .mayNotAccessAnyLayer()
+        .whereLayer("platform")
+        .mayOnlyAccessLayers("shared")
+        .whereLayer("state machines")
+        .mayOnlyAccessLayers("shared", "platform")
+        .whereLayer("client")
+        .mayOnlyAccessLayers("shared")
+        .whereLayer("users of the client")
+        .mayOnlyAccessLayers("shared", "client")
+        .check(CLASSES);
+  }
+
+  @Test
+  void stateMachinesDoNoInputOrOutputOfTheirOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(STATE_MACHINES)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.net..",
+            "java.nio.file..",
+            "java.nio.channels..",
+            "java.security..",
+            "io.netty.channel..",
+            "org.rocksdb..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.io\\.(RandomAccess)?File\\w*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void stateMachinesHaveNoThreadsClocksOrRandomnessOfTheirOwn() {
+    DescribedPredicate<JavaAccess<?>> outside =
+        DescribedPredicate.describe(
+            "it is a thread, a clock or unseeded randomness",
+            access -> OUTSIDE_WORLD.stream().anyMatch(access.getTarget().getFullName()::matches));
+    noClasses()
+        .that()
+        .resideInAnyPackage(STATE_MACHINES)
+        .should()
+        .accessTargetWhere(outside)
+        .check(CLASSES);
+  }
+}

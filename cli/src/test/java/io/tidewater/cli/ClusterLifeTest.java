@@ -1,0 +1,130 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.JobRequest;
+import io.tidewater.client.Tidewater;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Nodes as processes: killed, stopped, damaged and reopened. */
+@Timeout(240)
+class ClusterLifeTest {
+  private static final int JOBS = 200;
+
+  @TempDir Path folder;
+
+  private LocalCluster.Settings settings() {
+    return new LocalCluster.Settings(folder)
+        .quotaBytes(300 << 20)
+        .dispatchBytes(8 << 20)
+        .memoryBytes(512 << 20);
+  }
+
+  private static Set<String> enqueue(Tidewater client, String prefix) {
+    return IntStream.range(0, JOBS)
+        .mapToObj(i -> client.enqueueAsync(JobRequest.of("t", new byte[5_000]).id(prefix + i)))
+        .toList()
+        .stream()
+        .map(receipt -> receipt.join().id())
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<String> drain(Tidewater client, int jobs) throws InterruptedException {
+    Set<String> ran = ConcurrentHashMap.newKeySet();
+    CountDownLatch left = new CountDownLatch(jobs);
+    try (var _ =
+        client
+            .worker()
+            .onAny(job -> {
+              if (ran.add(job.id())) {
+                left.countDown();
+              }
+            })
+            .start()) {
+      left.await(60, TimeUnit.SECONDS);
+    }
+    return ran;
+  }
+
+  @Test
+  void jobsOutliveAKillAStopAndADamagedIndex() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(settings());
+        Tidewater client = Tidewater.builder(cluster.addresses()).connect()) {
+      Set<String> saved = new HashSet<>(enqueue(client, "a"));
+      cluster.kill(1);
+      saved.addAll(enqueue(client, "b"));
+
+      Path data = Path.of(cluster.nodes().getFirst().data());
+      Files.writeString(data.resolve("index/CURRENT"), "rubbish");
+      cluster.restart(1);
+      cluster.awaitReady(1);
+      assertThat(cluster.logOf(1)).content().contains("Moving this node's replicas");
+
+      assertThat(cluster.stop(2)).as("the exit code after SIGTERM").isZero();
+      saved.addAll(enqueue(client, "c"));
+      assertThat(drain(client, saved.size())).isEqualTo(saved).hasSize(3 * JOBS);
+    }
+  }
+
+  @Test
+  void devDescribesItsNodesStopsThemAndReopensOnOtherPorts() throws Exception {
+    Process dev =
+        Run.command(
+                "dev",
+                "--nodes",
+                "3",
+                "--dir",
+                folder.toString(),
+                "--port",
+                "0",
+                "--disk-quota",
+                "300MB",
+                "--dispatch-memory",
+                "8MB")
+            .start();
+    Set<String> saved;
+    JsonNode nodes;
+    try {
+      assertThat(dev.inputReader().readLine()).startsWith("ready");
+      nodes = JsonMapper.shared().readTree(folder.resolve("cluster.json")).get("nodes");
+      assertThat(nodes).hasSize(3);
+      assertThat(nodes.get(0).propertyNames())
+          .containsExactlyInAnyOrder("id", "pid", "address", "http", "data", "command");
+      try (Tidewater client = Tidewater.connect(nodes.get(2).get("address").asString())) {
+        saved = enqueue(client, "a");
+      }
+    } finally {
+      dev.destroy();
+      dev.waitFor();
+    }
+    assertThat(nodes).allMatch(node -> ProcessHandle.of(node.get("pid").asLong()).isEmpty());
+
+    try (LocalCluster cluster = LocalCluster.start(settings());
+        Tidewater client = Tidewater.builder(cluster.addresses()).connect()) {
+      assertThat(drain(client, JOBS)).isEqualTo(saved);
+    }
+  }
+
+  @Test
+  void theRolesRunApart() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(settings().nodes(2).dispatchNodes(1));
+        Tidewater client = Tidewater.builder(cluster.addresses()).connect()) {
+      Set<String> saved = enqueue(client, "a");
+      assertThat(drain(client, JOBS)).isEqualTo(saved);
+      assertThat(client.admin().topology().dispatchersOf("default", 0)).containsExactly(2);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The everyday commands, each in its own queue of one real node. */
+@Timeout(180)
+class EverydayUseTest {
+  @TempDir static Path folder;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster =
+        LocalCluster.start(
+            new LocalCluster.Settings(folder.resolve("cluster")).nodes(1).quotaBytes(300 << 20));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static Run run(String... args) throws Exception {
+    return Run.on(cluster, "", args);
+  }
+
+  @Test
+  void aFileFromWindowsIsEnqueuedAndItsBadLinesAreNamed() throws Exception {
+    String lines =
+        """
+        \uFEFF{"type":"t","id":"w1","payload":"café"}
+
+        {"type":"t","payload":
+        {"payload":"untyped"}
+        {"type":"t","id":"w1"}\
+        """
+            .replace("\n", "\r\n");
+    Run enqueue = Run.on(cluster, lines, "enqueue", "--queue", "windows");
+    assertThat(enqueue.exitCode()).isEqualTo(1);
+    assertThat(enqueue.out()).isEqualTo("1 saved, 1 duplicate, 2 invalid\n");
+    assertThat(enqueue.err()).contains("line 3: ", "line 4: type is required");
+    assertThat(run("job", "show", "w1", "--payload").ok()).isEqualTo("café");
+  }
+
+  @Test
+  void aCommandGetsThePayloadAsInputAndNoShellSeesIt() throws Exception {
+    String payload = "$(echo no) `echo no`; * \n";
+    run("enqueue", "-q", "shell", "-t", "t", "--id", "s1", "--payload", payload).ok();
+    assertThat(run("work", "-q", "shell", "--count", "1", "--", "cat").ok()).isEqualTo(payload);
+    run("job", "show", "s1").failedWith("no unfinished or dead job");
+  }
+
+  @Test
+  void aFailingCommandEndsInADeadLetterThatCanBeRedriven() throws Exception {
+    run("policy", "set", "failing", "--retry", "10ms").ok();
+    run("enqueue", "-q", "failing", "-t", "t", "--id", "f1", "-p", "x").ok();
+    run(
+            "work",
+            "-q",
+            "failing",
+            "--count",
+            "2",
+            "--",
+            "sh",
+            "-c",
+            "echo broke at $TIDEWATER_JOB_ATTEMPT >&2; exit 3")
+        .ok();
+    assertThat(run("dead", "list", "-q", "failing", "--json").json().get("error").asString())
+        .isEqualTo("exit code 3: broke at 2");
+    assertThat(run("dead", "redrive", "-q", "failing", "--json").json().get("redriven").asInt())
+        .isEqualTo(1);
+    assertThat(
+            run("work", "-q", "failing", "--count", "1", "--json", "--", "true")
+                .json()
+                .get("attempt")
+                .asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aCommandThatCannotStartCostsNoAttempt() throws Exception {
+    run("enqueue", "-q", "typo", "-t", "t", "--id", "t1", "-p", "x").ok();
+    run("work", "-q", "typo", "--", "./no-such-program").failedWith("no-such-program");
+    assertThat(run("job", "show", "t1", "--json").json().get("attempts").asInt()).isZero();
+  }
+
+  @Test
+  void aPurgeTakesOnlyWhatItNamesAndADryRunNothing() throws Exception {
+    Run.on(
+            cluster,
+            "{\"type\":\"a\"}\n".repeat(3_000) + "{\"type\":\"b\"}\n",
+            "enqueue",
+            "-q",
+            "purge")
+        .ok();
+    run("purge").failedWith("say which jobs");
+    run("purge", "-q", "").failedWith("--queue must be");
+    assertThat(run("purge", "-q", "purge", "--dry-run").ok()).isEqualTo("3,001 would be purged\n");
+    assertThat(run("purge", "-q", "purge", "-t", "a").ok()).isEqualTo("3,000 purged\n");
+    assertThat(
+            run("status", "-q", "purge", "--json")
+                .json()
+                .get("types")
+                .valueStream()
+                .mapToInt(type -> type.get("unfinished").asInt())
+                .sum())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void mistakesAtStartAreNamed() throws Exception {
+    LocalCluster.Node node = cluster.nodes().getFirst();
+    String fresh = folder.resolve("fresh").toString();
+    Path config =
+        Files.writeString(folder.resolve("node.conf"), "# A node\r\nlisten = 0.0.0.0:0\r\n");
+    Run.of("server", "--dta", fresh).failedWith("--dta");
+    Run.of("server", "--data", fresh, "--listen", node.address()).failedWith("already in use");
+    Run.of("server", "--data", node.data()).failedWith("is locked");
+    Run.of("server", "--data", fresh, "--config", config.toString()).failedWith("beyond loopback");
+    Run.of("dev", "--dir", folder.resolve("cluster").toString()).failedWith("is locked");
+    run("init", "--copies", "1").failedWith("belongs to a cluster already");
+  }
+}

@@ -1,0 +1,181 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.*;
+
+import io.tidewater.client.JobRequest;
+import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.server.node.Node;
+import io.tidewater.server.security.TokenFile;
+import io.tidewater.transport.Handshake;
+import io.tidewater.transport.Settings;
+import io.tidewater.transport.Transport;
+import io.tidewater.transport.TransportException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** TLS and tokens on two real nodes, so that peers have to admit each other too. */
+@Timeout(180)
+class SecureClusterTest {
+  @TempDir static Path folder;
+  private static LocalCluster cluster;
+  private static String mail;
+  private static String leaver;
+
+  @BeforeAll
+  static void start() throws Exception {
+    token("add", "root", "--produce", "*", "--work", "*", "--admin", "*");
+    mail = token("add", "mail", "--produce", "mail", "--work", "mail", "--admin", "mail");
+    leaver = token("add", "leaver", "--produce", "other");
+    cluster =
+        LocalCluster.start(
+            new LocalCluster.Settings(folder)
+                .nodes(2)
+                .dispatchNodes(1)
+                .quotaBytes(300 << 20)
+                .secure(true));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+    assertThat(cluster.logOf(1)).content().doesNotContain(mail, cluster.access().token());
+  }
+
+  private static String token(String... args) throws Exception {
+    return Run.of(
+            Stream.concat(
+                    Stream.of("token", "--file", folder.resolve("tokens.json").toString()),
+                    Stream.of(args))
+                .toArray(String[]::new))
+        .ok()
+        .strip();
+  }
+
+  private static Tidewater connect(String token) throws IOException {
+    return new Access(token, cluster.access().authority()).client(cluster.addresses()).connect();
+  }
+
+  @Test
+  void aClientNeedsTlsTheRightAuthorityAndAValidToken() throws Exception {
+    Path stranger = folder.resolve("stranger");
+    Run.of("certs", "--dir", stranger.toString(), "127.0.0.1").ok();
+    assertThatThrownBy(() -> connect("")).hasMessageContaining("needs a token");
+    assertThatThrownBy(() -> connect(mail + "0")).hasMessageContaining("not valid");
+    assertThatThrownBy(() -> new Access(mail, null).client(cluster.addresses()).connect())
+        .hasMessageContaining("TLS");
+    assertThatThrownBy(() ->
+            new Access(mail, stranger.resolve("ca.pem")).client(cluster.addresses()).connect())
+        .hasMessageContaining("TLS");
+  }
+
+  @Test
+  void aTokenReachesItsOwnQueueAndNoOther() throws Exception {
+    try (Tidewater root = connect(cluster.access().token());
+        Tidewater own = connect(mail)) {
+      root.enqueue(JobRequest.of("t", "secret").queue("pay").id("p1"));
+      own.enqueue(JobRequest.of("t", "").queue("mail").id("m1"));
+      own.enqueue(JobRequest.of("t", "").queue("mail").id("m2"));
+      assertThatThrownBy(() -> own.enqueue(JobRequest.of("t", "").queue("pay")))
+          .hasMessageContaining("no produce right on queue pay");
+      assertThatThrownBy(() -> own.worker("pay").onAny(_ -> {}).start().join())
+          .hasMessageContaining("no work right");
+      assertThat(own.admin().lookUp("p1")).isEmpty();
+      assertThat(own.admin().cancel("p1")).isEmpty();
+      assertThat(own.admin().cancel("m2")).isPresent();
+
+      LeaseToken foreign = lease(root, "pay");
+      assertThatThrownBy(() -> complete(own, foreign)).hasMessageContaining("no work right");
+      var byKey = new ShardRequest.Selection("mail", "", 0, Long.MAX_VALUE, List.of(foreign.key()));
+      assertThat(own.admin().purge(byKey).run()).isZero();
+      assertThat(root.admin().lookUp("p1")).isPresent();
+
+      assertThat(complete(own, lease(own, "mail"))).containsExactly(Outcome.Status.OK);
+      assertThat(root.admin().lookUp("m1")).isEmpty();
+    }
+  }
+
+  private static LeaseToken lease(Tidewater client, String queue) {
+    return client.leases().lease(queue, List.of(), 1, 30_000, 0).jobs().join().getFirst().lease();
+  }
+
+  private static List<Outcome.Status> complete(Tidewater client, LeaseToken lease) {
+    return client.leases().report(List.of(Outcome.of(lease, Outcome.Action.COMPLETE))).join();
+  }
+
+  @Test
+  void httpHasTheSameRights() throws Exception {
+    var tls = (io.netty.handler.ssl.JdkSslContext) Objects.requireNonNull(cluster.access().tls());
+    try (HttpClient http = HttpClient.newBuilder().sslContext(tls.context()).build()) {
+      assertThat(post(http, "wrong", "mail")).isEqualTo(401);
+      assertThat(post(http, mail, "pay")).isEqualTo(403);
+      assertThat(post(http, mail, "mail")).isEqualTo(200);
+    }
+  }
+
+  private static int post(HttpClient http, String token, String queue) throws Exception {
+    String body = "{\"jobs\":[{\"queue\":\"" + queue + "\",\"type\":\"t\",\"delay_ms\":3600000}]}";
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.nodes().getFirst().http() + "/v1/jobs"))
+            .header("Authorization", "Bearer " + token)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+
+  @Test
+  void aRemovedTokenLosesItsOpenConnections() throws Exception {
+    try (Transport transport = new Transport(1)) {
+      var ended = dial(transport, Handshake.Hello.ofClient(0, 0, leaver));
+      assertThat(ended).isNotDone();
+      token("remove", "leaver");
+      ended.get(60, TimeUnit.SECONDS);
+    }
+    assertThatThrownBy(() -> connect(leaver)).hasMessageContaining("not valid");
+  }
+
+  @Test
+  void aPeerNeedsBothTheClustersSecretAndACertificate() throws Exception {
+    String secret = TokenFile.read(folder.resolve("tokens.json")).clusterSecret();
+    try (Transport transport = new Transport(1)) {
+      Function<String, Handshake.Hello> asPeer =
+          token ->
+              new Handshake.Hello(
+                  Handshake.PROTOCOL_VERSION, 0, 9, 0, Message.Traffic.URGENT, token);
+      assertThat(dial(transport, asPeer.apply(mail)).join()).hasMessageContaining("cluster_secret");
+      assertThat(dial(transport, asPeer.apply(secret)).join()).hasMessageContaining("certificate");
+    }
+  }
+
+  /** Returns, once the handshake is over, a future of why the connection ends. */
+  private static CompletableFuture<TransportException> dial(
+      Transport transport, Handshake.Hello hello) throws IOException {
+    Probe probe =
+        new Probe(
+            transport,
+            cluster.addresses().getFirst(),
+            hello,
+            Settings.of(Node.codec()).withTls(cluster.access().tls()));
+    CompletableFuture.anyOf(probe.opened, probe.ended).join();
+    return probe.ended;
+  }
+}
