@@ -104,6 +104,8 @@ public final class Dispatcher implements Component {
       }
       tidiedAt = now;
       issuer.forgetSilent(now);
+      sessions.trim();
+      leases.trim();
       catalog.forgetIdle(now, type -> typeChanged(type, now));
     }
   }

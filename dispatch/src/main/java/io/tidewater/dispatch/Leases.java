@@ -25,7 +25,7 @@ final class Leases {
   private final Memory memory;
   private final Agenda agenda;
   private final Strays strays;
-  private final Long2ObjectHashMap<Lease> byId = Session.newMap();
+  private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
   /** Nearly all leases end here, in order of their start, and never need sorting. */
   private final SequencedSet<Lease> young = new LinkedHashSet<>();
@@ -76,10 +76,17 @@ final class Leases {
     }
     while (!byDeadline.isEmpty() && byDeadline.first().deadline <= now) {
       Lease lease = byDeadline.first();
-      doubtWorker(lease, Worker.Standing.SILENT);
+      // A live worker does not renew a lease that already covers the policy's longest run.
+      if (lease.type.policy.maxRunMillis() > lease.lengthMillis) {
+        doubtWorker(lease, Worker.Standing.SILENT);
+      }
       abandon(lease, now);
       lease.ending = report(lease, Outcome.of(lease.token, Action.EXPIRE));
     }
+  }
+
+  void trim() {
+    LongMaps.trim(byId);
   }
 
   /** Takes a worker's outcome, and sets its status in the answer now or after the verdict. */

@@ -46,11 +46,11 @@ final class Memory {
   }
 
   long creditBytesMax() {
-    return (limitBytes - bytesOf(Use.RECORDS)) * 5 / 16;
+    return bytesForJobs() * 5 / 16;
   }
 
   long bufferBytesMax() {
-    return (limitBytes - bytesOf(Use.RECORDS)) / 2;
+    return bytesForJobs() / 2;
   }
 
   /** Records may take half, which leaves room for the largest job at the smallest limit. */
@@ -85,6 +85,10 @@ final class Memory {
   void move(Use from, Use to, long bytes) {
     add(from, -bytes);
     add(to, bytes);
+  }
+
+  private long bytesForJobs() {
+    return limitBytes - bytesOf(Use.RECORDS) - bytesOf(Use.LEASES);
   }
 
   @SuppressWarnings("EnumOrdinal")

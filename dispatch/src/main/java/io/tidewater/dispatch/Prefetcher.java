@@ -103,7 +103,12 @@ final class Prefetcher {
       JobType type = types.getFirst();
       if (wantsPull(type)) {
         Pull pull = type.backlog.nextPull(type.name, memory.bufferBytesMax());
-        if (pull.bytesMax() > roomBytes(bufferBytesMax)) {
+        boolean outsize = pull.bytesMax() > bufferBytesMax;
+        if (pull.bytesMax() > (outsize ? memory.roomBytes() : roomBytes(bufferBytesMax))) {
+          if (outsize) {
+            // It may have to wait for long leases to end. Smaller jobs need not.
+            types.addLast(type);
+          }
           return false;
         }
         memory.take(Use.BUFFER, pull.bytesMax());

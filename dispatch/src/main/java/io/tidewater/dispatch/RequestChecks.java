@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** The limits on what a worker may ask. Each check returns what is wrong, or null. */
 final class RequestChecks {
   private static final int SLOTS_MAX = 100_000;
-  private static final long LEASE_MILLIS_MAX = 12 * 3_600_000L;
   private static final long WAIT_MILLIS_MAX = 3_600_000L;
 
   private RequestChecks() {}
@@ -18,7 +17,7 @@ final class RequestChecks {
     return first(
         Limits.checkName("queue", request.queue()),
         range("slots", request.slots(), 0, SLOTS_MAX),
-        range("lease_ms", request.leaseMillis(), 0, LEASE_MILLIS_MAX),
+        range("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX),
         range("the number of busy leases", request.busy().size(), 0, SLOTS_MAX));
   }
 
@@ -27,18 +26,12 @@ final class RequestChecks {
         Limits.checkName("queue", request.queue()),
         range("max", request.max(), 1, SLOTS_MAX),
         range("wait_ms", request.waitMillis(), 0, WAIT_MILLIS_MAX),
-        range("lease_ms", request.leaseMillis(), 0, LEASE_MILLIS_MAX));
+        range("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX));
   }
 
   static @Nullable String check(WorkerRequest.Report request) {
     for (Outcome outcome : request.outcomes()) {
-      String problem =
-          switch (outcome.action()) {
-            case EXPIRE -> "action must not be EXPIRE, which only the server decides";
-            case EXTEND -> range("lease_ms", outcome.millis(), Outcome.BY_POLICY, LEASE_MILLIS_MAX);
-            case COMPLETE, FAIL, FAIL_PERMANENTLY, RELEASE ->
-                range("retry_in_ms", outcome.millis(), Outcome.BY_POLICY, Limits.DELAY_MILLIS_MAX);
-          };
+      String problem = Limits.check(outcome);
       if (problem != null) {
         return problem;
       }
@@ -58,7 +51,7 @@ final class RequestChecks {
 
   private static @Nullable String range(String field, long value, long min, long max) {
     return value < min || value > max
-        ? field + " must be from " + Math.max(min, 0) + " to " + max + ", got " + value
+        ? field + " must be from " + min + " to " + max + ", got " + value
         : null;
   }
 

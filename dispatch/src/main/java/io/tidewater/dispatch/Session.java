@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
@@ -29,8 +28,8 @@ final class Session {
   /** Its place among the queue's sessions, by which types remember where their jobs wait. */
   final int index;
 
-  final Long2ObjectHashMap<HeldJob> jobs = newMap();
-  final Long2ObjectHashMap<PendingReport> reports = newMap();
+  final Long2ObjectHashMap<HeldJob> jobs = LongMaps.create();
+  final Long2ObjectHashMap<PendingReport> reports = LongMaps.create();
   final Map<String, Pull> openPulls = new LinkedHashMap<>();
 
   int relay;
@@ -70,10 +69,6 @@ final class Session {
     this.shard = shard;
     this.index = index;
     this.speakers = speakers;
-  }
-
-  static <T> Long2ObjectHashMap<T> newMap() {
-    return new Long2ObjectHashMap<>(8, Hashing.DEFAULT_LOAD_FACTOR, false);
   }
 
   void startRound(int relay, long epoch, long round, long now) {

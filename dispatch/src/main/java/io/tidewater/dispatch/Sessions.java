@@ -90,6 +90,13 @@ final class Sessions {
     }
   }
 
+  void trim() {
+    for (Session session : all) {
+      LongMaps.trim(session.jobs);
+      LongMaps.trim(session.reports);
+    }
+  }
+
   void flush(long now) {
     for (Session session : speakers) {
       session.spoke();

@@ -64,6 +64,19 @@ class MemoryBoundTest {
   }
 
   @Test
+  void longLeasesCanFillMostOfTheMemoryPastAJobThatNoLongerFits() {
+    var rig = new Rig(1, SMALLEST, 1, 3);
+    var worker = new FakeWorker(rig, List.of(), 100_000, false, (_, _) -> {});
+    enqueue(rig, 26_000, 3, 100);
+    rig.runMillis(10_000);
+    rig.shards.getFirst().enqueue("video", Limits.PAYLOAD_BYTES_MAX, 0);
+    enqueue(rig, 500, 3, 100);
+    rig.runMillis(5_000);
+    assertThat(worker.started).isGreaterThanOrEqualTo(26_500);
+    assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(SMALLEST);
+  }
+
+  @Test
   void workersWithEqualListsOfTypesShareOne() {
     var rig = new Rig(1, SMALLEST, 1, 1);
     List<String> types = IntStream.range(0, 4_000).mapToObj(i -> "type" + i).toList();

@@ -10,6 +10,10 @@ final class Policies {
     return new Policy(null, millis, null, null, null, null, null, null, null);
   }
 
+  static Policy maxRunMillis(long millis) {
+    return new Policy(null, null, millis, null, null, null, null, null, null);
+  }
+
   static Policy rate(double perSecond) {
     return new Policy(null, null, null, null, perSecond, null, null, null, null);
   }

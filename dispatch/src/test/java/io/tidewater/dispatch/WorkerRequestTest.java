@@ -89,6 +89,30 @@ class WorkerRequestTest {
   }
 
   @Test
+  void aTypeThatFewWorkersHandleIsNotStarvedByOneThatAllDo() {
+    var generalist = new FakeWorker(rig, List.of(), 2, false, FakeWorker.sleeping(rig, 50));
+    var specialist = new FakeWorker(rig, List.of("mail"), 20, false, FakeWorker.sleeping(rig, 50));
+    for (int i = 0; i < 5_000; i++) {
+      shard.enqueue("mail", 100, 0);
+    }
+    rig.runMillis(2_000);
+    FakeJob video = shard.enqueue("video", 100, 0);
+    rig.runMillis(60);
+    assertThat(video.starts).isEqualTo(1);
+    assertThat(generalist.started).isGreaterThan(70);
+    assertThat(specialist.started).isGreaterThan(700);
+  }
+
+  @Test
+  void aHandlerThatHangsPastTheLongestRunCostsOnlyItsOwnSlot() {
+    rig.setPolicy("*", Policies.maxRunMillis(500));
+    worker.subscribe(2);
+    shard.enqueue("mail", 100, 0);
+    rig.runMillis(32_000);
+    assertThat(worker.leases).hasSize(2);
+  }
+
+  @Test
   void badRequestsAreRejectedWithTheirCause() {
     worker.subscribe(1);
     shard.enqueue("mail", 100, 0);
