@@ -1,0 +1,76 @@
+# Sharing worker slots
+
+When a database slows down, the types that call it keep their slots while they wait, and fill the fleet in about a second. The
+queue does not know which types those are. Healthy types must keep starting within 100 ms, the database must stay busy, and a
+backlog with nobody to harm must get the whole fleet.
+
+## Method
+
+`Model`, in the dispatch module's tests, drives the real dispatcher in simulated time with fake shards (2 ms commits, reads of
+1 ms), workers and first-come downstreams. `Workloads` holds brownout.json at several scales and twelve other incidents, each
+written to defeat one signal that a policy might lean on. Run `io.tidewater.dispatch.Model 'brownout-1.0'` from the test class path;
+`-Dseed=N` picks the seed. Waits leave out the enqueue, so 1 ms is the floor.
+
+## Three policies
+
+- **Equal shares.** The waiting type that holds the fewest slots goes next.
+- **Adapted concurrency** ([patch](slot-policy-adaptive.patch)). Equal shares, and once half the fleet is busy each type has a
+  limit. It grows by one for a completion, and shrinks by a half for one that took three times the type's best mean. By Little's
+  law that is the point where more slots stop bringing more completions.
+- **Thresholds on free slots.** Types are sorted into lanes by what they have done, and each lane may dig into a reserve of free
+  slots to a different depth.
+
+The p99 wait of healthy types, then that of the worst single type, in ms, on seed 1. Bold misses the workload's limit.
+
+| Incident | Equal shares | Adapted | Thresholds |
+|---|---|---|---|
+| brownout, scale 1 | **20,252 / 26,152** | 3 / **1,328** | 1 / 8 |
+| brownout, scale 0.1 (1,200 slots, 700 slow types) | **21,397 / 27,039** | **10,872 / 20,271** | 1 / 540 |
+| brownout, scale 0.02 (240 slots) | **20,911 / 26,719** | **20,012 / 26,989** | 1 / 774 |
+| The database stops altogether | **17,531 / 18,674** | 2 / 3 | 1 / 1 |
+| It falls just 5% short | 20 / 33 | 2 / 102 | 1 / 1 |
+| The dispatcher starts during the incident | **25,016 / 25,437** | **22,003 / 22,357** | 3 / 363 |
+| Healthy jobs take a second | **32,434 / 32,868** | 1 / 2 | 1 / 1 |
+| Healthy types fill 70% of the fleet | **31,972 / 32,099** | **29,998 / 30,106** | 4 / 45 |
+| 400 pollers, one job each | **12,652 / 13,193** | **13,322 / 13,840** | 4 / 470 |
+| 40 pollers, ten jobs each (limits 250 / 2,500) | **18,448 / 18,990** | **18,570 / 18,994** | 197 / 1,365 |
+| A burst of 2 s jobs: healthy p99; the burst's share of slots | 71; 99% | 10; 95% | 1; 93% |
+| Twenty backlogged types and nothing else: share of slots | 100% | 100% | 94% |
+
+All three kept every downstream fully used. Thresholds were tuned on these incidents and the adapted limit was not tuned at all, so
+the gap is overstated. But its failures are structural. A limit for each type cannot go below one slot, and 700 slow types at one
+slot each fill a small fleet; its best run time is learnt wrongly if the dispatcher starts during the incident; and it cannot
+tell that a thousand types share one line. Equal shares fail because the share, about 16 slots, is less than the 65 that the
+busiest healthy type needs.
+
+Thresholds won, at the price of a sixteenth of the fleet standing idle beside a backlog. They borrowed one idea from the loser: a
+type whose run time has grown is given less.
+
+## How the lanes came about
+
+The first version had three lanes and a fixed reserve. It passed brownout.json at scale 1 at once, which proved little: it failed
+seven of the fifteen smaller runs.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Total stall: healthy p99 of 16 s | Each of 300 rare types looked quick from its past, and took two or three slots of a reserve of 125 | Only a job that finished during the shortage proves a type quick. Others get one trial at a time, and not from the last slots |
+| Scale 0.02: 8.5 s | Those trials alone need more slots than the reserve, and the busy slow types had taken the rest | When slowed types hold a tenth of the fleet the reserve is half of it, narrowing over a minute |
+| With that, a lone backlog got 65% | The baseline was learnt from the first jobs to finish, which are the shortest | The baseline is slots held over completions, and needs 2 s of calm |
+| Scale 0.1: one type waited 2 s | One straggler made a heavy-tailed healthy type look slowed | Behind a slow line no job is quick, so one quick job excuses three long ones |
+| Pollers: 1.8 s | The limit on the backlog came only after starvation was seen | The reserve is counted in polls that were seen waiting side by side |
+
+A wrong guess: that the reserve is what protects healthy types. In a large fleet order does that, since slots free up thousands of
+times a second. The reserve matters in small fleets and total stalls.
+
+A reserve for pollers cannot be a share of running plus waiting, as it is for subscriptions. A client with one poll open and a
+hundred jobs running would look like a full fleet, and be refused jobs for ever.
+
+## What still misses
+
+On three seeds that were not used for tuning, 43 of 45 runs passed. Both misses were the worst single type: 6.2 s at scale 0.02,
+and 1,001 ms with the fleet 70% full. In the cases traced while tuning, a rare healthy type had one or two jobs that happened to
+take as long as the slow ones, and then waited its turn among them.
+
+On three real processes at scale 0.1, on a machine with a load of 40 to 68 on 32 cores, every wait and downstream condition of
+brownout.json held: healthy p99 of 70 ms with enqueue included, worst type 397 ms, audit p90 1.4 s. The run still failed, on
+enqueue latency (p99 71 ms) and on one backlog sample (1,626 against 1,000).
