@@ -75,9 +75,7 @@ public final class HtmlReport {
     Map<String, double[]> rates = new LinkedHashMap<>();
     rates.put("offered", timeline.offeredPerSecond());
     rates.put("finished", timeline.finishedPerSecond());
-    Map<String, double[]> memory = new LinkedHashMap<>();
-    memory.put("dispatch", series(samples, Sample::dispatchBytes, 1e6));
-    memory.put("resident", series(samples, Sample::rssBytes, 1e6));
+
     double[] cpu = series(samples, Sample::cpuMicros, 1e6);
     double[] cores = new double[cpu.length];
     Arrays.setAll(
@@ -92,15 +90,17 @@ public final class HtmlReport {
                 middles,
                 timeline.waitP99MillisByGroup(),
                 true),
-            new Plot("Server memory, MB", sampled, memory, true),
-            new Plot("Server CPU, cores", sampled, Map.of("all nodes", cores), false),
-            new Plot(
-                "Disk in use, GB",
-                sampled,
-                Map.of("all nodes", series(samples, Sample::diskBytes, 1e9)),
-                false))
+            total("Dispatch memory, MB", sampled, series(samples, Sample::dispatchBytes, 1e6)),
+            total("Resident memory, MB", sampled, series(samples, Sample::rssBytes, 1e6)),
+            total("CPU, cores", sampled, cores),
+            total("Disk in use, GB", sampled, series(samples, Sample::diskBytes, 1e9)))
+        .filter(Plot::hasValues)
         .map(plot -> plot.toHtml((double) points * step))
         .collect(Collectors.joining());
+  }
+
+  private static Plot total(String title, double[] seconds, double[] values) {
+    return new Plot(title, seconds, Map.of("all nodes", values), false);
   }
 
   private static double[] series(

@@ -37,6 +37,10 @@ record Plot(String title, double[] seconds, Map<String, double[]> lines, boolean
     }
   }
 
+  boolean hasValues() {
+    return lines.values().stream().flatMapToDouble(Arrays::stream).anyMatch(Double::isFinite);
+  }
+
   String toHtml(double endSeconds) {
     double max =
         lines.values().stream()

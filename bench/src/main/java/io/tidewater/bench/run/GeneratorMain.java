@@ -51,7 +51,7 @@ public final class GeneratorMain {
     } catch (IOException | InterruptedException e) {
       die(e);
     }
-    Runtime.getRuntime().halt(0);
+    System.exit(0);
   }
 
   private static void die(Throwable failure) {

@@ -20,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** This machine's generator processes. Each is a JVM with a collector that does not pause. */
 final class Generators implements AutoCloseable {
   private static final double SENDS_A_PROCESS = 30_000;
+  private static final double LIGHT_SENDS_A_PROCESS = 3_000;
   private static final double BYTES_A_PROCESS = 200e6;
   private static final int FILES_A_WORKER = 4;
   private static final int RECORD_BYTES_A_JOB = 70;
@@ -84,7 +85,13 @@ final class Generators implements AutoCloseable {
                 "-Xlog:all=warning:stderr",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+PerfDisableSharedMem",
+                "-Dio.netty.leakDetection.level=disabled",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"));
+    if (workload.peakSendsPerSecond() / parts < LIGHT_SENDS_A_PROCESS) {
+      // On a small machine the optimising compiler would cost more CPU than it saves.
+      command.add("-XX:TieredStopAtLevel=1");
+    }
     command.addAll(settings.generatorFlags());
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), GeneratorMain.class.getName()));
@@ -128,6 +135,8 @@ final class Generators implements AutoCloseable {
       try (var in = new DataInputStream(Files.newInputStream(recordFiles.get(index)))) {
         records.appendFrom(in);
       }
+      // A profiler writes its file on exit.
+      processes.get(index).onExit().join();
     }
     return records;
   }
