@@ -127,9 +127,7 @@ final class BenchCommand implements Callable<Integer> {
     try (Sandbox sandbox = new Sandbox(local, out)) {
       LocalCluster cluster = ownCluster ? sandbox.start(trial.workload()) : null;
       Endpoint endpoint =
-          cluster == null
-              ? Sandbox.endpointOf(remote.servers(), remote.access())
-              : Sandbox.endpointOf(cluster);
+          cluster == null ? Sandbox.endpointOf(remote) : Sandbox.endpointOf(cluster);
       List<Bench.Interlude> interludes = new ArrayList<>();
       if (cluster != null) {
         kills.forEach((node, time) -> interludes.add(kill(cluster, node, time.toMillis() / 1e3)));

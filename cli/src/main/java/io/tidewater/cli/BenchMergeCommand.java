@@ -34,7 +34,7 @@ final class BenchMergeCommand implements Callable<Integer> {
     report.check();
     PrintWriter out = spec.commandLine().getOut();
     Recording recording = Recording.merge(files);
-    Endpoint endpoint = Sandbox.endpointOf(remote.servers(), remote.access());
+    Endpoint endpoint = Sandbox.endpointOf(remote);
     // The queue is left as it is, so that a second merge finds the same.
     try (Bench bench = new Bench(recording.header().trial(), endpoint, out)) {
       return report.publish(

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -140,12 +141,17 @@ final class Sandbox implements AutoCloseable {
     return started;
   }
 
-  static Endpoint endpointOf(List<String> servers, Access access) {
-    return new Endpoint(servers, access.token(), Objects.toString(access.authority(), ""));
+  private static Endpoint endpointOf(List<String> servers, Access access, Duration timeout) {
+    return new Endpoint(
+        servers, access.token(), Objects.toString(access.authority(), ""), timeout.toMillis());
+  }
+
+  static Endpoint endpointOf(ClusterOptions remote) {
+    return endpointOf(remote.servers(), remote.access(), remote.timeout());
   }
 
   static Endpoint endpointOf(LocalCluster cluster) {
-    return endpointOf(cluster.addresses(), cluster.access());
+    return endpointOf(cluster.addresses(), cluster.access(), Duration.ofMinutes(1));
   }
 
   ServerMeter meter() {

@@ -9,8 +9,10 @@ import java.util.List;
  *
  * @param token empty for none
  * @param authorityFile the certificate to trust; empty for no TLS
+ * @param timeoutMillis for an operator's calls; a workload's sends are tried until the run ends
  */
-public record Endpoint(List<String> servers, String token, String authorityFile) {
+public record Endpoint(
+    List<String> servers, String token, String authorityFile, long timeoutMillis) {
   public Tidewater.Builder client() {
     Tidewater.Builder builder = Tidewater.builder(servers).token(token);
     return authorityFile.isEmpty() ? builder : builder.tls(Path.of(authorityFile));

@@ -33,7 +33,7 @@ public final class Inspector implements AutoCloseable {
 
   public Inspector(Endpoint endpoint, String queue) {
     this.queue = queue;
-    client = endpoint.client().connect();
+    client = endpoint.client().timeout(Duration.ofMillis(endpoint.timeoutMillis())).connect();
     admin = client.admin();
   }
 
