@@ -186,8 +186,9 @@ final class Engine {
         task.run();
       }
       core.tick();
-    } catch (RuntimeException e) {
-      LOG.error("The client failed, and is closing", e);
+    } catch (RuntimeException | Error e) {
+ // Its state is now in doubt, and failing every call is better than leaving some to hang.
+ LOG.error("The client failed, and is closing", e);
       core.close();
       core.flush();
     } finally {
