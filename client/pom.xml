@@ -7,5 +7,6 @@
   <properties><maven.compiler.release>17</maven.compiler.release></properties>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-transport</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>at.yawk.lz4</groupId><artifactId>lz4-java</artifactId><version>1.14.1</version></dependency>
   </dependencies>
 </project>

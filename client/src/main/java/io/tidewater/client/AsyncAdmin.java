@@ -36,12 +36,12 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Optional<JobView>> lookUp(String id) {
     Objects.requireNonNull(id, "id");
-    return engine.call(core -> core.lookUp(id));
+    return engine.call(core -> core.lookUp(id).thenApply(job -> job.map(Compression::expand)));
   }
 
   public CompletableFuture<Optional<JobView>> cancel(String id) {
     Objects.requireNonNull(id, "id");
-    return engine.call(core -> core.cancel(id));
+    return engine.call(core -> core.cancel(id).thenApply(job -> job.map(Compression::expand)));
   }
 
   public CompletableFuture<Sweep.Page> listDead(
@@ -56,7 +56,9 @@ public final class AsyncAdmin {
       boolean dryRun,
       int limit,
       @Nullable String cursor) {
-    return engine.call(core -> core.sweep(new Sweep(operation, selection, dryRun), limit, cursor));
+    return engine.call(core ->
+        core.sweep(new Sweep(operation, selection, dryRun), limit, cursor)
+            .thenApply(AsyncAdmin::expand));
   }
 
   public BulkOperation bulk(ShardRequest.Operation operation, ShardRequest.Selection selection) {
@@ -129,5 +131,10 @@ public final class AsyncAdmin {
   public <R extends ControlReply> CompletableFuture<R> ask(
       Class<R> replyType, LongFunction<ControlRequest> request) {
     return engine.call(core -> core.control(request).thenApply(replyType::cast));
+  }
+
+  private static Sweep.Page expand(Sweep.Page page) {
+    return new Sweep.Page(
+        page.count(), page.jobs().stream().map(Compression::expand).toList(), page.cursor());
   }
 }

@@ -187,8 +187,8 @@ final class Engine {
       }
       core.tick();
     } catch (RuntimeException | Error e) {
- // Its state is now in doubt, and failing every call is better than leaving some to hang.
- LOG.error("The client failed, and is closing", e);
+      // Its state is now in doubt, and failing every call is better than leaving some to hang.
+      LOG.error("The client failed, and is closing", e);
       core.close();
       core.flush();
     } finally {

@@ -6,10 +6,12 @@ import io.tidewater.protocol.JobKey;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A job as its handler sees it. */
 public final class LeasedJob {
   private final Lease lease;
+  private volatile @Nullable Job expanded;
 
   LeasedJob(Lease lease) {
     this.lease = lease;
@@ -28,7 +30,7 @@ public final class LeasedJob {
   }
 
   public byte[] payload() {
-    return job().payload();
+    return expand().payload();
   }
 
   /** The payload read as UTF-8. */
@@ -69,6 +71,16 @@ public final class LeasedJob {
   @Override
   public String toString() {
     return type() + " " + id() + " (attempt " + attempt() + ")";
+  }
+
+  /** Throws a permanent {@link JobFailure} if the payload cannot be restored. */
+  Job expand() {
+    Job job = expanded;
+    if (job == null) {
+      job = Compression.expand(job());
+      expanded = job;
+    }
+    return job;
   }
 
   private Job job() {

@@ -6,6 +6,7 @@ import io.tidewater.client.core.Poll;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Results are passed on to other futures.
 public final class Leases {
+  private static final long EXPANDED_BYTES_MAX = 10 << 20;
+
   /** A wait for jobs. */
   public final class Request {
     private final CompletableFuture<List<WorkerReply.Delivery>> jobs = new CompletableFuture<>();
@@ -48,10 +51,44 @@ public final class Leases {
     private void conclude(List<WorkerReply.Delivery> leased, @Nullable Throwable thrown) {
       if (thrown != null) {
         jobs.completeExceptionally(TidewaterException.translate(thrown));
-      } else if (!jobs.complete(leased)) {
-        leased.forEach(
-            job -> engine.core().report(Outcome.of(job.lease(), Outcome.Action.RELEASE)));
+      } else {
+        List<WorkerReply.Delivery> usable = expand(leased);
+        if (!jobs.complete(usable)) {
+          usable.forEach(this::release);
+        }
       }
+    }
+
+    /** A dispatcher bounds a delivery by its compressed size, so the plain size is bounded here. */
+    private List<WorkerReply.Delivery> expand(List<WorkerReply.Delivery> leased) {
+      List<WorkerReply.Delivery> usable = new ArrayList<>(leased.size());
+      long bytes = 0;
+      for (WorkerReply.Delivery each : leased) {
+        bytes += each.job().plainBytes();
+        if (bytes > EXPANDED_BYTES_MAX) {
+          release(each);
+          continue;
+        }
+        try {
+          usable.add(
+              new WorkerReply.Delivery(
+                  each.lease(),
+                  Compression.expand(each.job()),
+                  each.leaseMillis(),
+                  each.maxRunMillis()));
+        } catch (JobFailure e) {
+          engine
+              .core()
+              .report(
+                  new Outcome(
+                      each.lease(), e.action(), String.valueOf(e.getMessage()), Outcome.BY_POLICY));
+        }
+      }
+      return usable;
+    }
+
+    private void release(WorkerReply.Delivery job) {
+      engine.core().report(Outcome.of(job.lease(), Outcome.Action.RELEASE));
     }
   }
 

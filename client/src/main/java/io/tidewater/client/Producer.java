@@ -11,23 +11,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Hands jobs to the core, and bounds the bytes that await an answer. */
+/**
+ * Compresses jobs on their callers' threads, hands them to the core, and bounds the bytes that
+ * await an answer.
+ */
 final class Producer {
   private final Engine engine;
   private final int bufferBytes;
+  private final boolean compression;
   private final Semaphore room;
 
-  Producer(Engine engine, int bufferBytes) {
+  Producer(Engine engine, int bufferBytes, boolean compression) {
+    this.compression = compression;
     this.engine = engine;
     this.bufferBytes = bufferBytes;
     room = new Semaphore(bufferBytes, /* fair= */ true);
   }
 
   /** Waits for room, except on the I/O thread, which is the one that makes room. */
-  CompletableFuture<Receipt> submitWithinBound(NewJob job) {
+  CompletableFuture<Receipt> submitWithinBound(NewJob given) {
     if (engine.isOwnThread()) {
-      return submit(job);
+      return submit(given);
     }
+    NewJob job = prepare(given);
     int bytes = Math.min(ClientCore.bytesOf(job), bufferBytes);
     try {
       room.acquire(bytes);
@@ -45,8 +51,8 @@ final class Producer {
     return result;
   }
 
-  CompletableFuture<Receipt> submit(NewJob job) {
-    checkComplete(job);
+  CompletableFuture<Receipt> submit(NewJob given) {
+    NewJob job = prepare(given);
     CompletableFuture<Receipt> result = new CompletableFuture<>();
     Hearing hearing = result::complete;
     engine.run(() -> engine.core().enqueue(job, hearing));
@@ -54,8 +60,7 @@ final class Producer {
   }
 
   CompletableFuture<List<Receipt>> submitAll(List<NewJob> given) {
-    List<NewJob> jobs = List.copyOf(given);
-    jobs.forEach(Producer::checkComplete);
+    List<NewJob> jobs = given.stream().map(this::prepare).toList();
     if (jobs.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -76,6 +81,11 @@ final class Producer {
       }
     });
     return result;
+  }
+
+  private NewJob prepare(NewJob job) {
+    checkComplete(job);
+    return compression ? Compression.compress(job) : job;
   }
 
   /** A null must fail its caller here, not the thread that serves every caller. */

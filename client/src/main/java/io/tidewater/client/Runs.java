@@ -65,6 +65,7 @@ final class Runs implements Subscription.Listener {
     Action action = actions.apply(job.type());
     try {
       if (action instanceof Async async) {
+        job.expand();
         async.handler.handle(job).whenComplete((value, thrown) -> finish(lease, thrown));
       } else if (action instanceof Blocking blocking) {
         executor.execute(() -> finish(lease, run(blocking.handler, job, lease)));
@@ -100,6 +101,7 @@ final class Runs implements Subscription.Listener {
   private @Nullable Throwable run(Handler handler, LeasedJob job, Lease lease) {
     threads.put(lease, Thread.currentThread());
     try {
+      job.expand();
       handler.handle(job);
       return null;
     } catch (Throwable thrown) {

@@ -44,7 +44,7 @@ public final class Tidewater implements AutoCloseable {
     ownTransport = options.transport == null ? transport : null;
     EventLoop loop = options.loop != null ? options.loop : transport.group().next();
     engine = new Engine(options, transport, loop);
-    producer = new Producer(engine, options.bufferBytes);
+    producer = new Producer(engine, options.bufferBytes, options.compression);
   }
 
   /** Connects with the default options. See {@link #builder} and {@link Builder#connect}. */
@@ -175,6 +175,7 @@ public final class Tidewater implements AutoCloseable {
     @Nullable SslContext tls;
     long timeoutMillis = ClientCore.TIMEOUT_MILLIS_MAX;
     int connectionsMax = ClientCore.CONNECTIONS_DEFAULT;
+    private boolean compression = true;
     private int bufferBytes = 64 << 20;
     private @Nullable Transport transport;
     private @Nullable EventLoop loop;
@@ -223,6 +224,14 @@ public final class Tidewater implements AutoCloseable {
         throw new IllegalArgumentException("bufferBytes must be at least 1, got " + bytes);
       }
       bufferBytes = bytes;
+      return this;
+    }
+
+    /**
+     * Whether payloads are compressed where that pays, as by default. Any client reads both kinds.
+     */
+    public Builder compression(boolean on) {
+      compression = on;
       return this;
     }
 

@@ -15,15 +15,20 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import io.tidewater.client.Worker;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
@@ -214,6 +219,72 @@ final class ClientTest {
     long before = slow.onProgress(count -> slow.stop()).run();
     assertThat(before).isEqualTo(1);
     assertThat(admin.redrive(Selections.queue(queue)).from(slow.cursor()).run()).isEqualTo(19);
+  }
+
+  @Test
+  void aCompressedPayloadComesBackWholeByEveryWayAndTakesLessRoom() throws Exception {
+    byte[] payload = "tide and water ".repeat(1_000).getBytes(StandardCharsets.UTF_8);
+    Admin admin = client.admin();
+    String id = client.enqueue(JobRequest.of("t", payload).queue(queue)).id();
+    assertThat(admin.stats(true).logTypes())
+        .filteredOn(type -> type.name().queue().equals(queue))
+        .singleElement()
+        .matches(type -> type.bytes() < payload.length / 10);
+    assertThat(admin.lookUp(id).orElseThrow().job().payload()).isEqualTo(payload);
+    WorkerReply.Delivery got =
+        client.leases().lease(queue, List.of(), 1, 20_000, 0).jobs().get().getFirst();
+    assertThat(got.job().payload()).isEqualTo(payload);
+    client.leases().report(List.of(Outcome.of(got.lease(), Outcome.Action.FAIL_PERMANENTLY))).get();
+    assertThat(admin.listDead(Selections.queue(queue), 1, null).jobs().getFirst().job().payload())
+        .isEqualTo(payload);
+    admin.redrive(Selections.queue(queue)).run();
+    worker().onAny(ran::add).start();
+    assertThat(ran.take().payload()).isEqualTo(payload);
+  }
+
+  @Test
+  void aPayloadThatDoesNotExpandKillsItsJobAndNoHandlerSeesIt() throws Exception {
+    NewJob liar = new NewJob("", queue, "t", 0, 0, Map.of(), new byte[] {1, 2, 3}, 500);
+    String polled = client.submit(liar).get().id();
+    assertThat(client.leases().lease(queue, List.of(), 1, 20_000, 0).jobs().get()).isEmpty();
+    client.flush();
+    String pushed = client.submit(liar).get().id();
+    worker().onAny(ran::add).start();
+    assertThat(confirmed.take()).isEqualTo("FAIL_PERMANENTLY OK");
+    assertThat(List.of(polled, pushed))
+        .allMatch(id -> client.admin().lookUp(id).orElseThrow().lastError().contains("LZ4"));
+    String sound = client.enqueue(job("t")).id();
+    assertThat(ran.take().id()).isEqualTo(sound);
+  }
+
+  @Test
+  void compressionLiftsNoLimitOnSize() throws Exception {
+    assertThatThrownBy(() -> client.enqueue("t", new byte[Limits.PAYLOAD_BYTES_MAX + 1]))
+        .hasMessageContaining("payload must be at most");
+    NewJob zeros = JobRequest.of("t", new byte[Limits.PAYLOAD_BYTES_MAX]).queue(queue).toNewJob();
+    client.submitAll(Collections.nCopies(60, zeros)).get();
+    for (int dead = 0; dead < 60; ) {
+      List<WorkerReply.Delivery> got =
+          client.leases().lease(queue, List.of(), 100, 20_000, 0).jobs().get();
+      assertThat(got).hasSizeBetween(1, 10);
+      dead +=
+          client
+              .leases()
+              .report(
+                  got.stream()
+                      .map(job -> Outcome.of(job.lease(), Outcome.Action.FAIL_PERMANENTLY))
+                      .toList())
+              .get()
+              .size();
+    }
+    Set<JobKey> listed = new HashSet<>();
+    String cursor = null;
+    do {
+      Sweep.Page page = client.admin().listDead(Selections.queue(queue), 100, cursor);
+      assertThat(page.jobs()).hasSizeLessThanOrEqualTo(20).allMatch(view -> listed.add(view.key()));
+      cursor = page.cursor();
+    } while (cursor != null);
+    assertThat(listed).hasSize(60);
   }
 
   @Test

@@ -2,7 +2,12 @@ package io.tidewater.protocol;
 
 import java.util.Map;
 
-/** A saved job, which never changes. {@code dueAtMillis} is when it first fell or falls due. */
+/**
+ * A saved job, which never changes. {@code dueAtMillis} is when it first fell or falls due.
+ *
+ * @param plainBytes 0, or the size that the payload had before a client made it one LZ4 block. Only
+ *     clients act on it
+ */
 public record Job(
     String id,
     String queue,
@@ -10,7 +15,24 @@ public record Job(
     long enqueuedAtMillis,
     long dueAtMillis,
     Map<String, String> headers,
-    byte[] payload) {
+    byte[] payload,
+    int plainBytes) {
+  /** A job whose payload is not compressed. */
+  public Job(
+      String id,
+      String queue,
+      String type,
+      long enqueuedAtMillis,
+      long dueAtMillis,
+      Map<String, String> headers,
+      byte[] payload) {
+    this(id, queue, type, enqueuedAtMillis, dueAtMillis, headers, payload, 0);
+  }
+
+  /** The size of the payload as its producer gave it. */
+  public int payloadBytes() {
+    return plainBytes == 0 ? payload.length : plainBytes;
+  }
 
   /** What the job counts for against credit and memory bounds, bookkeeping included. */
   public int weightBytes() {

@@ -39,6 +39,12 @@ public final class Limits {
     if (job.payload().length > PAYLOAD_BYTES_MAX) {
       return "payload must be at most " + PAYLOAD_BYTES_MAX + " bytes, got " + job.payload().length;
     }
+    if (job.plainBytes() < 0 || job.plainBytes() > PAYLOAD_BYTES_MAX) {
+      return "payload must be at most "
+          + PAYLOAD_BYTES_MAX
+          + " bytes before compression, got "
+          + job.plainBytes();
+    }
     if (job.delayMillis() < 0 || job.delayMillis() > DELAY_MILLIS_MAX) {
       return "delay_ms must be from 0 to " + DELAY_MILLIS_MAX + ", got " + job.delayMillis();
     }

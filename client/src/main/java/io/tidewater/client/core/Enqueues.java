@@ -133,7 +133,8 @@ final class Enqueues extends Courier<Enqueues.Pending> {
         job.delayMillis(),
         job.dueAtMillis(),
         job.headers(),
-        job.payload());
+        job.payload(),
+        job.plainBytes());
   }
 
   /**

@@ -64,6 +64,7 @@ final class Sweeps {
     private int count;
     private long bytes;
     private int requests;
+    private int jobsPerRequestMax = Integer.MAX_VALUE;
 
     Step(Sweep sweep, int limit) {
       this.sweep = sweep;
@@ -112,14 +113,24 @@ final class Sweeps {
           sweep.operation(),
           part,
           sweep.dryRun(),
-          limit - count,
+          Math.min(limit - count, jobsPerRequestMax),
           position.cursor);
     }
 
     private CompletableFuture<Sweep.Page> after(Position position, ShardReply.Page page) {
+      long pageBytes =
+          page.jobs().stream()
+              .mapToLong(view -> view.job().weightBytes() + view.job().plainBytes())
+              .sum();
+      if (sweep.operation() == ShardRequest.Operation.LIST_DEAD
+          && pageBytes > 4 * BYTES_PER_STEP_MAX) {
+        // A shard bounds a page by its stored size, and compressed jobs may expand far past that.
+        jobsPerRequestMax = (int) Math.max(1, page.jobs().size() * BYTES_PER_STEP_MAX / pageBytes);
+        return from(position);
+      }
       count += page.count();
       jobs.addAll(page.jobs());
-      page.jobs().forEach(view -> bytes += view.job().weightBytes());
+      bytes += pageBytes;
       if (page.cursor().length > 0) {
         return from(new Position(position.hash, page.cursor()));
       }

@@ -145,7 +145,15 @@ final class Admission {
             job.delayMillis() == 0 ? now : now + job.delayMillis() + 1,
             Math.min(job.dueAtMillis(), now + Limits.DELAY_MILLIS_MAX));
     proposals.add(
-        new Job(job.id(), job.queue(), job.type(), now, dueAt, job.headers(), job.payload()));
+        new Job(
+            job.id(),
+            job.queue(),
+            job.type(),
+            now,
+            dueAt,
+            job.headers(),
+            job.payload(),
+            job.plainBytes()));
     proposals.mark(new Changes.Mark(request.sender(), request.floor(), 0, new long[] {serial}));
     leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
     return EnqueueResult.SAVED;

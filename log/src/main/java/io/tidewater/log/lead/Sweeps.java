@@ -186,7 +186,14 @@ final class Sweeps {
               long now = leader.clock.wallMillis();
               proposals.add(
                   new Job(
-                      job.id(), job.queue(), job.type(), now, now, job.headers(), job.payload()));
+                      job.id(),
+                      job.queue(),
+                      job.type(),
+                      now,
+                      now,
+                      job.headers(),
+                      job.payload(),
+                      job.plainBytes()));
               proposals.finish(chosen.get(i).sequence());
             }
           }
