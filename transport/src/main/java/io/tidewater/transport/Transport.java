@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,10 +16,12 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.OptionalSslHandler;
@@ -29,6 +32,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** I/O threads, and the connections that they carry. Thread-safe. */
@@ -94,6 +98,9 @@ public final class Transport implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     tune(channel);
+                    if (hello.fromNode() == 0) {
+                      keepAliveOften(channel);
+                    }
                     SslContext tls = settings.tls();
                     if (tls != null) {
                       String host = remote.getHostString();
@@ -178,6 +185,29 @@ public final class Transport implements AutoCloseable {
                 }
               });
     }
+  }
+
+  /**
+   * An idle worker writes nothing, so it would not notice that its node lost power. Probes by the
+   * kernel notice within ten seconds, sooner than a machine restarts, and wake no thread.
+   */
+  private static void keepAliveOften(Channel channel) {
+    ChannelConfig config = channel.config();
+    config.setOption(
+        EPOLL
+            ? EpollChannelOption.TCP_KEEPIDLE
+            : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+        5);
+    config.setOption(
+        EPOLL
+            ? EpollChannelOption.TCP_KEEPINTVL
+            : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+        1);
+    config.setOption(
+        EPOLL
+            ? EpollChannelOption.TCP_KEEPCNT
+            : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+        5);
   }
 
   private static void tune(Channel channel) {

@@ -59,6 +59,7 @@ final class Feeds {
   private final Set<Integer> refusing = new HashSet<>();
   private List<Integer> ranking = List.of();
   private int referral;
+  private int source;
   private boolean stopping;
 
   Feeds(Cluster cluster, Demand demand, Owner owner) {
@@ -185,6 +186,11 @@ final class Feeds {
     @Override
     void answered(Reply reply) {
       if (reply instanceof WorkerReply.Deliveries got && !got.jobs().isEmpty()) {
+        if (source != peer.id) {
+          // Jobs from a new side suggest a failover, which an idle connection would not notice.
+          source = peer.id;
+          feeds.forEach(feed -> feed.peer.probeIfQuiet());
+        }
         owner.delivered(got.jobs());
         return;
       }

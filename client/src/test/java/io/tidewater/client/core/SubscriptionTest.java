@@ -138,6 +138,15 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void jobsFromTheStandbyMakeAnIdleWorkerCheckItsFirstDispatcher() {
+    subscribe();
+    cluster.paused.add(first);
+    cluster.run(2_000);
+    deliver(standby, 1);
+    assertThat(cluster.expect(Subscribe.class, 320).node()).isEqualTo(third);
+  }
+
+  @Test
   void anOutcomeOutlastsAnOutageLongerThanTheTimeout() {
     subscribe();
     deliver(first, 1);
