@@ -34,15 +34,7 @@ public final class Gateway implements AutoCloseable {
             settings.threads(), new DefaultThreadFactory("tidewater-json", true));
     clusters =
         new Clusters(
-            settings.tokens(),
-            secret ->
-                settings
-                    .clients()
-                    .get()
-                    .token(secret)
-                    .transport(transport)
-                    .timeout(CALL_TIMEOUT)
-                    .build());
+            settings.tokens(), transport, () -> settings.clients().get().timeout(CALL_TIMEOUT));
     server = new HttpServer(settings.limits(), heavyWork);
 
     Metrics metrics = new Metrics(settings.localStats(), server.traffic(), heavyWork);

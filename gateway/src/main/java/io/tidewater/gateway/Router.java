@@ -38,8 +38,8 @@ final class Router implements Route.Picker {
   private final Map<String, Response> pages;
   private final BooleanSupplier ready;
 
-  private record PlainRoute(
-      boolean enqueues, Function<Request, CompletableFuture<Response>> handler) implements Route {
+  private record PlainRoute(Route.Kind kind, Function<Request, CompletableFuture<Response>> handler)
+      implements Route {
     @Override
     public CompletableFuture<Response> answer(Request request) {
       return handler.apply(request);
@@ -106,7 +106,7 @@ final class Router implements Route.Picker {
       }
     }
     return new PlainRoute(
-        endpoint.enqueues(),
+        endpoint.kind(),
         request -> endpoint.handler().answer(new Call(request, cluster, names, parameters)));
   }
 
@@ -145,6 +145,6 @@ final class Router implements Route.Picker {
   }
 
   private static Route fixed(Response response) {
-    return new PlainRoute(false, _ -> completedFuture(response));
+    return new PlainRoute(Route.Kind.OTHER, _ -> completedFuture(response));
   }
 }

@@ -7,9 +7,9 @@ import module java.base;
 ///     java HttpLoad.java DIR/cluster.json http|sqs BATCH PAYLOAD_BYTES RATE SECONDS [CONNECTIONS]
 ///
 /// Latency counts from when a request was due. With a RATE of 0, producers send as fast as workers
-/// finish. The first ten seconds warm up, and are checked but not timed.
+/// finish. The first six seconds warm up, and are checked but not timed.
 final class HttpLoad {
-  private static final long WARM_UP_NANOS = 10_000_000_000L;
+  private static final long WARM_UP_NANOS = 6_000_000_000L;
   private static final int DIGITS = 10;
   private static final int TYPES = 4_000;
 

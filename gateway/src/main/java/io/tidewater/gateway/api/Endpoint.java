@@ -2,6 +2,7 @@ package io.tidewater.gateway.api;
 
 import io.tidewater.gateway.http.PercentCoding;
 import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.http.Route;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,8 +50,12 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint("GET", "/v1/stats", Set.of("types", "partial"), new StatsApi(heavyWork)::get));
   }
 
-  public boolean enqueues() {
-    return path.equals("/v1/jobs");
+  public Route.Kind kind() {
+    return switch (path) {
+      case "/v1/jobs" -> Route.Kind.ENQUEUE;
+      case "/v1/outcomes" -> Route.Kind.OUTCOMES;
+      default -> Route.Kind.OTHER;
+    };
   }
 
   /** The decoded names in a request's path, or null if it is not this endpoint's. */

@@ -2,26 +2,36 @@ package io.tidewater.gateway.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
+import io.tidewater.transport.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One client for each token that has been used. Thread-safe. */
+/**
+ * One client for each token and event loop that have been used, so that a request stays on the
+ * thread that read it. Thread-safe.
+ */
 public final class Clusters implements AutoCloseable {
-  private final Supplier<Tokens> tokens;
-  private final Function<String, Tidewater> connect;
-  private final Map<String, Tidewater> bySecret = new ConcurrentHashMap<>();
+  /** The secret is empty if none is needed. */
+  private record Key(String secret, EventLoop loop) {}
 
-  /** {@code connect} takes a secret, which is empty if none is needed, and must not block. */
-  public Clusters(Supplier<Tokens> tokens, Function<String, Tidewater> connect) {
+  private final Supplier<Tokens> tokens;
+  private final Transport transport;
+  private final Supplier<Tidewater.Builder> builders;
+  private final Map<Key, Tidewater> clients = new ConcurrentHashMap<>();
+
+  public Clusters(
+      Supplier<Tokens> tokens, Transport transport, Supplier<Tidewater.Builder> builders) {
     this.tokens = tokens;
-    this.connect = connect;
+    this.transport = transport;
+    this.builders = builders;
   }
 
   public Tokens tokens() {
@@ -30,22 +40,33 @@ public final class Clusters implements AutoCloseable {
 
   /** The token is one of {@link #tokens}, or null if they are open. */
   public Cluster of(@Nullable Token token) {
-    String secret = token == null ? "" : token.secret();
-    Tidewater known = bySecret.get(secret);
-    return new Cluster(known != null ? known : open(secret), token);
+    Key key = new Key(token == null ? "" : token.secret(), nearestLoop());
+    Tidewater known = clients.get(key);
+    return new Cluster(known != null ? known : open(key), token);
   }
 
   @Override
   public void close() {
-    bySecret.values().forEach(Tidewater::abort);
+    clients.values().forEach(Tidewater::abort);
   }
 
-  private synchronized Tidewater open(String secret) {
-    for (String old : List.copyOf(bySecret.keySet())) {
-      if (!old.isEmpty() && tokens().bySecret(old) == null) {
-        requireNonNull(bySecret.remove(old)).abort();
+  private EventLoop nearestLoop() {
+    for (EventExecutor loop : transport.group()) {
+      if (loop.inEventLoop()) {
+        return (EventLoop) loop;
       }
     }
-    return bySecret.computeIfAbsent(secret, connect);
+    return transport.group().next();
+  }
+
+  /** This is also when the clients of revoked tokens go, which keeps their number bounded. */
+  private synchronized Tidewater open(Key key) {
+    for (Key old : List.copyOf(clients.keySet())) {
+      if (!old.secret.isEmpty() && tokens().bySecret(old.secret) == null) {
+        requireNonNull(clients.remove(old)).abort();
+      }
+    }
+    return clients.computeIfAbsent(
+        key, _ -> builders.get().token(key.secret).transport(transport, key.loop).build());
   }
 }

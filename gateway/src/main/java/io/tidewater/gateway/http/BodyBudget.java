@@ -52,13 +52,23 @@ final class BodyBudget {
       }
     }
 
+    /** Keeps only what the reply takes. An overdraft stays with it, so that they cannot pile up. */
+    void shrinkTo(long most) {
+      giveBack(most, false);
+    }
+
     void release() {
+      giveBack(0, true);
+    }
+
+    private void giveBack(long keptMax, boolean ended) {
       List<Runnable> woken = new ArrayList<>();
       synchronized (BodyBudget.this) {
-        usedBytes -= bytes;
-        bytes = 0;
+        long kept = Math.min(bytes, keptMax);
+        usedBytes -= bytes - kept;
+        bytes = kept;
         waiting.remove(this);
-        if (equals(overdrawing)) {
+        if (ended && equals(overdrawing)) {
           overdrawing = null;
         }
         if (usedBytes < limitBytes) {

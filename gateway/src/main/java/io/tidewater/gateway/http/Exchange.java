@@ -48,11 +48,7 @@ final class Exchange {
       }
     }
     route = picked;
-    claim =
-        (route != null && route.enqueues()
-            ? server.traffic.enqueueBodies
-            : server.traffic.otherBodies)
-        .new Claim();
+    claim = server.traffic.newClaim(kind());
   }
 
   /** A connection's last reply, for input that never became a request. */
@@ -60,15 +56,18 @@ final class Exchange {
     request = new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), false);
     declaredBytes = 0;
     expectsContinue = false;
-    claim = server.traffic.otherBodies.new Claim();
+    claim = server.traffic.newClaim(Route.Kind.OTHER);
     route = null;
     response = farewell;
   }
 
+  private Route.Kind kind() {
+    return route == null ? Route.Kind.OTHER : route.kind();
+  }
+
   /** Small enqueues may run together: they reach the client, and so the log, in order. */
   boolean mayOverlap() {
-    return route != null
-        && route.enqueues()
+    return kind() == Route.Kind.ENQUEUE
         && !expectsContinue
         && declaredBytes >= 0
         && declaredBytes <= LIGHT_BYTES_MAX;
@@ -86,7 +85,7 @@ final class Exchange {
     return true;
   }
 
-  /** The future never fails. An enqueue's memory stays claimed until its jobs are answered. */
+  /** The future never fails. */
   CompletableFuture<Response> run(Executor heavyWork) {
     if (route == null) {
       return completedFuture(requireNonNull(response));
@@ -96,10 +95,7 @@ final class Exchange {
         request.length() > LIGHT_BYTES_MAX
             ? completedFuture(chosen).thenComposeAsync(this::answer, heavyWork)
             : answer(chosen);
-    return answer.handle((reply, failure) -> {
-      claim.release();
-      return failure == null ? reply : chosen.explain(failure);
-    });
+    return answer.handle((reply, failure) -> failure == null ? reply : chosen.explain(failure));
   }
 
   private CompletableFuture<Response> answer(Route chosen) {
@@ -109,7 +105,7 @@ final class Exchange {
       return CompletableFuture.failedFuture(e);
     } finally {
       request.dropBody();
-      if (!chosen.enqueues()) {
+      if (chosen.kind() == Route.Kind.OTHER) {
         claim.release();
       }
     }

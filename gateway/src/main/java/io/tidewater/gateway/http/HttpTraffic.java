@@ -1,5 +1,8 @@
 package io.tidewater.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -9,16 +12,17 @@ import java.util.stream.Collectors;
 
 /** What a server holds and has answered. Thread-safe. */
 public final class HttpTraffic {
-  final BodyBudget enqueueBodies;
-  final BodyBudget otherBodies;
+
   final AtomicLong unsentBytes = new AtomicLong();
   final AtomicInteger connections = new AtomicInteger();
 
+  private final Map<Route.Kind, BodyBudget> budgets = new EnumMap<>(Route.Kind.class);
   private final Map<Integer, LongAdder> replies = new ConcurrentHashMap<>();
 
   HttpTraffic(long bufferBytes) {
-    enqueueBodies = new BodyBudget(bufferBytes);
-    otherBodies = new BodyBudget(bufferBytes);
+    for (Route.Kind kind : Route.Kind.values()) {
+      budgets.put(kind, new BodyBudget(kind == Route.Kind.ENQUEUE ? bufferBytes : bufferBytes / 2));
+    }
   }
 
   public int connections() {
@@ -26,12 +30,16 @@ public final class HttpTraffic {
   }
 
   public long bufferedBytes() {
-    return enqueueBodies.usedBytes() + otherBodies.usedBytes() + unsentBytes.get();
+    return budgets.values().stream().mapToLong(BodyBudget::usedBytes).sum() + unsentBytes.get();
   }
 
   public Map<Integer, Long> repliesByStatus() {
     return replies.entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().sum()));
+  }
+
+  BodyBudget.Claim newClaim(Route.Kind kind) {
+    return requireNonNull(budgets.get(kind)).new Claim();
   }
 
   void countReply(int status) {

@@ -1,7 +1,6 @@
 package io.tidewater.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -14,11 +13,15 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes one connection's replies, and counts those that its socket has not yet taken. */
 final class ReplyWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplyWriter.class);
+
   /** A reply up to this size is sent whatever the server already holds. */
   private static final int SMALL_BYTES_MAX = 64 << 10;
 
@@ -48,11 +51,13 @@ final class ReplyWriter {
 
   /** The caller flushes. */
   void send(Exchange exchange, Response response) {
-    if (!channel.isActive()) {
+    ByteBuf body = channel.isActive() ? render(response) : null;
+    if (body == null) {
+      exchange.claim.release();
       undo(response);
+      var _ = channel.close();
       return;
     }
-    ByteBuf body = render(response);
     int bytes = body.readableBytes();
     HttpRequest head = exchange.request.head();
     boolean repeatable = response.ifUndelivered() != null || head.method().equals(HttpMethod.GET);
@@ -86,12 +91,14 @@ final class ReplyWriter {
           exchange.keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
     }
     server.traffic.countReply(response.status());
+    exchange.claim.shrinkTo(bytes);
     unwritten++;
     server.traffic.unsentBytes.addAndGet(bytes);
     channel
         .write(message)
         .addListener(written -> {
           unwritten--;
+          exchange.claim.release();
           server.traffic.unsentBytes.addAndGet(-bytes);
           if (!written.isSuccess()) {
             undo(response);
@@ -103,14 +110,13 @@ final class ReplyWriter {
         });
   }
 
-  private ByteBuf render(Response response) {
-    ByteBuf body = channel.alloc().ioBuffer();
+  /** Null if it cannot be. The caller then sees a lost connection, and so an unknown result. */
+  private @Nullable ByteBuf render(Response response) {
     try {
-      response.body().writeTo(new ByteBufOutputStream(body));
-      return body;
-    } catch (IOException e) {
-      body.release();
-      throw new UncheckedIOException(e);
+      return PieceStream.render(response.body(), channel.alloc());
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      LOG.error("Could not write an HTTP reply", e);
+      return null;
     }
   }
 

@@ -65,16 +65,19 @@ public final class Request {
     return length;
   }
 
-  /** Returns how much more memory the body now takes. It follows arrivals, not declared sizes. */
-  int append(ByteBuf bytes, long lengthMax) {
-    int needed = length + bytes.readableBytes();
-    int before = body.length;
-    if (needed > before) {
-      body = Arrays.copyOf(body, (int) Math.min(lengthMax, 4L * needed));
+  /**
+   * Returns how much more memory to allow for the request. That follows what has arrived, never the
+   * declared size, and includes what the JSON becomes once it is read.
+   */
+  long append(ByteBuf bytes, long lengthMax) {
+    int from = length;
+    int capacityBefore = body.length;
+    length += bytes.readableBytes();
+    if (length > body.length) {
+      body = Arrays.copyOf(body, (int) Math.min(lengthMax, 4L * length));
     }
-    bytes.getBytes(bytes.readerIndex(), body, length, bytes.readableBytes());
-    length = needed;
-    return body.length - before;
+    bytes.getBytes(bytes.readerIndex(), body, from, length - from);
+    return body.length - capacityBefore + JsonInput.overheadOf(body, from, length);
   }
 
   void dropBody() {

@@ -5,11 +5,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** What the server does with one request, as decided from its head. */
 public interface Route {
-  /**
-   * Whether the request adds jobs. Such bodies have their own memory, so that nothing else waits
-   * behind them, and several that are pipelined may run at once.
-   */
-  boolean enqueues();
+  /** Each kind has its own memory, so that none waits behind another. */
+  enum Kind {
+    /** Holds its memory until its reply is sent. Several that are pipelined may run at once. */
+    ENQUEUE,
+    /** Holds its memory until its reply is sent. */
+    OUTCOMES,
+    /** May wait for long, so it gives its memory back as soon as it has been read. */
+    OTHER
+  }
+
+  Kind kind();
 
   /** Must not block. It may throw what {@link #explain} understands. */
   CompletableFuture<Response> answer(Request request);

@@ -64,9 +64,12 @@ public final class JobReader {
         case "headers" -> headers = overDefaults(in.map(HEADERS_READ_MAX, JsonInput::string));
         case "payload", "payload_base64" -> {
           boolean text = field.equals("payload");
-          byte[] bytes = text ? in.utf8() : decodeBase64(in.string());
+          boolean overlong = in.isOverlongString();
+          byte[] bytes = overlong ? null : text ? in.utf8() : decodeBase64(in.string());
           if (payloadField != null) {
             problem = "payload and payload_base64 must not both be given";
+          } else if (overlong) {
+            problem = "payload must be at most " + Limits.PAYLOAD_BYTES_MAX + " bytes";
           } else if (bytes == null) {
             problem =
                 text

@@ -1,5 +1,6 @@
 package io.tidewater.gateway.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.protocol.Limits;
@@ -29,6 +30,15 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonInput {
   public static final int NESTING_MAX = 16;
 
+  /** Names, values and brackets: enough for the longest batch, with five fields a job. */
+  private static final int TOKENS_MAX = 1_250_000;
+
+  /** More than the largest payload takes in Base64. */
+  private static final int STRING_CHARS_MAX = 2 << 20;
+
+  private static final int OBJECT_OVERHEAD_BYTES = 320;
+  private static final int FIELD_OVERHEAD_BYTES = 48;
+
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .streamReadConstraints(
@@ -36,6 +46,7 @@ public final class JsonInput {
                   .maxNestingDepth(NESTING_MAX)
                   .maxNameLength(8 << 10)
                   .maxNumberLength(64)
+                  .maxTokenCount(TOKENS_MAX)
                   .build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
@@ -64,6 +75,25 @@ public final class JsonInput {
       String where = e.getLocation() == null ? "" : " at byte " + e.getLocation().getByteOffset();
       throw new BadJsonException("malformed JSON" + where + ": " + e.getOriginalMessage());
     }
+  }
+
+  /**
+   * A generous guess at the memory that reading these bytes takes beyond their own size. Three
+   * bytes, <code>{},</code>, become a job and its result. Punctuation inside strings is counted
+   * too, as telling it apart would cost as much as parsing.
+   */
+  public static long overheadOf(byte[] json, int from, int to) {
+    String text = new String(json, from, to - from, ISO_8859_1);
+    return OBJECT_OVERHEAD_BYTES * count(text, '{') + FIELD_OVERHEAD_BYTES * count(text, ':');
+  }
+
+  /** A string's search is vectorised, and a loop over bytes is not. */
+  private static long count(String text, char wanted) {
+    long count = 0;
+    for (int at = text.indexOf(wanted); at >= 0; at = text.indexOf(wanted, at + 1)) {
+      count++;
+    }
+    return count;
   }
 
   /** Enters an object. Returns the name of its first field that is not null, or null if none. */
@@ -126,8 +156,18 @@ public final class JsonInput {
     return entries;
   }
 
-  public String string() {
+  /** Such a string is never copied out of the parser, and can only be passed over. */
+  public boolean isOverlongString() {
+    return isString() && parser.getStringLength() > STRING_CHARS_MAX;
+  }
+
+  private void expectString() {
     expect(isString(), "a string");
+    expect(!isOverlongString(), "at most " + STRING_CHARS_MAX + " characters");
+  }
+
+  public String string() {
+    expectString();
     return parser.getString();
   }
 
@@ -143,7 +183,7 @@ public final class JsonInput {
 
   /** A string as UTF-8, or null if it has half a surrogate pair and so has no such form. */
   public byte @Nullable [] utf8() {
-    expect(isString(), "a string");
+    expectString();
     try {
       ByteBuffer bytes =
           UTF_8

@@ -34,8 +34,13 @@ public final class SqsRoute implements Route {
   }
 
   @Override
-  public boolean enqueues() {
-    return action.startsWith("SendMessage");
+  public Kind kind() {
+    if (action.startsWith("SendMessage")) {
+      return Kind.ENQUEUE;
+    }
+    return action.startsWith("DeleteMessage") || action.startsWith("ChangeMessage")
+        ? Kind.OUTCOMES
+        : Kind.OTHER;
   }
 
   @Override

@@ -138,7 +138,7 @@ class HttpServerTest {
     assertThat(client.send(head).reply().status()).isEqualTo(100);
     client.send(("100000\r\n" + "x".repeat(1 << 20) + "\r\n").repeat(17));
     assertThat(client.reply().status()).isEqualTo(413);
-    assertThat(server.traffic.otherBodies.usedBytes()).isZero();
+    assertThat(server.traffic.bufferedBytes()).as("at most the refusal itself").isLessThan(1_000);
   }
 
   @Test
@@ -170,10 +170,12 @@ class HttpServerTest {
     RawHttp waiting = connect().send(post("/held", ""));
     Call call = calls.take();
     RawHttp slowHead = connect().send("POST /echo HT");
-    RawHttp slowBody = connect().send("POST /enqueue HTTP/1.1\r\nContent-Length: 9\r\n\r\nabc");
+    RawHttp slowBody =
+        connect()
+            .send("POST /enqueue HTTP/1.1\r\nContent-Length: 9000\r\n\r\n" + "x".repeat(8_000));
     assertThat(slowHead.reply().status()).isEqualTo(408);
     assertThat(slowBody.reply().status()).isEqualTo(408);
-    assertThat(server.traffic.enqueueBodies.usedBytes()).isZero();
+    assertThat(server.traffic.bufferedBytes()).as("at most the refusal itself").isLessThan(1_000);
     call.answer("late");
     assertThat(waiting.reply().body()).isEqualTo("late");
   }
@@ -233,8 +235,8 @@ class HttpServerTest {
     }
     return new Route() {
       @Override
-      public boolean enqueues() {
-        return head.uri().equals("/enqueue");
+      public Kind kind() {
+        return head.uri().equals("/enqueue") ? Kind.ENQUEUE : Kind.OTHER;
       }
 
       @Override

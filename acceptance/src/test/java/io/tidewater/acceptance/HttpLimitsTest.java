@@ -1,0 +1,103 @@
+package io.tidewater.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node with the least memory that a node may have, which exits if its heap runs out. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class HttpLimitsTest {
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private LocalCluster cluster;
+
+  @BeforeAll
+  void start(@TempDir Path directory) throws Exception {
+    cluster =
+        LocalCluster.start(
+            new LocalCluster.Settings(directory)
+                .nodes(1)
+                .memoryBytes(384 << 20)
+                .dispatchBytes(8 << 20)
+                .quotaBytes(1 << 30));
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void moreLargeEnqueuesThanFitInMemoryAreAllSaved() {
+    assertThat(
+            sendAtOnce(
+                12, batch(16, "{\"type\":\"t\",\"payload\":\"" + "x".repeat(1_040_000) + "\"}")))
+        .allSatisfy(reply -> assertThat(count(reply, "\"saved\"")).isEqualTo(16));
+  }
+
+  @Test
+  void theLongestBatchIsSaved() {
+    assertThat(count(sendAtOnce(1, batch(100_000, "{\"type\":\"t\"}")).getFirst(), "\"saved\""))
+        .isEqualTo(100_000);
+  }
+
+  @Test
+  void smallBodiesWithHugeRepliesAreAllAnswered() {
+    assertThat(sendAtOnce(12, batch(100_000, "{}")))
+        .allSatisfy(
+            reply -> assertThat(count(reply, "type is required")).isGreaterThanOrEqualTo(100_000));
+  }
+
+  @Test
+  void hugeStringsAndMyriadFieldsAreRefused() {
+    assertThat(
+            sendAtOnce(
+                3, batch(1, "{\"type\":\"t\",\"payload\":\"" + "x".repeat(16_000_000) + "\"}")))
+        .allMatch(reply -> reply.contains("payload must be at most"));
+    String headers =
+        IntStream.range(0, 16)
+            .mapToObj(i -> "\"" + i + "\":\"v\"")
+            .collect(Collectors.joining(","));
+    assertThat(sendAtOnce(3, batch(99_000, "{\"type\":\"t\",\"headers\":{" + headers + "}}")))
+        .allMatch(reply -> reply.contains("past a limit"));
+  }
+
+  private static String batch(int jobs, String job) {
+    return "{\"jobs\":[" + String.join(",", Collections.nCopies(jobs, job)) + "]}";
+  }
+
+  private static long count(String text, String word) {
+    return Pattern.compile(word).matcher(text).results().count();
+  }
+
+  private List<String> sendAtOnce(int times, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.nodes().getFirst().http() + "/v1/jobs"))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body.getBytes(UTF_8)))
+            .build();
+    return Stream.generate(() -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
+        .limit(times)
+        .toList()
+        .stream()
+        .map(reply -> reply.join().body())
+        .toList();
+  }
+}
