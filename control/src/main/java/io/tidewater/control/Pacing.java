@@ -13,5 +13,5 @@ package io.tidewater.control;
  */
 public record Pacing(
     long downMillis, long massOutageMillis, long calmMillis, long shardBytesMax, boolean splits) {
-  public static final Pacing DEFAULT = new Pacing(30_000, 15 * 60_000, 2_000, 128L << 30, true);
+  public static final Pacing DEFAULT = new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true);
 }

@@ -220,6 +220,24 @@ class MembershipTest {
   }
 
   @Test
+  void afterTwoOfThreeDisksAreLostOnlyAnOperatorCanBringTheClusterBack() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    cluster.machine(3).powerLoss();
+    cluster.machine(2).powerLoss();
+    cluster.machine(2).drive().wipe();
+    cluster.machine(2).start();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.running()).noneMatch(TestNode::ready).noneMatch(TestNode::leadsControl);
+
+    for (ClusterMap.Shard group : cluster.map().groups()) {
+      cluster.ask(1, id -> new ControlRequest.AcceptRisk(id, group.id()));
+    }
+    cluster.awaitSteady();
+    cluster.start(4, 1);
+    cluster.await("node 3 is replaced", () -> holdsNothing(cluster, 3), 20_000);
+  }
+
+  @Test
   void aRemovalThatWouldLeaveTooFewCopiesIsRefused() {
     TestCluster cluster = TestCluster.founded(1, 3);
     assertThat(cluster.ask(2, id -> new SetDuty(id, 3, Duty.REMOVING)))

@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 
 /** The planner in a world where whatever it orders is done by its next step. */
 final class PlannedCluster {
-  static final long QUOTA_BYTES = 1L << 40;
+  static final long QUOTA_BYTES = 8L << 40;
 
   final Map<Integer, Member> running = new TreeMap<>();
   final Map<Integer, Long> silentMillis = new TreeMap<>();

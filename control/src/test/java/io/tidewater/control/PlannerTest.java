@@ -190,7 +190,7 @@ class PlannerTest {
   @Test
   void aShardThatOutgrowsItsBoundIsSplit() {
     PlannedCluster cluster = PlannedCluster.founded(3, 1);
-    IntStream.rangeClosed(1, 3).forEach(node -> cluster.diskBytes.put(node, 450L << 30));
+    IntStream.rangeClosed(1, 3).forEach(node -> cluster.diskBytes.put(node, 1_800L << 30));
     cluster.settle();
     assertThat(cluster.map.shards()).hasSize(6);
     assertThat(cluster.map.coversAllHashes()).isTrue();

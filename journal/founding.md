@@ -1,0 +1,37 @@
+# Founding a group exactly once
+
+A Raft group starts with one voter. If that node is wiped and founds the group again, two logs share one name, and the second can
+overwrite jobs. An empty disk cannot tell whether it has founded anything, so the order to found must be good for one use.
+
+## Options
+
+These were weighed on paper, and the last built.
+
+- **All three replicas start with the same first entry.** Any two wiped nodes then form a majority of an empty log.
+- **Found, record that in the map, then grow.** The order names the founder's boot, a random number for each life, so it cannot be
+  used twice. But a founder that is wiped after the record and before it has grown leaves a shard that owns hashes and has no
+  voter. Control cannot tell that from a shard which did grow and took jobs, so it may not replace it.
+- **Own no hashes until grown.** The group is listed as `forming`, with the founder's boot, and moves to `shards` only when its
+  leader reports all its voters. No client can have reached it before, so control may drop it at any time for a fresh ID. There
+  is no step to get stuck in, and the child of a split is the same thing with a parent.
+
+The control group has nobody to order it, so `init` asks every seed first. Two `init`s at once both see the other and refuse.
+No shard takes its range until the control group has grown too, or the founder's death would leave a cluster that runs but can
+never change.
+
+## What went wrong
+
+- A removed node could run on for ever, in 6 of 200 seeds of the grow-and-shrink test. It had missed the news, and every control
+  node and seed that it knew had been removed as well. A node that finds no leader now also asks members at random.
+- A node whose cached map was damaged opened no replica until the control leader had confirmed a new one, so that a stale map
+  could not make it delete a live replica. The simulator showed the deadlock: the leader could need that node's answer. Only
+  deleting has to wait.
+- A disk rolled back to the moment when its node was the only voter has nobody to poll. Such a replica now listens for a second
+  and asks the voters that the map names. If no peer can be reached in that second it leads alone. A shard takes no job with
+  fewer voters than copies, so this hole is narrow, but it is not closed.
+
+## Identity
+
+An ID that control hands out would be small, but founders need IDs before there is a control group. A hash of the address would
+survive a wipe, but collides as soon as an address is reused. So the ID is given, or random below a billion. A node that takes
+over a silent member's address marks that member as lost at once.

@@ -1,0 +1,55 @@
+# Placing shards
+
+The control group's whole state is the map, and each log entry is a delta. The same bytes go to every node and client. All else
+(who is alive, who leads, how full the disks are) is soft state from heartbeats, which a new leader has again within one beat. The
+planner is a pure function of the two, so most of its tests need no cluster and 1,000 nodes take a second.
+
+## One measure of load
+
+Hashing by ID gives every shard the same mix, so its traffic and its bytes both follow its share of the hashes. Balancing that one
+number balances CPU and disk together, and needs no measurement that could oscillate. A move is made only if it lowers the sum of
+the squared loads, so balancing ends.
+
+Few shards make large batches, so there is one for each node to lead. I guessed that halving would keep every node within 1.4 times
+an even share. Growing from 3 to 50 one node at a time, in `PlannerTest`:
+
+| Nodes | 4 | 5 | 6 | 11 | 12 | 17 | 23 | 24 | 35 | 47 | 48 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Most replica load, against even | 1.11 | 1.11 | 1.00 | 1.22 | 1.00 | 1.42 | 1.28 | 1.00 | 1.46 | 1.31 | 1.00 |
+| Most leader load | 1.33 | 1.67 | 1.00 | 1.83 | 1.00 | 1.42 | 1.92 | 1.00 | 1.46 | 1.96 | 1.00 |
+
+The guess was wrong. Just short of a doubling one wide shard is left, and its leader does twice the work of the others. Two or
+four shards a node would smooth that, and halve or quarter every batch. That has not been measured.
+
+## What went wrong
+
+- The throttle counted a copy to a dead node as under way. Two of those at one source blocked their own replacement for ever.
+- The first run on real processes removed nine nodes, one command each. Five replicas and a control seat went to nodes that were
+  removed within the next two seconds. Drains now wait for the same calm as growth.
+- A removed node exited as soon as it held no replica, while its dispatcher still had leases too young to be recorded, so those jobs
+  ran twice with no fault. It now stays until its dispatcher is empty. SIGTERM had the same flaw: a stopping node now has itself
+  marked down, which moves its queues but, for 30 seconds, none of its replicas.
+
+## No stampede
+
+A zone of 333 nodes holds a replica of every shard. Copying all of them again would load the survivors when they are weakest, and
+would put two copies in one zone, only to be undone when the zone returns. So a silence of more than a tenth of the nodes waits
+15 minutes. Control seats are still refilled, as they cost nothing.
+
+## A thousand nodes
+
+`LargeClusterTest` runs real control and consensus code with empty shards, in simulated time, where work takes none.
+
+| Nodes | Formed in | A policy everywhere within | Idle messages a second, median node | Busiest node |
+|---|---|---|---|---|
+| 10 | | | 27 | 47 |
+| 150 | 0.24 s | 50 ms | 27 | 338 |
+| 1,000 | 1.19 s | 100 ms | 25 | 436 |
+
+The busiest is the control leader. The heartbeat slows with size so that it hears at most 200 a second, but it does keep a connection
+to every node. Gossip would avoid that, at the price of a second way to spread the map.
+
+Stats are summed in a tree with six branches a node, so 1,000 nodes make four levels. With 40,000 types on every node, a level
+decodes six lists of 1.9 MB and sums seven. Sorting all rows and adding neighbours took 120 to 380 ms once warm. Summing in a hash
+table and sorting only the result took 90 to 140 ms, and decoding 40 to 110 ms more on other threads. Both ran on an overloaded
+machine. Four levels come to 0.6 to 1 s, so the one-second goal is plausible and unproven.
