@@ -79,9 +79,13 @@ final class Recovery {
     return last == null ? 0 : last.end();
   }
 
+  boolean foundDamage() {
+    return damagedBefore != 0;
+  }
+
   /** Present if nothing that this node ever acknowledged can be missing. */
   OptionalLong provenLineage() {
-    return proof != null && proofFound && damagedBefore == 0
+    return proof != null && proofFound && !foundDamage()
         ? OptionalLong.of(proof.lineage())
         : OptionalLong.empty();
   }

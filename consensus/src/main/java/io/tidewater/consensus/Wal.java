@@ -26,6 +26,7 @@ final class Wal {
   private static final long BACKLOG_BYTES_MAX = 64 << 20;
   private static final long FULL_DISK_RETRY_MILLIS = 100;
   private static final long FULL_DISK_CHECK_MILLIS = 1000;
+  private static final long IDLE_MOVE_MILLIS = 250;
 
   final Ring ring;
   final long lineage;
@@ -42,6 +43,8 @@ final class Wal {
   private boolean writing;
   private boolean starved;
   private long moveBefore;
+  private boolean appendedSinceMove;
+  private long movedAtMillis;
   private int firstServed = -1;
   private long backlogBytes;
   private long busySinceMillis;
@@ -65,6 +68,9 @@ final class Wal {
     durableEnd = recovery.end();
     nextPosition = durableEnd;
     release();
+    if (recovery.foundDamage() && ring.freeSegments() <= 0) {
+      dropTailsThatCannotMove();
+    }
   }
 
   /** The largest entry that fits in a batch beside the standings that open a segment. */
@@ -87,6 +93,7 @@ final class Wal {
 
   void appended(int bytes) {
     backlogBytes += WalRecord.HEADER_BYTES + bytes;
+    appendedSinceMove = true;
     mayHaveWork = true;
   }
 
@@ -122,9 +129,16 @@ final class Wal {
       uncommittedBytes += store.log.bytesBetween(store.commit, store.durable);
     }
     long worthBytes = Math.max(ring.pinnedBytes() - ring.segmentBytes * 3L / 2, 0);
-    if (uncommittedBytes <= worthBytes && any(store -> store.hasUncommittedBefore(position))) {
+    // Tails that pack badly would otherwise chase each other round an idle ring at the disk's
+    // speed.
+    boolean due = appendedSinceMove || time.millis() >= movedAtMillis + IDLE_MOVE_MILLIS;
+    if (due
+        && uncommittedBytes <= worthBytes
+        && any(store -> store.hasUncommittedBefore(position))) {
       LOG.debug("Uncommitted entries are copied forward");
       moveBefore = position;
+      appendedSinceMove = false;
+      movedAtMillis = time.millis();
     }
     mayHaveWork = true;
   }
@@ -177,6 +191,22 @@ final class Wal {
             || any(Store::hasUnwrittenBesideProposals)
             || (moveBefore != 0 && any(store -> store.hasUncommittedBefore(oldestEnd)));
     return needed && !any(store -> store.firstUnloadedBefore(oldestEnd) != 0);
+  }
+
+  /**
+   * Damage may have taken the copies that freed the oldest segment, or the news of their commit.
+   */
+  private void dropTailsThatCannotMove() {
+    for (Store store : stores.values()) {
+      if (store.hasUncommittedBefore(ring.oldestPinnedEnd())) {
+        long kept = Math.max(store.commit, store.log.base());
+        LOG.error("Group {} gives up its entries after {} to damage", store.group, kept);
+        store.truncateAfter(kept);
+        store.checkpointed(Math.min(store.checkpointed, kept));
+        store.save(store.standing().afterLoss());
+      }
+    }
+    release();
   }
 
   private boolean any(Predicate<Store> test) {

@@ -73,7 +73,7 @@ final class RandomFaults {
 
   private void strike(int node) {
     Host<Cluster.Node> host = cluster.host(node);
-    switch (random.nextInt(24)) {
+    switch (random.nextInt(25)) {
       case 0 -> restart(host, host::crash);
       case 1 -> restart(host, host::powerLoss);
       case 2 -> host.crashAtDiskOperation(1 + random.nextInt(12), random.nextBoolean());
@@ -94,6 +94,7 @@ final class RandomFaults {
       case 21 ->
           host.drive().setLatencyMicros(random.nextBoolean() ? 300 : random.nextInt(400_000));
       case 22 -> host.execute(program -> program.consensus.handOver());
+      case 23 -> ambush(host);
       default -> squeeze(host);
     }
   }
@@ -142,6 +143,22 @@ final class RandomFaults {
         host.drive().setCapacityBytes(least + random.nextInt(30_000));
       }
     }
+  }
+
+  /** Commits without some nodes, then leaves them alone with one that has forgotten it. */
+  private void ambush(Host<Cluster.Node> host) {
+    List<Integer> away = someNodes(replicas / 2);
+    List<Integer> others = new ArrayList<>(cluster.nodes());
+    others.removeAll(away);
+    Drive.Snapshot old = host.drive().snapshot();
+    world.network().partition(away, others);
+    world.runFor(random.nextInt(1200));
+    world.network().heal();
+    others.removeIf(node -> node == host.id());
+    world.network().partition(others, cluster.nodes());
+    forget(host, () -> host.drive().rollBackTo(old));
+    startIfDown(host.id());
+    world.runFor(random.nextInt(1200));
   }
 
   private void rollBack() {
