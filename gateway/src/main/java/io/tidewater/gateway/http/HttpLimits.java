@@ -17,7 +17,7 @@ public record HttpLimits(int connections, long bufferBytes, Duration patience, D
   public static final int HEADER_BYTES_MAX = 16 << 10;
   public static final int PROGRESS_BYTES = 16 << 10;
 
-  /** What one read takes from a socket, and so what a waiting connection can hold uncounted. */
+  static final int READ_BYTES_MIN = 8 << 10;
   static final int READ_BYTES_MAX = 64 << 10;
 
   public static HttpLimits forHeap(long heapBytes) {
@@ -26,5 +26,14 @@ public record HttpLimits(int connections, long bufferBytes, Duration patience, D
         Math.clamp(heapBytes / 16, 4L << 20, 128L << 20),
         Duration.ofSeconds(10),
         Duration.ofMinutes(5));
+  }
+
+  public HttpLimits withConnections(int most) {
+    return new HttpLimits(most, bufferBytes, patience, idle);
+  }
+
+  /** What one read takes from a socket, and so what each waiting connection can hold uncounted. */
+  int readBytes() {
+    return Math.clamp(4 * bufferBytes / connections, READ_BYTES_MIN, READ_BYTES_MAX);
   }
 }

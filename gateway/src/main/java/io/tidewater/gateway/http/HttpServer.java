@@ -55,7 +55,8 @@ public final class HttpServer implements AutoCloseable {
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(512, 8 << 10, HttpLimits.READ_BYTES_MAX))
+                new AdaptiveRecvByteBufAllocator(
+                    512, HttpLimits.READ_BYTES_MIN, limits.readBytes()))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

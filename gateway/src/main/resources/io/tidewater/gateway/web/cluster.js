@@ -20,7 +20,7 @@ export function showCluster(stats) {
 
   const troubles = [
     ...unwell(nodes).map((node) => `Node ${node.id} (${node.address}): ${node.state}`),
-    ...(stats.missing_shards.length ? [`The figures below lack ${plural(stats.missing_shards.length, 'shard')} with no leader`] : []),
+    ...(stats.missing_shards.length ? [`The types below lack the jobs of ${plural(stats.missing_shards.length, 'shard')} with no leader`] : []),
     ...[...Map.groupBy(unwell(shards), (shard) => shard.state)].map(
       ([state, alike]) => `${alike.length > 1 ? plural(alike.length, 'shard') : alike[0].name}: ${state}`),
   ];
@@ -35,7 +35,7 @@ export function showHealth(text, tone, troubles) {
 }
 
 function judgeNode(node) {
-  if (!node.ready) return { ...node, tone: 'warn', state: 'catching up' };
+  if (!node.ready) return { ...node, tone: 'warn', state: 'not ready' };
   if (node.disk_bytes > 0.9 * node.disk_quota_bytes) return { ...node, tone: 'warn', state: 'disk nearly full' };
   return { ...node, tone: 'good', state: 'ready' };
 }
@@ -47,7 +47,7 @@ function judgeShards({ nodes, missing_shards, copies }) {
     const name = id === 0 ? 'The control group' : `Shard ${id}`;
     const leader = own.find((replica) => replica.leading);
     const trouble = own.find((replica) => replica.trouble)?.trouble;
-    if (!leader) return { id, name, tone: 'bad', state: trouble ? `no leader; ${trouble}` : 'no leader' };
+    if (!leader) return { id, name, tone: 'bad', state: trouble ?? 'no leader' };
     if (trouble) return { id, name, tone: 'warn', state: trouble };
     if (own.length < copies) return { id, name, tone: 'warn', state: `${own.length} of ${copies} copies answer` };
     return { id, name, tone: 'good', state: `led by node ${leader.node}` };

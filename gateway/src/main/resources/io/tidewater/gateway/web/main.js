@@ -21,10 +21,10 @@ async function refresh() {
     showCluster(stats);
     if (!pressed) showTypes(stats.types);
     noteDeadTotal(stats.dead);
-    document.body.classList.remove('stale');
+    document.body.className = stats.missing_shards.length > 0 ? 'partial' : '';
   } catch ({ message }) {
     showHealth('Not updating', 'bad', [`This node gives no statistics: ${message}`]);
-    document.body.classList.add('stale');
+    document.body.className = 'stale';
   }
   // A cluster that is slow to answer is asked less often.
   const restMs = Math.min(10_000, Math.max(1500, 5 * (performance.now() - started)));

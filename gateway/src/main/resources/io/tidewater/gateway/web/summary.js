@@ -15,6 +15,10 @@ function figure(id, value, note, tone = '') {
 export function showSummary(stats, history) {
   const { types } = stats;
   const behind = types.filter(isBehind).sort((a, b) => b.oldest_age_ms - a.oldest_age_ms);
+  if (stats.missing_shards.length > 0) {
+    for (const id of ['#waiting', '#oldest', '#clears', '#fills', '#dead-count']) figure(id, 'Unknown', 'a shard has no leader', 'bad');
+    return;
+  }
   figure('#waiting', count(sum(types, 'waiting')), `${count(sum(types, 'running'))} running, ${count(sum(types, 'delayed'))} delayed`);
   if (behind.length === 0) {
     figure('#oldest', 'None', 'every type is keeping up', 'good');
