@@ -56,7 +56,10 @@ final class StatusCommand extends ClientCommand {
             topology.map().copies()));
     sections.add(troubles(stats));
     sections.add(nodes(stats, topology));
-    sections.add(types(types, now));
+    sections.add(
+        types(
+            types.stream().filter(type -> type.log().unfinished() + type.log().dead() > 0).toList(),
+            now));
     sections.removeIf(String::isEmpty);
     output.print(
         StatsForms.of(stats, topology, now)

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -38,6 +39,11 @@ import org.junit.jupiter.api.io.TempDir;
 class OverloadTest {
   private static final int CONNECTIONS_MAX = 300;
   private static final byte[] LARGEST = new byte[Limits.PAYLOAD_BYTES_MAX];
+
+  static {
+    // The client would compress zeros to nothing.
+    new Random(1).nextBytes(LARGEST);
+  }
 
   @TempDir Path folder;
   private final Transport transport = new Transport(2);

@@ -3,7 +3,6 @@ package io.tidewater.server.storage;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
-import io.tidewater.platform.DiskFullException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -87,13 +86,7 @@ public final class DataDirectory implements Disk, Closeable {
       throw new DamagedIndexException("the index is missing from " + root);
     }
     createFolder(root.resolve(INDEX));
-    try {
-      return new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);
-    } catch (DiskFullException e) {
-      // RocksDB cannot open without writing, and this is the space that the log tier holds back.
-      delete("ballast");
-      return new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);
-    }
+    return new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);
   }
 
   /**

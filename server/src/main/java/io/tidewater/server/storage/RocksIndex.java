@@ -6,129 +6,131 @@ import io.tidewater.platform.Index;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.*;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
-/** The {@link Index} on RocksDB. Close it only once no call is running. */
+/** The {@link Index} on RocksDB, through full disks and damage. */
 public final class RocksIndex implements Index, Closeable {
   /** The page cache serves whatever a larger one would hold, and gives way under pressure. */
   private static final long CACHE_BYTES_MAX = 64 << 20;
 
-  static {
-    RocksSettings.loadLibrary();
+  private interface Call {
+    void run(RocksStore store) throws RocksDBException, IOException;
   }
 
   private final Path folder;
-  private final RocksSettings settings;
+  private final long cacheBytes;
+  private final long writeBufferBytes;
   private final IdFilters filters;
   private final WriteMark mark;
-  private final RocksDB db;
-  private final ColumnFamilyHandle rows;
-  private final ColumnFamilyHandle ids;
-  private final WriteOptions durably;
-  private final ReadOptions byPrefix;
+
+  /** RocksDB cannot open without writing. */
+  private final Reserve forOpening;
+
+  /** Finished jobs free a full disk only after the index has recorded them. */
+  private final Reserve forWriting;
+
+  /** Calls share it, and the store is closed with it held alone. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
   private final AtomicBoolean writtenSinceTidy = new AtomicBoolean();
+  private @Nullable RocksStore store;
+  private volatile boolean ranOutOfRoom;
 
   RocksIndex(Path folder, long memoryBytes, long quotaBytes) throws IOException {
     this.folder = folder;
-    settings = new RocksSettings(Math.min(memoryBytes / 2, CACHE_BYTES_MAX), quotaBytes);
-    durably = settings.own(new WriteOptions()).setSync(true);
-    byPrefix = settings.own(new ReadOptions()).setPrefixSameAsStart(true);
+    cacheBytes = Math.min(memoryBytes / 2, CACHE_BYTES_MAX);
+    writeBufferBytes = Math.max(Math.min(cacheBytes / 6, quotaBytes / 256), 1 << 20);
     filters = new IdFilters(memoryBytes / 2);
-    List<ColumnFamilyHandle> handles = new ArrayList<>();
-    db = open(handles);
-    rows = handles.get(0);
-    ids = handles.get(1);
+    forOpening = new Reserve(folder, "RESERVE-OPEN", 1 << 20);
+    forWriting = new Reserve(folder, "RESERVE-WRITE", 4 * writeBufferBytes);
     mark = new WriteMark(folder.resolve("WRITTEN"));
-    if (db.getLatestSequenceNumber() < mark.read()) {
+    try {
+      open();
+    } catch (IOException e) {
       close();
-      throw new DamagedIndexException("the index in " + folder + " has lost durable writes");
+      throw e;
     }
-    mark.write(db.getLatestSequenceNumber());
   }
 
   static boolean existsIn(Path folder) {
     return Files.exists(folder.resolve("CURRENT"));
   }
 
-  private RocksDB open(List<ColumnFamilyHandle> handles) throws IOException {
-
+  /** Returns the sequence number that it found. */
+  private long open() throws IOException {
+    forOpening.releaseIfShort();
+    forWriting.releaseIfShort();
     try {
-      return RocksDB.open(
-          settings.database(),
-          folder.toString(),
-          List.of(
-              new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.rows()),
-              new ColumnFamilyDescriptor("ids".getBytes(StandardCharsets.UTF_8), settings.ids())),
-          handles);
+      store = new RocksStore(folder, cacheBytes, writeBufferBytes);
     } catch (RocksDBException e) {
-      settings.close();
       throw explain(e);
     }
+    long sequence = store.sequence();
+    if (sequence < mark.read()) {
+      throw new DamagedIndexException("the index in " + folder + " has lost durable writes");
+    }
+    mark.write(sequence);
+    return sequence;
   }
 
-  /** After a full disk RocksDB refuses writes until it sees room again, within five seconds. */
   @Override
   public void write(List<Change> changes) throws IOException {
-    filters.around(changes, () -> apply(changes));
-  }
-
-  private void apply(List<Change> changes) throws IOException {
-    try (WriteBatch batch = new WriteBatch()) {
-      for (Change change : changes) {
-        switch (change) {
-          case Put put -> batch.put(handleOf(put.table()), put.key(), put.value());
-          case Delete delete -> batch.delete(handleOf(delete.table()), delete.key());
-          case DeleteRange range ->
-              batch.deleteRange(handleOf(range.table()), range.from(), range.toExclusive());
-        }
-      }
-      db.write(durably, batch);
-    } catch (RocksDBException e) {
-      throw explain(e);
+    forWriting.releaseIfShort();
+    if (ranOutOfRoom && usableBytes() > 2 * writeBufferBytes) {
+      reopen();
     }
-    // Every write is synced before it is visible, so the latest visible one is durable.
-    mark.write(db.getLatestSequenceNumber());
+    filters.around(
+        changes,
+        () ->
+            call(open -> {
+              open.write(changes);
+              mark.write(open.sequence());
+            }));
     writtenSinceTidy.set(true);
   }
 
-  private ColumnFamilyHandle handleOf(Table table) {
-    return table == Table.IDS ? ids : rows;
+  /** After a full disk RocksDB may refuse writes for good, though it is meant to recover. */
+  private void reopen() throws IOException {
+    lock.writeLock().lock();
+    try {
+      if (ranOutOfRoom && store != null) {
+        ranOutOfRoom = false;
+        long sequence = store.sequence();
+        store.close();
+        store = null;
+        if (open() != sequence) {
+          // To a restart this is a crash during the write, which the log tier is ready for.
+          throw new IOException("a write that failed has reached the index in " + folder);
+        }
+      }
+    } finally {
+      lock.writeLock().unlock();
+    }
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) throws IOException {
-    try {
-      return db.get(rows, key);
-    } catch (RocksDBException e) {
-      throw explain(e);
-    }
+    var value = new AtomicReference<byte @Nullable []>();
+    call(open -> value.set(open.get(key)));
+    return value.get();
   }
 
   @Override
   public void scan(byte[] from, byte[] toExclusive, Predicate<Row> visitor) throws IOException {
-    try (Slice end = new Slice(toExclusive);
-        ReadOptions options = new ReadOptions();
-        RocksIterator cursor = db.newIterator(rows, options.setIterateUpperBound(end))) {
-      cursor.seek(from);
-      while (cursor.isValid() && visitor.test(new Row(cursor.key(), cursor.value()))) {
-        cursor.next();
-      }
-      cursor.status();
-    } catch (RocksDBException e) {
-      throw explain(e);
-    }
+    call(open -> open.scan(from, toExclusive, visitor));
   }
 
   @Override
@@ -136,44 +138,12 @@ public final class RocksIndex implements Index, Closeable {
     return filters.mayContain(prefix);
   }
 
-  private void scanHashes(int shard, LongConsumer hashes) throws IOException {
-    // A direct buffer takes the start of each key with no allocation.
-    ByteBuffer prefix = ByteBuffer.allocateDirect(ID_PREFIX_BYTES);
-    try (Slice end = new Slice(ByteBuffer.allocate(Integer.BYTES).putInt(shard + 1).array());
-        ReadOptions options = new ReadOptions();
-        RocksIterator cursor =
-            db.newIterator(
-                ids,
-                options.setTotalOrderSeek(true).setFillCache(false).setIterateUpperBound(end))) {
-      for (cursor.seek(ByteBuffer.allocate(ID_PREFIX_BYTES).putInt(shard).array());
-          cursor.isValid();
-          cursor.next()) {
-        cursor.key(prefix.clear());
-        hashes.accept(prefix.getLong(Integer.BYTES));
-      }
-      cursor.status();
-    } catch (RocksDBException e) {
-      throw explain(e);
-    }
-  }
-
   @Override
   public List<Row> findIds(List<byte[]> prefixes) throws IOException {
     List<Row> found = new ArrayList<>();
     List<byte[]> candidates = prefixes.stream().filter(this::mayHaveId).toList();
-    if (candidates.isEmpty()) {
-      return found;
-    }
-    try (RocksIterator cursor = db.newIterator(ids, byPrefix)) {
-      for (byte[] prefix : candidates) {
-        for (cursor.seek(prefix); cursor.isValid(); cursor.next()) {
-          found.add(new Row(cursor.key(), cursor.value()));
-        }
-        // The next seek would clear an error, and a failed read must never pass for a miss.
-        cursor.status();
-      }
-    } catch (RocksDBException e) {
-      throw explain(e);
+    if (!candidates.isEmpty()) {
+      call(open -> open.findIds(candidates, found));
     }
     return found;
   }
@@ -186,17 +156,33 @@ public final class RocksIndex implements Index, Closeable {
   }
 
   /**
-   * To be called every few seconds. It keeps up the ID filters and, once writes pause, flushes the
-   * last deletions, which would otherwise sit in memory and keep what they delete on disk.
+   * To be called every few seconds. It keeps up the ID filters and the reserves. Once writes pause
+   * it flushes the last deletions, which would otherwise keep what they delete on disk.
    */
   public void tidy() throws IOException {
-    filters.maintain(this::scanHashes);
-    if (!writtenSinceTidy.getAndSet(false)) {
-      try (FlushOptions options = new FlushOptions()) {
-        db.flush(options.setWaitForFlush(false).setAllowWriteStall(true), List.of(rows, ids));
-      } catch (RocksDBException e) {
-        throw explain(e);
+    filters.maintain((shard, hashes) -> call(open -> open.scanHashes(shard, hashes)));
+    forOpening.restore();
+    forWriting.restore();
+    if (!writtenSinceTidy.getAndSet(false) && usableBytes() > 4 * writeBufferBytes) {
+      call(RocksStore::startFlush);
+    }
+  }
+
+  private long usableBytes() {
+    return folder.toFile().getUsableSpace();
+  }
+
+  private void call(Call call) throws IOException {
+    lock.readLock().lock();
+    try {
+      if (store == null) {
+        throw new IOException("the index in " + folder + " is closed");
       }
+      call.run(store);
+    } catch (RocksDBException e) {
+      throw explain(e);
+    } finally {
+      lock.readLock().unlock();
     }
   }
 
@@ -205,7 +191,7 @@ public final class RocksIndex implements Index, Closeable {
     Status status = failure.getStatus();
     if (FullDisk.isNamedIn(message)
         || (status != null && status.getSubCode() == Status.SubCode.NoSpace)) {
-
+      ranOutOfRoom = true;
       return new DiskFullException(message);
     }
     if ((status != null && status.getCode() == Status.Code.Corruption)
@@ -217,10 +203,14 @@ public final class RocksIndex implements Index, Closeable {
 
   @Override
   public void close() throws IOException {
-    rows.close();
-    ids.close();
-    db.close();
-    settings.close();
-    mark.close();
+    lock.writeLock().lock();
+    try (mark) {
+      if (store != null) {
+        store.close();
+        store = null;
+      }
+    } finally {
+      lock.writeLock().unlock();
+    }
   }
 }

@@ -17,8 +17,8 @@ final class RocksSettings implements AutoCloseable {
   private final Cache cache;
 
   /** Filters, block indexes and write buffers all count against {@code memoryBytes}. */
-  RocksSettings(long memoryBytes, long quotaBytes) {
-    writeBufferBytes = Math.clamp(Math.min(memoryBytes / 6, quotaBytes / 256), 1 << 20, 16 << 20);
+  RocksSettings(long memoryBytes, long writeBufferBytes) {
+    this.writeBufferBytes = writeBufferBytes;
     cache = own(new LRUCache(memoryBytes, 4, false, 0.9));
   }
 
@@ -46,6 +46,7 @@ final class RocksSettings implements AutoCloseable {
         .setWriteBufferManager(own(new WriteBufferManager(4 * writeBufferBytes, cache)))
         .setMaxTotalWalSize(2 * writeBufferBytes)
         .setAllowFAllocate(false)
+        .setAvoidFlushDuringRecovery(true)
         .setManifestPreallocationSize(0)
         .setMaxManifestFileSize(writeBufferBytes)
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4))

@@ -41,7 +41,7 @@ class RocksIndexTest {
         .toList();
   }
 
-  /** The second call sees no write since the first, and flushes; reopening awaits or repeats it. */
+  /** The second call sees no write since the first, and starts a flush. */
   private static void flush(RocksIndex index) throws IOException {
     index.tidy();
     index.tidy();
@@ -121,7 +121,11 @@ class RocksIndexTest {
     try (RocksIndex index = open()) {
       index.write(puts(Table.IDS, 0, 10_000));
     }
-    open().close();
+    try (RocksIndex index = open()) {
+      while (largest(".log").toFile().length() > 0) {
+        flush(index);
+      }
+    }
     flipBit(".sst", 0.2);
     List<byte[]> all = IntStream.range(0, 10_000).mapToObj(i -> prefix(2L * i)).toList();
     assertThatThrownBy(
