@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.*;
 
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
-import io.tidewater.platform.Index.*;
+import io.tidewater.platform.Index.Change;
+import io.tidewater.platform.Index.Delete;
+import io.tidewater.platform.Index.DeleteRange;
+import io.tidewater.platform.Index.Put;
+import io.tidewater.platform.Index.Row;
+import io.tidewater.platform.Index.Table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
