@@ -8,7 +8,11 @@ import java.util.HexFormat;
 public record JobKey(long hash, long sequence) {
   /** A hash from 0 to {@link Long#MAX_VALUE}. It is part of the stored format. */
   public static long hashOf(String id) {
-    return Hashing.xxh3_64().hashBytesToLong(id.getBytes(StandardCharsets.UTF_8)) >>> 1;
+    return hashOf(id.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static long hashOf(byte[] utf8) {
+    return Hashing.xxh3_64().hashBytesToLong(utf8) >>> 1;
   }
 
   public static JobKey parse(String text) {

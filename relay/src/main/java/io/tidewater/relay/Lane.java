@@ -2,11 +2,12 @@ package io.tidewater.relay;
 
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Position;
+import io.tidewater.log.store.SortedLongs;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one type's undispatched jobs wait in one shard. Resident jobs are listed. Cold ones are
@@ -36,8 +37,8 @@ final class Lane {
 
   final QueueRelay queue;
   final TypeName name;
-  final TreeSet<JobRef> residentPlain = new TreeSet<>(Comparator.comparingLong(JobRef::sequence));
-  final TreeSet<JobRef> residentTimed = new TreeSet<>(JobRef.BY_DUE_TIME);
+  private final SortedLongs residentPlain = new SortedLongs();
+  private final TreeSet<JobRef> residentTimed = new TreeSet<>(JobRef.BY_DUE_TIME);
   final Cursor coldPlain = new Cursor();
   final Cursor coldTimed = new Cursor();
 
@@ -61,22 +62,40 @@ final class Lane {
   }
 
   void add(JobRef job) {
-    boolean first = residents(job).isEmpty() || job.status() != null;
-    residents(job).add(job);
-    if (first || !announced) {
+    if (job.status() == null) {
+      residentPlain.add(job.sequence());
+    } else {
+      residentTimed.add(job);
+    }
+    if (!announced || job.status() != null || residentPlain.first() == job.sequence()) {
       changed();
     }
   }
 
   void remove(JobRef job) {
-    if (residents(job).remove(job) && residents(job).isEmpty()) {
+    if (take(job) && nextDueAtMillis() > 0) {
       changed();
     }
   }
 
+  /** Like {@link #remove}, for a caller that then calls {@link #changed}. */
+  boolean take(JobRef job) {
+    return job.status() == null ? residentPlain.remove(job.sequence()) : residentTimed.remove(job);
+  }
+
+  @Nullable JobRef firstResidentPlain() {
+    return residentPlain.isEmpty()
+        ? null
+        : Objects.requireNonNull(queue.relay.leader.store().resident(residentPlain.first()));
+  }
+
+  @Nullable JobRef firstResidentTimed() {
+    return residentTimed.isEmpty() ? null : residentTimed.first();
+  }
+
   /** The job waits, and only the index describes it. */
   void evict(JobRef job) {
-    residents(job).remove(job);
+    take(job);
     Position position = Position.of(job);
     if (job.status() == null && position.compareTo(coldPlain.from) < 0) {
       coldPlainDueAtMillis = job.atMillis();
@@ -109,7 +128,7 @@ final class Lane {
     if (!coldPlain.from.equals(Position.END) && coldPlainDueAtMillis > 0) {
       oldest = coldPlainDueAtMillis;
     } else if (!residentPlain.isEmpty()) {
-      oldest = residentPlain.first().atMillis();
+      oldest = Objects.requireNonNull(firstResidentPlain()).atMillis();
     }
     if (coldTimed.from.atMillis() > 0) {
       oldest = Math.min(oldest, coldTimed.from.atMillis());
@@ -126,9 +145,5 @@ final class Lane {
 
   void changed() {
     queue.relay.alarms().changed(this);
-  }
-
-  private Set<JobRef> residents(JobRef job) {
-    return job.status() == null ? residentPlain : residentTimed;
   }
 }

@@ -7,12 +7,13 @@ import io.tidewater.log.store.StoreReads.Stretch;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one pull: merges a lane's resident and cold jobs by due time, and reads the oldest. */
@@ -24,16 +25,20 @@ final class Puller {
    * One of a lane's four ordered lists of jobs. {@code cutShort}: more follow that were not read.
    */
   private static final class Source {
-    final Iterator<JobRef> rest;
-    final boolean resident;
+    final Supplier<@Nullable JobRef> next;
+    final Consumer<JobRef> taken;
     final boolean cutShort;
     @Nullable JobRef head;
 
-    Source(Collection<JobRef> jobs, boolean resident, boolean cutShort) {
-      this.resident = resident;
+    Source(Supplier<@Nullable JobRef> next, Consumer<JobRef> taken, boolean cutShort) {
+      this.next = next;
+      this.taken = taken;
       this.cutShort = cutShort;
-      rest = jobs.iterator();
-      head = rest.hasNext() ? rest.next() : null;
+      head = next.get();
+    }
+
+    static Source cold(List<JobRef> jobs, boolean cutShort) {
+      return new Source(new ArrayDeque<>(jobs)::poll, _ -> {}, cutShort);
     }
 
     /** Its next job may be older than every other source's, and has not been read. */
@@ -42,10 +47,8 @@ final class Puller {
     }
 
     void advance() {
-      if (resident) {
-        rest.remove();
-      }
-      head = rest.hasNext() ? rest.next() : null;
+      taken.accept(Objects.requireNonNull(head));
+      head = next.get();
     }
   }
 
@@ -113,14 +116,14 @@ final class Puller {
   /** Returns true if nothing was found, and reading on may find something. */
   private boolean choose(Stretch plain, Stretch timed) {
     long now = relay.platform.clock().wallMillis();
-    Source coldPlain = new Source(plain.jobs(), false, !plain.next().equals(Position.END));
-    Source coldTimed = new Source(timed.jobs(), false, timed.next().atMillis() <= now);
+    Source coldPlain = Source.cold(plain.jobs(), !plain.next().equals(Position.END));
+    Source coldTimed = Source.cold(timed.jobs(), timed.next().atMillis() <= now);
     List<Source> sources =
         List.of(
             coldPlain,
             coldTimed,
-            new Source(lane.residentPlain, true, false),
-            new Source(lane.residentTimed, true, false));
+            new Source(lane::firstResidentPlain, lane::take, false),
+            new Source(lane::firstResidentTimed, lane::take, false));
     int jobsMax = isWanted() ? pull.jobsMax() : 0;
     long bytesLeft = pull.bytesMax();
     while (!coldPlain.needsReading() && !coldTimed.needsReading()) {

@@ -74,17 +74,19 @@ final class CheckpointAdoption {
     LOG.debug("shard {} spilled {} jobs", store.shard, plan.spill().size());
     file.sweptAtMillis = store.nowMillis();
     cold.add(file);
-    for (CheckpointPlan.Spill spilled : plan.spill()) {
+    for (HotJob spilled : plan.spill()) {
       long sequence = spilled.ref().sequence();
-      HotJob job = store.hot.remove(sequence);
-      if (job == null) {
+      if (!store.hot.contains(sequence)) {
         file.finish(sequence);
         cold.dirty.add(file);
-      } else if (job.ref == spilled.ref()) {
-        evicted(job.ref);
+      } else if (store.hot.statusOf(sequence) == spilled.ref().status()) {
+        store.hot.remove(sequence);
+        evicted(spilled.ref());
       } else {
-        file.setState(sequence, job.ref.state(), job.statusIndex);
-        cold.unflushed.put(sequence, job.ref);
+        HotJob job = store.hot.get(sequence);
+        store.hot.remove(sequence);
+        file.setState(sequence, job.ref().state(), job.statusIndex());
+        cold.unflushed.put(sequence, job.ref());
         cold.dirty.add(file);
       }
     }

@@ -14,12 +14,10 @@ import org.roaringbitmap.RoaringBitmap;
  */
 record CheckpointPlan(
     Rows.Shard shard,
-    List<Spill> spill,
+    List<HotJob> spill,
     List<JobRef> statuses,
     List<Touched> touched,
     List<SpillFile> rewrite) {
-  /** Only the final fields of {@code job} may be read in the background. */
-  record Spill(HotJob job, JobRef ref, long statusIndex) {}
 
   /**
    * {@code finished} are the file's unswept jobs; only the final numbers of {@code file} may be

@@ -1,5 +1,6 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.HotJobs.HotJob;
 import io.tidewater.log.store.RecordReader.Extent;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
@@ -151,7 +152,7 @@ final class CheckpointWriter {
   }
 
   private void spill() throws IOException {
-    List<CheckpointPlan.Spill> jobs = plan.spill();
+    List<HotJob> jobs = plan.spill();
     long bytes = jobs.stream().mapToLong(job -> job.ref().length()).sum();
     SpillFile file =
         SpillFile.empty(
@@ -161,14 +162,14 @@ final class CheckpointWriter {
             bytes,
             0);
     SpillWriter writer = new SpillWriter(store, file.id);
-    for (CheckpointPlan.Spill job : jobs) {
+    for (HotJob job : jobs) {
       JobRef ref = job.ref();
       file.add(ref.sequence());
       if (ref.status() != null) {
         file.setState(ref.sequence(), ref.state(), job.statusIndex());
       }
       writer.add(
-          new Extent(ref.sequence(), RecordReader.IN_WAL, job.job().walPosition, ref.length()),
+          Extent.of(job),
           ref.hash(),
           laneOf(ref.name()),
           ref.enqueuedAtMillis(),
@@ -176,7 +177,7 @@ final class CheckpointWriter {
     }
     List<Rows.Slot> slots = writer.write(damaged);
     for (int i = 0; i < slots.size(); i++) {
-      changes.add(index.putId(slots.get(i), jobs.get(i).job().id));
+      changes.add(index.putId(slots.get(i), jobs.get(i).id()));
       count(slots.get(i), jobs.get(i).ref().status());
     }
     index.putSlots(file.id, slots, changes);

@@ -88,7 +88,7 @@ public final class Checkpointer {
       return;
     }
     Storage.Space space = store.storage.space();
-    List<CheckpointPlan.Spill> spill = chooseSpill();
+    List<HotJob> spill = chooseSpill();
     long spillBytes = spill.stream().mapToLong(job -> job.ref().length()).sum();
     // A spill never takes the last file's worth of room, without which no garbage can be freed.
     outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes + store.storage.fileBytesMax());
@@ -118,41 +118,41 @@ public final class Checkpointer {
     }
   }
 
-  private List<CheckpointPlan.Spill> chooseSpill() {
-    List<CheckpointPlan.Spill> spill = new ArrayList<>();
-    long bytes = 0;
-    for (HotJob job : store.hot.inOrder()) {
-      JobRef ref = job.ref;
-      bytes += ref.length();
-      boolean aged =
-          job.addedIndex <= spillThroughIndex
-              || ref.sequence() < spillBelowSequence
-              || toInstall != null;
-      boolean fits =
-          spill.isEmpty()
-              || (bytes <= store.storage.fileBytesMax()
-                  && spill.size() < JOBS_PER_FILE_MAX
-                  && ref.sequence() - spill.getFirst().ref().sequence() < SpillFile.SPAN_MAX);
-      if (!aged || !fits) {
-        break;
-      }
-      spill.add(new CheckpointPlan.Spill(job, ref, job.statusIndex));
-    }
+  private List<HotJob> chooseSpill() {
+    List<HotJob> spill = new ArrayList<>();
+    long[] bytes = {0};
+    store.hot.forEachFrom(
+        0,
+        sequence -> {
+          HotJob job = store.hot.get(sequence);
+          bytes[0] += job.ref().length();
+          boolean aged =
+              job.addedIndex() <= spillThroughIndex
+                  || sequence < spillBelowSequence
+                  || toInstall != null;
+          boolean fits =
+              spill.isEmpty()
+                  || (bytes[0] <= store.storage.fileBytesMax()
+                      && spill.size() < JOBS_PER_FILE_MAX
+                      && sequence - spill.getFirst().ref().sequence() < SpillFile.SPAN_MAX);
+          return aged && fits && spill.add(job);
+        });
     return spill;
   }
 
-  private void start(List<CheckpointPlan.Spill> spill, List<SpillFile> rewrite) {
-    HotJob staysHot = store.hot.inOrder().stream().skip(spill.size()).findFirst().orElse(null);
+  private void start(List<HotJob> spill, List<SpillFile> rewrite) {
+    HotJob staysHot =
+        store.hot.firstFrom(spill.isEmpty() ? 0 : spill.getLast().ref().sequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;
     Checkpoint place =
         installing != null
             ? installing
-            : staysHot == null ? group.applied() : group.checkpointAt(staysHot.addedIndex - 1);
+            : staysHot == null ? group.applied() : group.checkpointAt(staysHot.addedIndex() - 1);
     Rows.Shard row =
         new Rows.Shard(
             Rows.FORMAT,
             place,
-            staysHot == null ? store.nextSequence() : staysHot.ref.sequence(),
+            staysHot == null ? store.nextSequence() : staysHot.ref().sequence(),
             store.durable.nextFile(),
             store.durable.nextLane(),
             store.range(),

@@ -1,138 +1,217 @@
 package io.tidewater.log.store;
 
+import static io.tidewater.log.store.HotPage.ADDED_INDEX;
+import static io.tidewater.log.store.HotPage.ENQUEUED_AT;
+import static io.tidewater.log.store.HotPage.HASH;
+import static io.tidewater.log.store.HotPage.LANE;
+import static io.tidewater.log.store.HotPage.LENGTH;
+import static io.tidewater.log.store.HotPage.SEQUENCE;
+import static io.tidewater.log.store.HotPage.WAL_POSITION;
+
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The jobs that have not been spilled, in order of sequence number. */
+/**
+ * The jobs that have not been spilled, in order of sequence number. A job with no status is no
+ * object, so a backlog gives the garbage collector nothing to copy or trace.
+ */
 final class HotJobs {
-  /** Roughly what one takes on the heap. */
-  static final int BYTES_EACH = 400;
+  private static final int BYTES_PER_STATUS = 200;
 
-  static final class HotJob {
-    final String id;
-    final long addedIndex;
-    final long walPosition;
-    final Lane lane;
-    JobRef ref;
-    long statusIndex;
+  /** One job, copied out. */
+  record HotJob(JobRef ref, byte[] id, long addedIndex, long walPosition, long statusIndex) {}
 
-    /** Dead jobs share their ID with later ones. */
-    @Nullable HotJob olderWithSameId;
+  private record Changed(Status status, long index) {}
 
-    private HotJob(String id, long addedIndex, long walPosition, Lane lane, JobRef ref) {
-      this.id = id;
-      this.addedIndex = addedIndex;
-      this.walPosition = walPosition;
-      this.lane = lane;
-      this.ref = ref;
+  final HotLanes lanes = new HotLanes();
+
+  private final int rowsPerPage;
+  private final List<HotPage> pages = new ArrayList<>();
+  private final Long2ObjectHashMap<Changed> statuses = new Long2ObjectHashMap<>();
+  private @Nullable HashChains byHash;
+
+  HotJobs(int rowsPerPage) {
+    this.rowsPerPage = rowsPerPage;
+  }
+
+  void add(long sequence, JobRecords.Head head, int length, long index, long walPosition) {
+    if (pages.isEmpty() || pages.getLast().isFull()) {
+      pages.add(new HotPage(sequence, rowsPerPage));
+    }
+    HotPage page = pages.getLast();
+    int row = page.append(sequence, head.id());
+    int lane = lanes.numberOf(new TypeName(head.queue(), head.type()));
+    long hash = JobKey.hashOf(head.id());
+    page.set(row, HASH, hash);
+    page.set(row, WAL_POSITION, walPosition);
+    page.set(row, ADDED_INDEX, index);
+    page.set(row, ENQUEUED_AT, head.enqueuedAtMillis());
+    page.set(row, LANE, lane);
+    page.set(row, LENGTH, length);
+    lanes.count(lane, null, length, 1);
+    if (head.dueAtMillis() > head.enqueuedAtMillis()) {
+      setStatus(sequence, Status.dueAt(head.dueAtMillis()), 0);
+    }
+    if (byHash != null) {
+      byHash.add(hash, sequence);
     }
   }
 
-  /** A type that has hot jobs, which share its name. */
-  static final class Lane {
-    final TypeName name;
-    Tally tally = Tally.ZERO;
+  /** The job must be here. */
+  void setStatus(long sequence, Status status, long index) {
+    HotPage page = pages.get(pageOf(sequence));
+    int row = page.rowOf(sequence);
+    Changed before = statuses.get(sequence);
+    count(page, row, before, -1);
+    Changed after = new Changed(status, Math.max(index, before == null ? 0 : before.index()));
+    statuses.put(sequence, after);
+    count(page, row, after, 1);
+  }
 
-    Lane(TypeName name) {
-      this.name = name;
+  /** Returns whether the job was here. */
+  boolean remove(long sequence) {
+    int at = pageOf(sequence);
+    int row = at < 0 ? -1 : pages.get(at).rowOf(sequence);
+    if (row < 0) {
+      return false;
     }
+    HotPage page = pages.get(at);
+    count(page, row, statuses.remove(sequence), -1);
+    if (byHash != null) {
+      byHash.remove(page.get(row, HASH), sequence);
+    }
+    page.set(row, LENGTH, 0);
+    page.live--;
+    if (page.live == 0 && page.isFull()) {
+      pages.remove(at);
+    }
+    return true;
   }
 
-  private final LinkedHashMap<Long, HotJob> bySequence = new LinkedHashMap<>();
-  private final Map<String, HotJob> byId = new HashMap<>();
-  private final Map<TypeName, Lane> lanes = new LinkedHashMap<>();
-  private Tally total = Tally.ZERO;
-
-  JobRef add(long sequence, JobRecords.Head head, int length, long index, long walPosition) {
-    Lane lane = lanes.computeIfAbsent(new TypeName(head.queue(), head.type()), Lane::new);
-    Status delay =
-        head.dueAtMillis() > head.enqueuedAtMillis() ? Status.dueAt(head.dueAtMillis()) : null;
-    JobRef ref =
-        new JobRef(
-            sequence,
-            JobKey.hashOf(head.id()),
-            lane.name,
-            length,
-            head.enqueuedAtMillis(),
-            delay,
-            0,
-            0);
-    HotJob job = new HotJob(head.id(), index, walPosition, lane, ref);
-    job.olderWithSameId = byId.put(job.id, job);
-    bySequence.put(sequence, job);
-    count(job, 1);
-    return ref;
+  private void count(HotPage page, int row, @Nullable Changed changed, int sign) {
+    lanes.count(
+        (int) page.get(row, LANE),
+        changed == null ? null : changed.status(),
+        (int) page.get(row, LENGTH),
+        sign);
   }
 
-  void setStatus(HotJob job, Status status, long index) {
-    count(job, -1);
-    job.ref = job.ref.with(status);
-    job.statusIndex = Math.max(job.statusIndex, index);
-    count(job, 1);
+  boolean contains(long sequence) {
+    int at = pageOf(sequence);
+    return at >= 0 && pages.get(at).rowOf(sequence) >= 0;
   }
 
-  @Nullable HotJob remove(long sequence) {
-    HotJob job = bySequence.remove(sequence);
-    if (job != null) {
-      unlinkId(job);
-      count(job, -1);
-      if (job.lane.tally.isEmpty()) {
-        lanes.remove(job.lane.name);
+  @Nullable JobRef ref(long sequence) {
+    int at = pageOf(sequence);
+    int row = at < 0 ? -1 : pages.get(at).rowOf(sequence);
+    return row < 0 ? null : ref(pages.get(at), row);
+  }
+
+  private JobRef ref(HotPage page, int row) {
+    long sequence = page.get(row, SEQUENCE);
+    return new JobRef(
+        sequence,
+        page.get(row, HASH),
+        lanes.nameOf((int) page.get(row, LANE)),
+        (int) page.get(row, LENGTH),
+        page.get(row, ENQUEUED_AT),
+        statusOf(sequence),
+        0,
+        0);
+  }
+
+  @Nullable Status statusOf(long sequence) {
+    Changed changed = statuses.get(sequence);
+    return changed == null ? null : changed.status();
+  }
+
+  /** The job must be here. */
+  HotJob get(long sequence) {
+    HotPage page = pages.get(pageOf(sequence));
+    int row = page.rowOf(sequence);
+    Changed changed = statuses.get(sequence);
+    return new HotJob(
+        ref(page, row),
+        page.id(row),
+        page.get(row, ADDED_INDEX),
+        page.get(row, WAL_POSITION),
+        changed == null ? 0 : changed.index());
+  }
+
+  @Nullable HotJob firstFrom(long from) {
+    List<HotJob> found = new ArrayList<>(1);
+    forEachFrom(from, sequence -> !found.add(get(sequence)));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** Visits the numbers from one on, in order, while the visitor returns true. */
+  void forEachFrom(long from, LongPredicate visitor) {
+    for (HotPage page : pages.subList(Math.max(0, pageOf(from)), pages.size())) {
+      for (int row = 0; row < page.rows; row++) {
+        long sequence = page.get(row, SEQUENCE);
+        if (sequence >= from && page.get(row, LENGTH) != 0 && !visitor.test(sequence)) {
+          return;
+        }
       }
     }
-    return job;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void unlinkId(HotJob job) {
-    HotJob newest = Objects.requireNonNull(byId.remove(job.id));
-    if (newest == job) {
-      newest = job.olderWithSameId;
-    } else {
-      HotJob newer = newest;
-      while (newer.olderWithSameId != job) {
-        newer = Objects.requireNonNull(newer.olderWithSameId);
+  /** Only a leader looks jobs up by ID, so only a leader pays for the index. */
+  void indexIds(boolean indexed) {
+    HashChains chains = indexed ? new HashChains() : null;
+    if (chains != null) {
+      forEachFrom(
+          0,
+          sequence -> {
+            HotPage page = pages.get(pageOf(sequence));
+            chains.add(page.get(page.rowOf(sequence), HASH), sequence);
+            return true;
+          });
+    }
+    byHash = chains;
+  }
+
+  List<JobRef> withId(String id, long hash) {
+    long[] sequences = byHash == null ? HashChains.NONE : byHash.get(hash);
+    if (sequences.length == 0) {
+      return List.of();
+    }
+    byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
+    return Arrays.stream(sequences)
+        .mapToObj(this::get)
+        .filter(job -> Arrays.equals(job.id(), idBytes))
+        .map(HotJob::ref)
+        .toList();
+  }
+
+  long memoryBytes() {
+    long rows =
+        pages.isEmpty() || (pages.size() == 1 && pages.getFirst().live == 0)
+            ? 0
+            : (pages.size() - 1L) * rowsPerPage + pages.getLast().rows;
+    return rows * HotPage.BYTES_PER_ROW + (long) statuses.size() * BYTES_PER_STATUS;
+  }
+
+  /**
+   * The last page that starts at or before the number, or -1. Most numbers asked for are recent.
+   */
+  private int pageOf(long sequence) {
+    int low = -1;
+    int high = pages.size() - 1;
+    for (int probe = Math.max(0, high - 4); low < high; probe = (low + high + 1) >> 1) {
+      if (pages.get(probe).first <= sequence) {
+        low = probe;
+      } else {
+        high = probe - 1;
       }
-      newer.olderWithSameId = job.olderWithSameId;
     }
-    if (newest != null) {
-      byId.put(job.id, newest);
-    }
-  }
-
-  private void count(HotJob job, int sign) {
-    job.lane.tally = job.lane.tally.plus(job.ref.status(), job.ref.length(), sign);
-    total = total.plus(job.ref.status(), job.ref.length(), sign);
-  }
-
-  @Nullable HotJob get(long sequence) {
-    return bySequence.get(sequence);
-  }
-
-  @Nullable HotJob newestWithId(String id) {
-    return byId.get(id);
-  }
-
-  Collection<HotJob> inOrder() {
-    return bySequence.values();
-  }
-
-  int size() {
-    return bySequence.size();
-  }
-
-  Tally total() {
-    return total;
-  }
-
-  void forEachType(BiConsumer<TypeName, Tally> visitor) {
-    lanes.forEach((name, lane) -> visitor.accept(name, lane.tally));
+    return low;
   }
 }

@@ -19,7 +19,7 @@ public final class JobRecords {
   private static final Codec<Head> HEAD = Codec.of(Head.class);
 
   /** The leading components of {@link Job}, which are all that a replica needs in memory. */
-  record Head(String id, String queue, String type, long enqueuedAtMillis, long dueAtMillis) {}
+  record Head(byte[] id, String queue, String type, long enqueuedAtMillis, long dueAtMillis) {}
 
   private JobRecords() {}
 

@@ -28,6 +28,10 @@ final class RecordReader {
       return new Extent(slot.sequence(), stored.file(), slot.offset(), slot.length());
     }
 
+    static Extent of(HotJobs.HotJob job) {
+      return new Extent(job.ref().sequence(), IN_WAL, job.walPosition(), job.ref().length());
+    }
+
     long end() {
       return position + length;
     }

@@ -1,11 +1,9 @@
 package io.tidewater.log.store;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Recognises a sender's resend even after its job has finished. Each sender's mark holds only the
@@ -16,53 +14,31 @@ public final class SenderMarks {
   private static final long KEEP_MILLIS = 300_000;
 
   private static final class Sender {
+    final SortedLongs serials = new SortedLongs();
     long floor;
     long fence;
     long seenMillis;
-    long[] serials = new long[4];
-    int start;
-    int end;
-
-    void raiseFloor(long newFloor) {
-      floor = Math.max(floor, newFloor);
-      while (start < end && serials[start] < floor) {
-        start++;
-      }
-    }
-
-    void add(long serial) {
-      if (end == serials.length) {
-        serials = Arrays.copyOfRange(serials, start, start + 2 * (end - start) + 4);
-        end -= start;
-        start = 0;
-      }
-      int at =
-          start == end || serial > serials[end - 1]
-              ? end
-              : ~Arrays.binarySearch(serials, start, end, serial);
-      if (at >= 0 && serial >= floor) {
-        System.arraycopy(serials, at, serials, at + 1, end++ - at);
-        serials[at] = serial;
-      }
-    }
   }
 
-  private final Map<Long, Sender> senders = new LinkedHashMap<>(16, 0.75f, true);
+  private final Long2ObjectHashMap<Sender> senders = new Long2ObjectHashMap<>();
+  private long forgetAtMillis = Long.MIN_VALUE;
 
   public void apply(Changes.Mark mark, long nowMillis) {
-    Sender sender = senders.computeIfAbsent(mark.sender(), _ -> new Sender());
+    Sender sender = senders.computeIfAbsent(mark.sender(), (long _) -> new Sender());
     sender.seenMillis = nowMillis;
-    sender.raiseFloor(mark.floor());
+    sender.floor = Math.max(sender.floor, mark.floor());
     sender.fence = Math.max(sender.fence, mark.fence());
     for (long serial : mark.serials()) {
-      sender.add(serial);
+      sender.serials.add(serial);
+    }
+    while (!sender.serials.isEmpty() && sender.serials.first() < sender.floor) {
+      sender.serials.remove(sender.serials.first());
     }
   }
 
   public boolean isSaved(long senderId, long serial) {
     Sender sender = senders.get(senderId);
-    return sender != null
-        && Arrays.binarySearch(sender.serials, sender.start, sender.end, serial) >= 0;
+    return sender != null && sender.serials.contains(serial);
   }
 
   /** The sender may have its answer from a later request, which this one must not contradict. */
@@ -72,21 +48,20 @@ public final class SenderMarks {
   }
 
   public void forgetOld(long nowMillis) {
-    Iterator<Sender> oldestFirst = senders.values().iterator();
-    while (oldestFirst.hasNext() && nowMillis - oldestFirst.next().seenMillis > KEEP_MILLIS) {
-      oldestFirst.remove();
+    if (nowMillis >= forgetAtMillis) {
+      forgetAtMillis = nowMillis + KEEP_MILLIS / 10;
+      all().stream()
+          .mapToLong(Changes.Mark::sender)
+          .filter(
+              id -> nowMillis - Objects.requireNonNull(senders.get(id)).seenMillis > KEEP_MILLIS)
+          .forEach(senders::remove);
     }
   }
 
   public List<Changes.Mark> all() {
     List<Changes.Mark> marks = new ArrayList<>(senders.size());
-    senders.forEach((id, sender) ->
-        marks.add(
-            new Changes.Mark(
-                id,
-                sender.floor,
-                sender.fence,
-                Arrays.copyOfRange(sender.serials, sender.start, sender.end))));
+    senders.forEachLong((id, sender) ->
+        marks.add(new Changes.Mark(id, sender.floor, sender.fence, sender.serials.toArray())));
     return marks;
   }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Lists the numbers of a store's jobs from memory alone, a bounded stretch at a time. */
@@ -23,12 +24,12 @@ public final class Sequences {
       };
     }
 
-    private boolean matches(JobRef job) {
+    private boolean matches(@Nullable Status status) {
       return switch (this) {
         case ALL -> true;
-        case WITH_STATUS -> job.status() != null;
-        case DEAD -> job.state() == Status.State.DEAD;
-        case REMEMBERED -> job.state() == Status.State.REMEMBERED;
+        case WITH_STATUS -> status != null;
+        case DEAD -> status != null && status.state() == Status.State.DEAD;
+        case REMEMBERED -> status != null && status.state() == Status.State.REMEMBERED;
       };
     }
   }
@@ -63,14 +64,15 @@ public final class Sequences {
         }
       }
     }
-    for (HotJobs.HotJob job : store.hot.inOrder()) {
-      if (job.ref.sequence() >= to || found.size() == count) {
-        break;
-      }
-      if (job.ref.sequence() >= from && kind.matches(job.ref)) {
-        found.addLong(job.ref.sequence());
-      }
-    }
+    store.hot.forEachFrom(
+        from,
+        sequence -> {
+          boolean goesOn = sequence < to && found.size() < count;
+          if (goesOn && kind.matches(store.hot.statusOf(sequence))) {
+            found.addLong(sequence);
+          }
+          return goesOn;
+        });
     return found.toLongArray();
   }
 
@@ -99,14 +101,8 @@ public final class Sequences {
                 file.first - from));
       }
     }
-    for (HotJobs.HotJob job : store.hot.inOrder()) {
-      if (job.ref.sequence() >= to) {
-        break;
-      }
-      if (job.ref.sequence() >= from) {
-        all.add((int) (job.ref.sequence() - from));
-      }
-    }
+    store.hot.forEachFrom(
+        from, sequence -> sequence < to && all.checkedAdd((int) (sequence - from)));
     return all;
   }
 }

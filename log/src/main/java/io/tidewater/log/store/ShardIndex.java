@@ -225,10 +225,10 @@ final class ShardIndex {
     return new Index.Put(Table.ROWS, key(FILE, row.id()), FILE_ROW.encode(row));
   }
 
-  Index.Change putId(Rows.Slot slot, String id) {
+  Index.Change putId(Rows.Slot slot, byte[] id) {
     ByteBuf value = Unpooled.buffer(96);
     STORED_ROW.write(value, new Rows.Stored(slot, 0, null));
-    value.writeBytes(id.getBytes(StandardCharsets.UTF_8));
+    value.writeBytes(id);
     return new Index.Put(Table.IDS, idKey(slot), ByteBufUtil.getBytes(value));
   }
 

@@ -1,7 +1,6 @@
 package io.tidewater.log.store;
 
 import io.tidewater.consensus.Checkpoint;
-import io.tidewater.log.store.HotJobs.HotJob;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Arrays;
@@ -23,7 +22,7 @@ public final class ShardStore {
   final Storage storage;
   final int shard;
   final ShardIndex index;
-  final HotJobs hot = new HotJobs();
+  final HotJobs hot;
   final ColdJobs cold = new ColdJobs();
   final LooseRecords loose = new LooseRecords();
   final TreeSet<Long> damaged = new TreeSet<>();
@@ -48,6 +47,7 @@ public final class ShardStore {
     this.storage = storage;
     this.shard = shard;
     index = new ShardIndex(storage.platform().index(), shard);
+    hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
     gate = new ReadGate(storage.platform().background());
     reader = new RecordReader(storage, shard, loose);
   }
@@ -68,8 +68,10 @@ public final class ShardStore {
     cold.recount();
   }
 
+  /** Only a store with a listener, which is the leader's, finds hot jobs by ID. */
   public void listen(@Nullable StoreListener newListener) {
     listener = newListener;
+    hot.indexIds(newListener != null);
   }
 
   public void apply(long logIndex, byte[] entry, long walPosition) {
@@ -99,11 +101,9 @@ public final class ShardStore {
         if (walPosition == NOT_IN_WAL) {
           loose.put(sequence, Arrays.copyOfRange(entry, offset, offset + length));
         }
-        JobRef job =
-            hot.add(
-                sequence, JobRecords.headAt(entry, offset), length, logIndex, walPosition + offset);
+        hot.add(sequence, JobRecords.headAt(entry, offset), length, logIndex, walPosition + offset);
         if (listener != null) {
-          listener.added(job);
+          listener.added(Objects.requireNonNull(hot.ref(sequence)));
         }
       }
     }
@@ -130,13 +130,9 @@ public final class ShardStore {
 
   private void setStatus(JobRef changed, long logIndex) {
     Status status = Objects.requireNonNull(changed.status());
-    JobRef before;
-    JobRef after = changed;
-    HotJob job = hot.get(changed.sequence());
-    if (job != null) {
-      before = job.ref;
-      hot.setStatus(job, status, logIndex);
-      after = job.ref;
+    JobRef before = hot.ref(changed.sequence());
+    if (before != null) {
+      hot.setStatus(changed.sequence(), status, logIndex);
     } else {
       SpillFile file = cold.fileOf(changed.sequence());
       if (file == null) {
@@ -147,16 +143,13 @@ public final class ShardStore {
       before = cold.unflushed.put(changed.sequence(), changed);
     }
     if (listener != null) {
-      listener.changed(before, after);
+      listener.changed(before, changed);
     }
   }
 
   private void finish(long sequence) {
-    JobRef before;
-    HotJob job = hot.remove(sequence);
-    if (job != null) {
-      before = job.ref;
-    } else {
+    JobRef before = listener == null ? null : hot.ref(sequence);
+    if (!hot.remove(sequence)) {
       SpillFile file = cold.fileOf(sequence);
       if (file == null) {
         return;
@@ -173,18 +166,23 @@ public final class ShardStore {
 
   /** Whether the job is here: unfinished, dead or remembered. */
   public boolean contains(long sequence) {
-    return hot.get(sequence) != null || cold.fileOf(sequence) != null;
+    return hot.contains(sequence) || cold.fileOf(sequence) != null;
   }
 
   /** The job, if memory describes it. */
   public @Nullable JobRef resident(long sequence) {
-    HotJob job = hot.get(sequence);
-    return job != null ? job.ref : cold.unflushed.get(sequence);
+    JobRef job = hot.ref(sequence);
+    return job != null ? job : cold.unflushed.get(sequence);
   }
 
   public void forEachResident(Consumer<JobRef> visitor) {
     cold.unflushed.values().forEach(visitor);
-    hot.inOrder().forEach(job -> visitor.accept(job.ref));
+    hot.forEachFrom(
+        0,
+        sequence -> {
+          visitor.accept(Objects.requireNonNull(hot.ref(sequence)));
+          return true;
+        });
   }
 
   /** As of the last checkpoint, which is also when resident jobs last left memory. */
@@ -196,12 +194,12 @@ public final class ShardStore {
   public Map<TypeName, Tally> tallyByType() {
     Map<TypeName, Tally> tallies = new LinkedHashMap<>();
     forEachColdType(tallies::put);
-    hot.forEachType((name, tally) -> tallies.merge(name, tally, Tally::plus));
+    hot.lanes.forEach((name, tally) -> tallies.merge(name, tally, Tally::plus));
     return tallies;
   }
 
   public long unfinishedCount() {
-    return hot.total().unfinished()
+    return hot.lanes.total().unfinished()
         + cold.filesByFirst.values().stream()
             .mapToLong(file ->
                 file.live.getLongCardinality()
@@ -211,26 +209,27 @@ public final class ShardStore {
   }
 
   public long deadCount() {
-    return hot.total().dead()
+    return hot.lanes.total().dead()
         + cold.filesByFirst.values().stream()
             .mapToLong(file -> file.dead.getLongCardinality())
             .sum();
   }
 
   public boolean hasRemembered() {
-    return hot.total().remembered() + cold.total().remembered() > 0;
+    return hot.lanes.total().remembered() + cold.total().remembered() > 0;
   }
 
   public Usage usage() {
     Tally spilled = cold.total();
+    Tally unspilled = hot.lanes.total();
     return new Usage(
-        (long) hot.size() * HotJobs.BYTES_EACH,
+        hot.memoryBytes(),
         loose.bytes(),
-        hot.total().bytes(),
+        unspilled.bytes(),
         cold.fileBytes(),
         writingBytes,
         cold.fileBytes() - spilled.bytes(),
-        hot.size() + spilled.unfinished() + spilled.dead() + spilled.remembered());
+        unspilled.jobs() + spilled.jobs());
   }
 
   public SenderMarks marks() {

@@ -1,9 +1,9 @@
 package io.tidewater.log.store;
 
-import io.tidewater.log.store.HotJobs.HotJob;
 import io.tidewater.log.store.RecordReader.Extent;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,15 +103,13 @@ public final class StoreReads {
   }
 
   private List<JobRef> withId(String id, Map<String, List<Rows.Stored>> coldRows) {
-    HotJob hot = store.hot.newestWithId(id);
+    List<JobRef> hot = store.hot.withId(id, JobKey.hashOf(id));
     List<Rows.Stored> rows = coldRows.getOrDefault(id, List.of());
-    if (hot == null && rows.isEmpty()) {
-      return List.of();
+    if (rows.isEmpty()) {
+      return hot;
     }
     List<JobRef> jobs = currentOf(rows);
-    for (; hot != null; hot = hot.olderWithSameId) {
-      jobs.add(hot.ref);
-    }
+    jobs.addAll(hot);
     return jobs;
   }
 
@@ -199,9 +197,8 @@ public final class StoreReads {
     List<Extent> extents = new ArrayList<>(jobs.size());
     LongArrayList unlocated = new LongArrayList();
     for (JobRef job : jobs) {
-      HotJob hot = store.hot.get(job.sequence());
-      if (hot != null) {
-        extents.add(new Extent(job.sequence(), RecordReader.IN_WAL, hot.walPosition, job.length()));
+      if (store.hot.contains(job.sequence())) {
+        extents.add(Extent.of(store.hot.get(job.sequence())));
       } else if (job.file() != 0) {
         extents.add(new Extent(job.sequence(), job.file(), job.offset(), job.length()));
       } else {

@@ -31,6 +31,10 @@ public record Tally(long plain, long timed, long leased, long dead, long remembe
     return plain + timed + leased;
   }
 
+  long jobs() {
+    return unfinished() + dead + remembered;
+  }
+
   boolean isEmpty() {
     return bytes == 0;
   }

@@ -1,0 +1,49 @@
+package io.tidewater.log.store;
+
+import java.util.stream.LongStream;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Finds sequence numbers by ID hash. A hash nearly always has one, but dead jobs may share an ID.
+ */
+final class HashChains {
+  static final long[] NONE = new long[0];
+
+  private static final long ABSENT = -1;
+
+  private final Long2LongHashMap first = new Long2LongHashMap(ABSENT);
+  private final Long2ObjectHashMap<LongArrayList> others = new Long2ObjectHashMap<>();
+
+  void add(long hash, long sequence) {
+    if (first.putIfAbsent(hash, sequence) != ABSENT) {
+      others.computeIfAbsent(hash, (long _) -> new LongArrayList()).addLong(sequence);
+    }
+  }
+
+  void remove(long hash, long sequence) {
+    LongArrayList rest = others.isEmpty() ? null : others.get(hash);
+    if (rest == null) {
+      first.remove(hash);
+      return;
+    }
+    if (!rest.fastUnorderedRemoveLong(sequence)) {
+      first.put(hash, rest.removeAt(rest.size() - 1));
+    }
+    if (rest.isEmpty()) {
+      others.remove(hash);
+    }
+  }
+
+  long[] get(long hash) {
+    long sequence = first.get(hash);
+    if (sequence == ABSENT) {
+      return NONE;
+    }
+    LongArrayList rest = others.get(hash);
+    return LongStream.concat(
+            LongStream.of(sequence), rest == null ? LongStream.empty() : rest.longStream())
+        .toArray();
+  }
+}
