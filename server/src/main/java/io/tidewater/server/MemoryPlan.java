@@ -83,6 +83,7 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
         // Payloads of 1 MiB must not each take a region of their own.
         "-XX:G1HeapRegionSize=4m",
         "-XX:+UseCompactObjectHeaders",
+        "-XX:+UseTransparentHugePages",
         "-XX:+ExitOnOutOfMemoryError",
         // The statistics file is mapped from a disk, and a pause can wait for its write-back.
         "-XX:+PerfDisableSharedMem",

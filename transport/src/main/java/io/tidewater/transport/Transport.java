@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
@@ -57,15 +58,22 @@ public final class Transport implements AutoCloseable {
     }
   }
 
+  private final Pace pace = new Pace();
   private final EventLoopGroup group;
 
   /** Its threads are daemons, and each starts when first used. */
   public Transport(int threads) {
+    IoHandlerFactory plain = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     group =
         new MultiThreadIoEventLoopGroup(
             threads,
             new DefaultThreadFactory("tidewater-io", true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            executor -> new PacedIo(plain.newHandler(executor), pace));
+  }
+
+  /** The pace of these threads, which whoever knows their load may set. */
+  public Pace pace() {
+    return pace;
   }
 
   /** For other servers, such as HTTP, that share these threads. */

@@ -157,7 +157,9 @@ public final class Node implements Component {
     log.flush();
     control.flush();
     consensus.flush();
+    // A commit has just let the next entry go.
     log.flush();
+    consensus.flush();
     relays.flush();
     dispatcher.flush();
   }

@@ -1,6 +1,7 @@
 package io.tidewater.server.runtime;
 
 import io.tidewater.platform.Component;
+import io.tidewater.transport.Pace;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class NodeLoop implements Executor {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Component.TICK_MILLIS);
   private static final int EVENTS_PER_ROUND_MAX = 4_096;
-  private static final long ROUND_NANOS_MIN = Long.getLong("tw.round", 0);
+  private static final long ROUND_NANOS_MAX = Long.getLong("tw.round", 300_000);
+
+  /** Below this many events a tick, nothing waits. Rounds reach their longest at twice as many. */
+  private static final int BUSY_EVENTS_PER_TICK = 100;
 
   private final MpscUnboundedArrayQueue<Runnable> inbox = new MpscUnboundedArrayQueue<>(4_096);
   private final AtomicBoolean asleep = new AtomicBoolean();
@@ -43,21 +47,24 @@ public final class NodeLoop implements Executor {
   }
 
   /** Drives the node on the calling thread until it is stopped or throws. */
-  public void run(Component node) {
+  public void run(Component node, Pace pace) {
     thread = Thread.currentThread();
     long nextTickNanos = System.nanoTime();
+    double eventsPerTick = 0;
     while (!stopped) {
       long startNanos = System.nanoTime();
       // Events go first, so that after a pause timeouts see what arrived meanwhile.
       int events = inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX);
+      eventsPerTick += events / 8.0;
       if (startNanos - nextTickNanos >= 0) {
+        pace.setRoundNanos(
+            (long) (ROUND_NANOS_MAX * Math.clamp(eventsPerTick / BUSY_EVENTS_PER_TICK - 1, 0, 1)));
+        eventsPerTick *= 7 / 8.0;
         node.tick();
         nextTickNanos = startNanos + TICK_NANOS;
       }
       node.flush();
-      if (events > 1 && events < EVENTS_PER_ROUND_MAX) {
-        LockSupport.parkNanos(startNanos + ROUND_NANOS_MIN - System.nanoTime());
-      }
+      pace.awaitNextRound(startNanos);
       sleepUntil(nextTickNanos);
     }
   }
