@@ -49,7 +49,7 @@ reachable state is stuck: some node could win if faults stopped. That is weaker 
 | 3 to 2 | 2 | 5 | 1 loss | 8.5 million | Holds |
 | 3 to 4 | 2 | 3 | 1 loss | 11.5 million | Holds |
 
-A loss leaves one chosen node any prefix of its log. True copies at every size were tried first, and did not finish within a minute
+A loss leaves one chosen node any prefix of its log. True copies at the larger sizes were tried first, and did not finish within a minute
 each. The searches use hash compaction, so they could miss a state, with a tiny probability. Twelve planted mistakes, one for each
 part of the rule, all fail. Losses on two of five nodes are covered only by the seeded runs.
 
