@@ -17,6 +17,8 @@
   </dependencies>
   <build>
     <plugins>
+      <!-- Jazzer instruments its whole JVM, which would slow the seeds down. -->
+      <plugin><artifactId>maven-surefire-plugin</artifactId><configuration><reuseForks>false</reuseForks></configuration></plugin>
       <!-- The run script reads the class path from this file. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

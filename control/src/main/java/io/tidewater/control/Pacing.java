@@ -10,8 +10,15 @@ package io.tidewater.control;
  * @param calmMillis how long to wait after a node joins or starts to drain, as more tend to follow
  * @param shardBytesMax the size at which a shard is split even though there are enough of them
  * @param splits whether shards are split at all
+ * @param dispatcherRateMax the jobs a second that one dispatcher is asked to carry at most
  */
 public record Pacing(
-    long downMillis, long massOutageMillis, long calmMillis, long shardBytesMax, boolean splits) {
-  public static final Pacing DEFAULT = new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true);
+    long downMillis,
+    long massOutageMillis,
+    long calmMillis,
+    long shardBytesMax,
+    boolean splits,
+    double dispatcherRateMax) {
+  public static final Pacing DEFAULT =
+      new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true, 80_000);
 }

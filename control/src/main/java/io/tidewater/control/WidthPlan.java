@@ -9,8 +9,6 @@ import java.util.TreeSet;
  * Gives each queue as few dispatchers as its load needs, so that each has a large pool of slots.
  */
 final class WidthPlan {
-  /** What one dispatcher is asked to carry at most. */
-  static final double JOBS_PER_SECOND_MAX = 80_000;
 
   /** What makes another dispatcher worth while, in a cluster that has nodes to spare. */
   static final double JOBS_PER_SECOND_MIN = 5_000;
@@ -34,8 +32,8 @@ final class WidthPlan {
     queues.addAll(draft.base().queueWidths().keySet());
     for (String queue : queues) {
       double rate = survey.queueRates().getOrDefault(queue, 0.0);
-      int least = widthFor(rate, working.size(), limit);
-      int most = widthFor(rate * NARROWING_HEADROOM, working.size(), limit);
+      int least = widthFor(rate, working.size(), limit, survey.pacing());
+      int most = widthFor(rate * NARROWING_HEADROOM, working.size(), limit, survey.pacing());
       if (draft.widthOf(queue) < least) {
         draft.setWidth(queue, least);
       } else if (draft.widthOf(queue) > most
@@ -45,8 +43,8 @@ final class WidthPlan {
     }
   }
 
-  private static int widthFor(double rate, int nodes, long limit) {
-    long needed = (long) Math.ceil(rate / JOBS_PER_SECOND_MAX);
+  private static int widthFor(double rate, int nodes, long limit, Pacing pacing) {
+    long needed = (long) Math.ceil(rate / pacing.dispatcherRateMax());
     long useful = Math.min((long) (rate / JOBS_PER_SECOND_MIN), nodes / NODES_PER_DISPATCHER);
     return Math.clamp(Math.max(needed, useful), 1, (int) Math.max(1, limit));
   }

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  * Machines in a simulated world. A machine's number is its address, and by default its node's ID.
  */
 final class TestCluster {
-  static final Pacing PACING = new Pacing(6_000, 60_000, 500, Long.MAX_VALUE, true);
+  static final Pacing PACING = new Pacing(6_000, 60_000, 500, Long.MAX_VALUE, true, 80_000);
 
   final World world;
   final Set<String> founded = new HashSet<>();

@@ -66,6 +66,7 @@ public final class Drive implements Disk {
   private Inode bootFile = new Inode();
   private long capacityBytes = 1L << 40;
   private long latencyNanos = 300_000;
+  private long peakBytes;
   private boolean failNextSync;
   private int changesUntilCrash;
   private @Nullable Crash armed;
@@ -85,6 +86,11 @@ public final class Drive implements Disk {
       bytes += file.size();
     }
     return bytes;
+  }
+
+  /** The most that any write has needed, an index write counting as wholly new bytes. */
+  public long peakBytes() {
+    return peakBytes;
   }
 
   /** Every file's size by its full name. */
@@ -213,10 +219,15 @@ public final class Drive implements Disk {
   }
 
   void reserve(long bytes, String name) throws DiskFullException {
-    if (bytes > 0 && bytes > usableBytes()) {
+    if (bytes <= 0) {
+      return;
+    }
+    long wantedBytes = usedBytes() + bytes;
+    if (wantedBytes > capacityBytes) {
       world.count("write refused by a full disk");
       throw new DiskFullException("No space left on device for " + name);
     }
+    peakBytes = Math.max(peakBytes, wantedBytes);
   }
 
   /** Each folder keeps its unsynced name changes up to some point. */

@@ -21,6 +21,8 @@ public final class Host<P extends Program> {
   public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
   private static final long BATCH_NANOS = 20_000;
+  private static final long SILENCE_NANOS_MAX = 5_000 * World.MILLI;
+  private static final long RESET_NANOS_MAX = 400 * World.MILLI;
 
   private final World world;
   private final int id;
@@ -29,6 +31,7 @@ public final class Host<P extends Program> {
   private @Nullable Life life;
   private Consumer<Throwable> onStop = _ -> {};
   private Predicate<RuntimeException> expectedStop = _ -> false;
+  private List<Connection> orphaned = List.of();
   private long wallOffsetMillis;
   private long noticedDownAtNanos;
 
@@ -66,6 +69,9 @@ public final class Host<P extends Program> {
       throw new IllegalStateException("host " + id + " is up already");
     }
     world.trace("n" + id + " starts");
+    // A machine that is back resets what is still being sent to its last life.
+    orphaned.forEach(old -> old.severAfter(world.random().nextLong(RESET_NANOS_MAX)));
+    orphaned = List.of();
     Life next = new Life();
     life = next;
     next.guarded(next::boot);
@@ -169,7 +175,8 @@ public final class Host<P extends Program> {
       drive.disarmCrash();
       ended.pools.abandon(interruptTasks);
       // A killed process's sockets are reset at once; a dead machine's just fall silent.
-      long silenceNanos = powerLoss ? world.latencyNanos(1_500 * World.MILLI) : 0;
+      long silenceNanos = powerLoss ? world.random().nextLong(SILENCE_NANOS_MAX) : 0;
+      orphaned = List.copyOf(ended.connections);
       noticedDownAtNanos = world.nowNanos() + silenceNanos + World.MILLI;
       ended.connections.forEach(connection -> connection.severAfter(silenceNanos));
     }

@@ -174,6 +174,10 @@ public final class Node implements Component {
     return control.topology();
   }
 
+  public long dispatchBytes() {
+    return dispatcher.usedBytes();
+  }
+
   public NodeStats stats(boolean withTypes) {
     return new NodeStats(
         self,

@@ -14,6 +14,6 @@ public record Audits(History history, RunAudit runs, RelayAudit relays, QuotaAud
         history,
         new RunAudit(history, world),
         new RelayAudit(history, terms),
-        new QuotaAudit(history, scenario.quotaBytes()));
+        new QuotaAudit(history, Math.min(scenario.quotaBytes(), scenario.fileSystemBytes())));
   }
 }

@@ -3,7 +3,6 @@ package io.tidewater.simulator.cluster;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Signal;
 import io.tidewater.control.CannotServeException;
-import io.tidewater.control.Pacing;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
@@ -28,7 +27,6 @@ import java.util.stream.Stream;
 
 /** The nodes of a run, a supervisor that restarts them, and the checks made at every tick. */
 public final class Cluster {
-  private static final Pacing PACING = new Pacing(3_000, 6_000, 500, 128L << 30, true);
 
   private static final int WAL_RESERVE_FILES = 4;
 
@@ -101,11 +99,12 @@ public final class Cluster {
             scenario.quotaBytes(),
             scenario.logMemoryBytes(),
             scenario.dispatchMemoryBytes(),
-            PACING);
+            scenario.pacing());
     settings.put(id, own);
     Host<WatchedNode> host =
         world.addHost(id, platform -> new WatchedNode(platform, own, audits, this::checkNode));
     host.drive().setLatencyMicros(scenario.diskMicros());
+    host.drive().setCapacityBytes(scenario.fileSystemBytes());
     host.mayStopOn(failure -> mayStop(host, failure));
     host.onStop(reason -> stopped(host, reason));
     nodes.add(host);
@@ -250,13 +249,11 @@ public final class Cluster {
 
   private void checkNode(Node node) {
     NodeStats stats = node.stats(false);
-    Check.MEMORY_WITHIN_BOUND.require(
-        stats.dispatchBytes() >= 0 && stats.dispatchBytes() <= scenario.dispatchMemoryBytes(),
-        stats::toString);
+
     Drive drive = Objects.requireNonNull(world.host(stats.id())).drive();
     Check.DISK_WITHIN_QUOTA.require(
-        drive.usedBytes() <= scenario.quotaBytes(),
-        () -> "n" + stats.id() + " uses " + drive.usedBytes() + " bytes: " + drive.fileSizes());
+        drive.peakBytes() <= scenario.quotaBytes(),
+        () -> "n" + stats.id() + " used " + drive.peakBytes() + " bytes; now " + drive.fileSizes());
     for (NodeStats.Replica replica : stats.replicas()) {
       if (replica.leading() && replica.leader() == stats.id()) {
         Integer earlier = leaders.put(new Reign(replica.shard(), replica.term()), stats.id());

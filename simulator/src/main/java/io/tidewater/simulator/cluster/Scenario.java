@@ -1,5 +1,6 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.control.Pacing;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,7 +26,9 @@ public record Scenario(
     long loadMillis,
     int jobsPerSecond,
     int payloadBytesMax,
-    double repeatShare) {
+    double repeatShare,
+    boolean smallFileSystem,
+    boolean wideQueues) {
 
   /** Which faults a run may have. The milder it is, the stricter the checks. */
   public enum Weather {
@@ -62,7 +65,20 @@ public record Scenario(
         oneOf(random, 4_000, 8_000, 14_000),
         oneOf(random, 20, 60, 150),
         oneOf(random, 100, 1_500, 4_000),
-        oneOf(random, 2, 15, 50) / 100.0);
+        oneOf(random, 2, 15, 50) / 100.0,
+        random.nextInt(5) == 0,
+        random.nextInt(4) == 0);
+  }
+
+  /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */
+  public Pacing pacing() {
+    long shardBytesMax = growing ? quotaBytes / 10 : Long.MAX_VALUE;
+    return new Pacing(3_000, 6_000, 500, shardBytesMax, true, wideQueues ? 20 : 80_000);
+  }
+
+  /** A small file system fills up before the quota does. */
+  public long fileSystemBytes() {
+    return smallFileSystem ? quotaBytes / 2 : 2 * quotaBytes;
   }
 
   private static int oneOf(RandomGenerator random, int... choices) {

@@ -9,6 +9,7 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
+import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.Witness;
 import io.tidewater.world.Program;
 import java.io.IOException;
@@ -18,19 +19,21 @@ import java.util.function.Consumer;
 /** One life of a real node, with a witness on each client connection. */
 public final class WatchedNode implements Program {
   /** Gathering a node's figures costs more than its tick. */
-  private static final int TICKS_PER_CHECK = 4;
+  private static final int TICKS_PER_CHECK = 10;
 
   private final Node node;
   private final Audits audits;
   private final Witness witness;
   private final IdentityHashMap<Link, Link> watchedLinks = new IdentityHashMap<>();
   private final Consumer<Node> afterTick;
+  private final long memoryBytesMax;
   private long ticks;
 
   WatchedNode(Platform host, NodeSettings settings, Audits audits, Consumer<Node> afterTick)
       throws IOException {
     this.audits = audits;
     this.afterTick = afterTick;
+    memoryBytesMax = settings.dispatchMemoryBytes();
     witness = new Witness(host.self(), audits.history(), audits.runs(), audits.relays());
     AddressBook book = Node.identify(host.disk(), settings, host.random());
     Network network = new ByAddress(host.network(), book);
@@ -79,6 +82,9 @@ public final class WatchedNode implements Program {
   @Override
   public void flush() {
     node.flush();
+    long usedBytes = node.dispatchBytes();
+    Check.MEMORY_WITHIN_BOUND.require(
+        usedBytes >= 0 && usedBytes <= memoryBytesMax, () -> "the dispatcher uses " + usedBytes);
   }
 
   /** Like the real network, it reaches only nodes whose address this one knows. */

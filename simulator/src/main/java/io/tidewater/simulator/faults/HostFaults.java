@@ -78,8 +78,11 @@ final class HostFaults {
     stage.cluster.audits().quota().diskFullFor(millis);
     for (Host<?> host : world.chance(0.3) ? stage.cluster.nodes() : List.of(stage.anyNode())) {
       Drive drive = host.drive();
-      drive.setCapacityBytes(drive.usedBytes() + world.random().nextInt(20_000));
-      stage.undoAfter(millis, () -> drive.setCapacityBytes(Long.MAX_VALUE));
+      drive.setCapacityBytes(
+          Math.min(
+              stage.scenario.fileSystemBytes(),
+              drive.usedBytes() + world.random().nextInt(20_000)));
+      stage.undoAfter(millis, () -> drive.setCapacityBytes(stage.scenario.fileSystemBytes()));
     }
   }
 
