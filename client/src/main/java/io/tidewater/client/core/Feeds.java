@@ -164,6 +164,7 @@ final class Feeds {
   private final class Feed extends Call {
     private final Peer peer;
     private int slots;
+    private boolean resized;
 
     Feed(Peer peer, int slots) {
       super(Kind.STREAM);
@@ -174,6 +175,7 @@ final class Feeds {
     void resize(int newSlots) {
       if (slots != 0 && slots != newSlots) {
         slots = newSlots;
+        resized = true;
         followUp(subscribe(id(), List.of(), List.of()));
       }
     }
@@ -194,6 +196,11 @@ final class Feeds {
         owner.delivered(got.jobs());
         return;
       }
+      boolean wanted = slots > 0;
+      if (resized) {
+        // A resize that crossed this reply has opened the subscription again, for every type.
+        resize(0);
+      }
       forget();
       feeds.remove(this);
       if (reply instanceof WorkerReply.Move move) {
@@ -206,7 +213,7 @@ final class Feeds {
         tryAgainIn(RETRY_WHEN_FULL_MILLIS);
       } else if (reply instanceof Refusal.Rejected rejected) {
         owner.rejected(new Failure(rejected.code(), rejected.message(), false));
-      } else if (slots > 0) {
+      } else if (wanted) {
         tryAgainIn(RETRY_MILLIS);
       }
     }
