@@ -1,5 +1,5 @@
 #!/bin/bash
-# Kafka, the bare floor and Tidewater in one sitting, in under six minutes. Needs 40 GB of disk and a quiet machine.
+# Kafka, the bare floor and Tidewater in one sitting, in under six minutes. Needs 35 GB of disk and a quiet machine.
 . "$(dirname "$0")/common.sh"
 
 log=$ROOT/target/side-by-side.txt
@@ -9,11 +9,11 @@ figure() { awk -v h="== $1" -v s="$2" '/^==/ { on = index($0, h) == 1 } on && in
 "$ROOT/bin/build.sh"
 {
   "$ROOT/bin/bench.sh" kafka-share -Dtypes=12 -Dlanes=12 -Dlinger=5 -Dbatch=4000000 -Dwindow=32000 -Dretain=200000000 warm max
-  "$ROOT/bin/bench.sh" kafka-share -Dtypes=6 -Dlanes=6 -DdiskGb=38 warm 45000 20000
+  "$ROOT/bin/bench.sh" kafka-share -Dtypes=6 -Dlanes=6 warm 45000
   "$ROOT/bin/floor.sh"
 } | tee "$log"
 kafka=$(figure kafka-share max done/s)
-"$ROOT/bin/bench.sh" tidewater -Dtypes=4000 -Dwindow=32000 -Ddrain=10 warm warm 45000 max $((2 * kafka)) 70% | tee -a "$log"
+"$ROOT/bin/bench.sh" tidewater -Dtypes=4000 -Dwindow=32000 -Ddrain=10 warm warm 45000 max 70% $((2 * kafka)) | tee -a "$log"
 
 best=$(awk '/^==/ { on = $2 == "tidewater" } on && / MET / { sub("rate=", "", $2); print $2 }' "$log" | sort -n | tail -1)
 awk -v kafka="$kafka" -v floor="$(figure floor max done/s)" -v max="$(figure tidewater max done/s)" -v best="${best:-0}" \

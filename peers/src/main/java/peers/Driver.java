@@ -14,6 +14,7 @@ public final class Driver {
   static final int SECS = Integer.getInteger("secs", 30);
   static final int WINDOW = Integer.getInteger("window", 16_000);
   static final int DRAIN_SECS = Integer.getInteger("drain", 20);
+  static final int BEHIND_MAX = 400_000; // More would fill the driver's heap.
   static final int RATE_MAX = 1_000_000;
   static final long DISK_BUDGET = Integer.getInteger("diskGb", 33) * 1_000_000_000L;
   static final int[] TYPE_CYCLE = drawTypes(1 << 20);
@@ -113,7 +114,7 @@ public final class Driver {
         while ((now = System.nanoTime()) < end && (rate == 0 ? id >= s.finished() + WINDOW : now < s.due(id))) {
           LockSupport.parkNanos(rate == 0 ? 200_000 : s.due(id) - now);
         }
-        if (now >= end + (rate == 0 ? 0 : SECOND)) return;
+        if (now >= end + (rate == 0 ? 0 : SECOND) || id > s.finished() + BEHIND_MAX) return;
         s.send(id, type);
       }
     });

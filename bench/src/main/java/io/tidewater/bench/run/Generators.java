@@ -22,6 +22,7 @@ final class Generators implements AutoCloseable {
   private static final double SENDS_A_PROCESS = 30_000;
   private static final double LIGHT_SENDS_A_PROCESS = 3_000;
   private static final double BYTES_A_PROCESS = 200e6;
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
   private static final int FILES_A_WORKER = 4;
   private static final int RECORD_BYTES_A_JOB = 70;
 
@@ -95,23 +96,33 @@ final class Generators implements AutoCloseable {
     command.addAll(settings.generatorFlags());
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), GeneratorMain.class.getName()));
+    // A write to a page mapped from a disk can wait for that disk, which the servers keep busy.
+    Path lines =
+        Files.createTempFile(
+            Files.isWritable(SHARED_MEMORY) ? SHARED_MEMORY : directory, "tidewater-", "");
+    lines.toFile().deleteOnExit();
     for (int index = 0; index < count; index++) {
       Process process =
           new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
       processes.add(process);
       recordFiles.add(directory.resolve("records-" + index));
       Part part = new Part(settings.machine(), settings.machines(), index, count);
-      String lines = directory.resolve("lines").toString();
       tell(
           process,
           JsonMapper.shared()
               .writeValueAsString(
                   new GeneratorMain.Assignment(
-                      trial, endpoint, part, threads, lines, recordFiles.getLast().toString())));
+                      trial,
+                      endpoint,
+                      part,
+                      threads,
+                      lines.toString(),
+                      recordFiles.getLast().toString())));
     }
     for (Process process : processes) {
       hear(process, GeneratorMain.READY);
     }
+    Files.delete(lines);
   }
 
   void start(long startMillis) throws IOException {
