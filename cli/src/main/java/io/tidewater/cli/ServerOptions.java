@@ -106,7 +106,7 @@ final class ServerOptions {
   @Option(
       names = "--max-connections",
       paramLabel = "N",
-      description = "Clients on the native port (default: 8 for each MB of --memory).")
+      description = "Clients on each of the two ports (default: 8 for each MB of --memory).")
   private int connectionsMax;
 
   @Option(

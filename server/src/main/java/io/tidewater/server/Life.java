@@ -124,7 +124,7 @@ final class Life implements Component, Endpoint, AutoCloseable {
     return new GatewaySettings(
         Addresses.parse(config.httpListen()),
         Math.clamp(cores / 2, 1, 8),
-        HttpLimits.forHeap(memory.heapBytes()),
+        HttpLimits.forHeap(memory.heapBytes()).withConnections(config.connectionsMax()),
         tls == null ? null : tls.httpPort(),
         security::tokens,
         () -> Tidewater.builder(config.advertise()).tls(tls == null ? null : tls.dialling()),
