@@ -68,6 +68,15 @@ public final class Connection implements Link {
     scheduleWrite();
   }
 
+  /** Queues a message to share the write of the next one, or of {@link #flush}. */
+  public void sendLater(Message message) {
+    outbound.add(message);
+  }
+
+  public void flush() {
+    scheduleWrite();
+  }
+
   /** Writes what the socket will take of the messages sent so far, and closes. */
   @Override
   public void close() {

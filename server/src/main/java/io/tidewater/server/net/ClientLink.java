@@ -9,6 +9,8 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import java.util.ArrayDeque;
@@ -26,6 +28,7 @@ final class ClientLink implements Link {
   private static final int UNANSWERED_MAX = 50_000;
   private static final int LARGE_REPLIES_MAX = 4;
   private static final int WAITING_REQUESTS_MAX = 1_000;
+  private static final int CONFIRMATION_TICKS = 3;
 
   /** How long a client may read nothing, and how long a closed one's requests stay charged. */
   private static final long PATIENCE_TICKS = 10_000 / Component.TICK_MILLIS;
@@ -43,6 +46,8 @@ final class ClientLink implements Link {
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(0);
   private int largeReplies;
+  private boolean subscribed;
+  private int ticksToFlush;
   private boolean backedUp;
   private boolean ended;
   private long unsentBytesSeen;
@@ -125,6 +130,7 @@ final class ClientLink implements Link {
   }
 
   private void deliver(Message message) {
+    subscribed |= message instanceof WorkerRequest.Subscribe;
     if (guard == null) {
       clients.endpoint().receive(this, message);
     } else {
@@ -137,6 +143,13 @@ final class ClientLink implements Link {
     long charge = answer(message);
     if (charge == LARGE_REPLY) {
       connection.send(message, this::largeReplyGone);
+    } else if (subscribed && message instanceof WorkerReply.Settled && clients.loop().isBusy()) {
+      // A worker's slots do not wait for this, so several can share one system call.
+      connection.sendLater(message);
+      if (ticksToFlush == 0) {
+        ticksToFlush = CONFIRMATION_TICKS;
+        clients.watch(this);
+      }
     } else {
       connection.send(message);
       release(charge);
@@ -212,6 +225,9 @@ final class ClientLink implements Link {
       }
       return !unanswered.isEmpty();
     }
+    if (ticksToFlush > 0 && --ticksToFlush == 0) {
+      connection.flush();
+    }
     startWaiting();
     long unsentBytes = connection.unsentBytes();
     stalledTicks = unsentBytes == 0 || unsentBytes < unsentBytesSeen ? 0 : stalledTicks + 1;
@@ -224,6 +240,6 @@ final class ClientLink implements Link {
       backedUp = false;
       gate.setBackedUp(false);
     }
-    return backedUp || largeReplies > 0 || !waiting.isEmpty();
+    return ticksToFlush > 0 || backedUp || largeReplies > 0 || !waiting.isEmpty();
   }
 }

@@ -22,6 +22,7 @@ public final class NodeLoop implements Executor {
   private final AtomicBoolean asleep = new AtomicBoolean();
   private volatile @Nullable Thread thread;
   private volatile boolean stopped;
+  private double eventsPerTick;
 
   /** Queues an event, which may wait for the next tick unless {@link #wake} follows. */
   public void post(Runnable event) {
@@ -40,6 +41,11 @@ public final class NodeLoop implements Executor {
     wake();
   }
 
+  /** Whether saving system calls now matters more than a little delay. For the loop's thread. */
+  public boolean isBusy() {
+    return eventsPerTick > BUSY_EVENTS_PER_TICK;
+  }
+
   /** Ends {@link #run} after its present round. */
   public void stop() {
     stopped = true;
@@ -50,7 +56,7 @@ public final class NodeLoop implements Executor {
   public void run(Component node, Pace pace) {
     thread = Thread.currentThread();
     long nextTickNanos = System.nanoTime();
-    double eventsPerTick = 0;
+
     while (!stopped) {
       long startNanos = System.nanoTime();
       // Events go first, so that after a pause timeouts see what arrived meanwhile.
