@@ -215,7 +215,10 @@ final class Life implements Component, Endpoint, AutoCloseable {
     }
     if (ticks++ % CHORE_TICKS == 0 && !choresRunning) {
       choresRunning = true;
-      boolean othersHaveCopies = node.topology().map().copies() > 1;
+      // Whatever damaged this node may have damaged the others, so each shard must show a leader.
+      boolean othersHaveCopies =
+          node.topology().map().copies() > 1
+              && node.stats(false).replicas().stream().allMatch(replica -> replica.leader() != 0);
       pools.run(Background.Pool.MAINTENANCE, () -> doChores(othersHaveCopies), this::choresDone);
     }
   }

@@ -46,7 +46,8 @@ public final class DataDirectory implements Disk, Closeable {
     }
     Path root = Files.createDirectories(path).toRealPath();
     List<String> names = namesIn(root);
-    if (!names.contains(LOCK) && !Set.of("lost+found").containsAll(names)) {
+    boolean ours = names.contains(LOCK) || Files.exists(root.resolve("control/identity"));
+    if (!ours && !Set.of("lost+found").containsAll(names)) {
       throw new IOException(
           "data directory "
               + root
