@@ -127,6 +127,10 @@ final class Ring implements WalReader {
     }
   }
 
+  boolean mayGrow() {
+    return files() < filesMax;
+  }
+
   boolean isDiskFull() {
     return diskFull;
   }

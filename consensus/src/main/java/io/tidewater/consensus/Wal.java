@@ -51,6 +51,7 @@ final class Wal {
   private long lastWriteMillis;
   private long retryAtMillis;
   private long spaceCheckAtMillis;
+  private long spaceCheckedAtEnd;
 
   /** Recovers the log. Blocking. */
   Wal(Platform platform, RunningTime time, long bytesMax) throws IOException {
@@ -144,7 +145,9 @@ final class Wal {
   }
 
   void tick() {
-    if (ring.isDiskFull() && time.millis() >= spaceCheckAtMillis) {
+    boolean mayGrow = ring.mayGrow() && durableEnd != spaceCheckedAtEnd;
+    if ((ring.isDiskFull() || mayGrow) && time.millis() >= spaceCheckAtMillis) {
+      spaceCheckedAtEnd = durableEnd;
       spaceCheckAtMillis = time.millis() + FULL_DISK_CHECK_MILLIS;
       platform.background().run(Pool.MAINTENANCE, platform.disk()::usableBytes, this::spaceFound);
     }
@@ -318,10 +321,19 @@ final class Wal {
     }
   }
 
+  /**
+   * The ring never shrinks, so it must not grow into the room that jobs need when they leave it.
+   */
   private void spaceFound(long usableBytes) {
-    if (usableBytes >= 4L * ring.segmentBytes) {
-      ring.setDiskFull(false);
-      mayHaveWork = true;
+    boolean tight =
+        ring.mayGrow()
+            ? usableBytes < 2 * ring.diskBytes()
+            : ring.isDiskFull() && usableBytes < 4L * ring.segmentBytes;
+    if (tight && !ring.isDiskFull()) {
+      LOG.warn(
+          "The disk is nearly full, so the write-ahead log stays at {} bytes", ring.diskBytes());
     }
+    ring.setDiskFull(tight);
+    mayHaveWork = true;
   }
 }

@@ -115,7 +115,7 @@ final class Quota implements Storage.Space {
   }
 
   private boolean canWrite(long bytes, long fileBytes) {
-    return bytes + sizes.ballastBytes() <= measured.usableBytes()
+    return bytes + sizes.ballastBytes() / 2 <= measured.usableBytes()
         && bytes + fileBytes + measured.indexBytes() + sizes.walBytes() + 2L * sizes.ballastBytes()
             <= sizes.quotaBytes();
   }

@@ -89,9 +89,13 @@ public final class Checkpointer {
     }
     Storage.Space space = store.storage.space();
     List<HotJob> spill = chooseSpill();
-    long spillBytes = spill.stream().mapToLong(job -> job.ref().length()).sum();
-    // A spill never takes the last file's worth of room, without which no garbage can be freed.
-    outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes + store.storage.fileBytesMax());
+    // Compaction has the first claim on the last room, since only it gives room back.
+    long keptBytes = space.needsCompaction() ? store.storage.fileBytesMax() : 0;
+    while (spill.size() > 1 && !space.canWrite(bytesOf(spill) + keptBytes)) {
+      spill = spill.subList(0, spill.size() / 2);
+    }
+    long spillBytes = bytesOf(spill);
+    outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes + keptBytes);
     if (outOfSpace) {
       spill = List.of();
       spillBytes = 0;
@@ -116,6 +120,10 @@ public final class Checkpointer {
       store.writingBytes = spillBytes + rewriteBytes;
       start(spill, rewrite);
     }
+  }
+
+  private static long bytesOf(List<HotJob> jobs) {
+    return jobs.stream().mapToLong(job -> job.ref().length()).sum();
   }
 
   private List<HotJob> chooseSpill() {

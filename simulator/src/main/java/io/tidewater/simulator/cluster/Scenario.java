@@ -78,7 +78,7 @@ public record Scenario(
 
   /** A small file system fills up before the quota does. */
   public long fileSystemBytes() {
-    return smallFileSystem ? quotaBytes / 2 : 2 * quotaBytes;
+    return smallFileSystem ? quotaBytes * 3 / 8 : 2 * quotaBytes;
   }
 
   private static int oneOf(RandomGenerator random, int... choices) {
