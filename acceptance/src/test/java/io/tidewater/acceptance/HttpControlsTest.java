@@ -52,7 +52,7 @@ class HttpControlsTest {
               "/v1/jobs",
               "{'jobs':[{'queue':%s,'type':'t','payload':%s}]}",
               queue,
-              "x".repeat(60_000));
+              Api.noise(60_000));
       reply.error(507);
       assertThat(reply.statuses()).containsExactly("quota_exhausted");
     });

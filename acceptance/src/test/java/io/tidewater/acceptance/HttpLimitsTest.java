@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,8 +50,32 @@ class HttpLimitsTest {
   void moreLargeEnqueuesThanFitInMemoryAreAllSaved() {
     assertThat(
             sendAtOnce(
-                12, batch(16, "{\"type\":\"t\",\"payload\":\"" + "x".repeat(1_040_000) + "\"}")))
+                12, batch(16, "{\"type\":\"t\",\"payload\":\"" + Api.noise(1_040_000) + "\"}")))
         .allSatisfy(reply -> assertThat(count(reply, "\"saved\"")).isEqualTo(16));
+  }
+
+  @Test
+  void jobsThatCompressWellDoNotBurstMemoryWhenLeasedOrListed() {
+    sendAtOnce(
+        12,
+        batch(
+            16,
+            "{\"queue\":\"flat\",\"type\":\"t\",\"payload\":\"" + "x".repeat(1_040_000) + "\"}"));
+    Api api = new Api(cluster);
+    for (int left = 12 * 16; left > 0; ) {
+      var leases =
+          api.post("/v1/leases", "{'queue':'flat','max':1000}").ok().findValuesAsString("lease");
+      api.post(
+              "/v1/outcomes",
+              "{'outcomes':%s}",
+              leases.stream()
+                  .map(lease -> Map.of("lease", lease, "action", "fail", "permanent", true))
+                  .toList())
+          .ok();
+      assertThat(leases).isNotEmpty();
+      left -= leases.size();
+    }
+    assertThat(api.get("/v1/dead?queue=flat&limit=1000").ok().get("jobs").size()).isPositive();
   }
 
   @Test

@@ -51,7 +51,9 @@ final class ReplyWriter {
 
   /** The caller flushes. */
   void send(Exchange exchange, Response response) {
-    ByteBuf body = channel.isActive() ? render(response) : null;
+    // A write to a caller that has just hung up would still succeed.
+    boolean unwanted = response.ifUndelivered() != null && exchange.request.isAbandoned();
+    ByteBuf body = channel.isActive() && !unwanted ? render(response) : null;
     if (body == null) {
       exchange.claim.release();
       undo(response);

@@ -13,9 +13,11 @@ addEventListener('pointerdown', () => (pressed = true));
 for (const end of ['pointerup', 'pointercancel', 'pointermove']) addEventListener(end, (event) => (pressed = event.buttons > 0));
 
 async function refresh() {
-  const started = performance.now();
+  let tookMs = 0;
   try {
     const stats = await call('GET', 'stats?types=true&partial=true');
+    tookMs = performance.getEntriesByType('resource').findLast(({ name }) => name.includes('/stats?'))?.duration ?? 0;
+    performance.clearResourceTimings();
     trends.add(stats);
     showSummary(stats, trends.history);
     showCluster(stats);
@@ -27,7 +29,7 @@ async function refresh() {
     document.body.className = 'stale';
   }
   // A cluster that is slow to answer is asked less often.
-  const restMs = Math.min(10_000, Math.max(1500, 5 * (performance.now() - started)));
+  const restMs = Math.min(10_000, Math.max(1500, 5 * tookMs));
   setTimeout(refresh, document.hidden ? 10_000 : restMs);
 }
 

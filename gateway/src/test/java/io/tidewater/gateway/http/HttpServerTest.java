@@ -99,8 +99,9 @@ class HttpServerTest {
     }
     for (int i = 0; i < senders; i++) {
       Call call = calls.take();
-      assertThat(connect().send(post("/echo", "outcome")).reply().body()).isEqualTo("outcome");
-      clients.removeLast().close();
+      try (RawHttp other = new RawHttp(address)) {
+        assertThat(other.send(post("/echo", "outcome")).reply().body()).isEqualTo("outcome");
+      }
       assertThat(server.traffic.bufferedBytes()).isLessThan(4L * BUFFER_BYTES);
       call.answer(Integer.toString(call.body().length()));
     }
@@ -197,6 +198,18 @@ class HttpServerTest {
     calls.take().request().whenAbandoned(abandoned::countDown);
     client.close();
     assertThat(abandoned.await(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void aReplyThatIsReadyJustAfterItsCallerHangsUpIsUndone() throws Exception {
+    start();
+    RawHttp client = connect().send(post("/held", ""));
+    Call call = calls.take();
+    CountDownLatch undone = new CountDownLatch(1);
+    call.request()
+        .whenAbandoned(() -> call.reply().complete(text("jobs").ifUndelivered(undone::countDown)));
+    client.close();
+    assertThat(undone.await(20, TimeUnit.SECONDS)).isTrue();
   }
 
   @Test
