@@ -4,11 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One type's use of one pool's slots, now and in the past. */
 final class Claim {
-  static final int BYTES = 176;
+  static final int BYTES = 192;
 
   private static final double USUAL_SPAN = 20.0 * Nanos.SECOND;
   private static final long USUAL_SPAN_MIN = 2 * Nanos.SECOND;
-  private static final int RUNS_AVERAGED = 8;
+  private static final long STALE_AFTER = 5 * Nanos.SECOND;
+private static final int RUNS_AVERAGED = 8;
 
   final JobType type;
   final Pool pool;
@@ -18,6 +19,8 @@ final class Claim {
 
   /** The start of its latest job that was quick beside those that wait. */
   long quickStartAt = Nanos.NEVER;
+
+int longRunsSince;
 
   /** Where it waits; null if it does not. */
   @Nullable Lane lane;
@@ -53,7 +56,9 @@ final class Claim {
 
   /** Counts running jobs too, so that it rises while a stalled type completes nothing. */
   double runTime(long now) {
-    return meanRun + meanAge(now) * running / Math.max(running, Math.min(finished + 1, 4));
+    // Two short jobs in a row show that long ones in the mean are over.
+ double recentRun = Math.min(meanRun, (double) Math.max(lastRun, runBeforeLast));
+ return recentRun + meanAge(now) * running / Math.max(running, Math.min(finished + 1, 4));
   }
 
   /** Of its running jobs. */
@@ -71,14 +76,15 @@ final class Claim {
     return running <= finished && (justFinished || (running == 0 && finishedAt - lastRun >= since));
   }
 
-  /** Its running jobs, plus its last two if they were long. */
-  int strikes(double longRun) {
-    return running + (lastRun <= longRun ? 0 : runBeforeLast <= longRun ? 1 : 2);
+  /** Its running jobs, plus its last two if they were long and ended since the given time. */
+  int strikes(double longRun, long since) {
+    boolean lastWasLong = lastRun > longRun && finishedAt >= since;
+    return running + (!lastWasLong ? 0 : runBeforeLast <= longRun ? 1 : 2);
   }
 
   /** How many times longer than its usual job its latest one has been. */
   double surprise(long now) {
-    double usualRun = hasPast() ? usualRunning / usualFinishesPerNano : 0;
+    double usualRun = usualFinishesPerNano > 0 ? usualRunning / usualFinishesPerNano : 0;
     return (running > 0 ? meanAge(now) : lastRun) / (usualRun + 10 * Nanos.MILLI);
   }
 
@@ -93,7 +99,12 @@ final class Claim {
 
   /** Whether its jobs take several times as long as they used to, by Little's law. */
   boolean hasSlowed(long now) {
-    return hasPast() && runTime(now) > 4 * usualRunning / usualFinishesPerNano + 50 * Nanos.MILLI;
+    return hasPast() && runTime(now) > slowRun();
+  }
+
+  /** Whether its last job, and those that it runs, are no slower than they used to be. */
+  boolean isAsQuickAsEver(long now) {
+    return Math.max((double) lastRun, runTime(now)) <= slowRun();
   }
 
   void started(long now, boolean calm) {
@@ -102,19 +113,25 @@ final class Claim {
     startTimesSum += now;
   }
 
-  void finished(long startedAt, long now, boolean calm) {
+  void finished(long startedAt, long now, boolean calm, long shortFor) {
     learn(1, now, calm);
     running--;
     startTimesSum -= startedAt;
     finished = Math.min(finished + 1, 1 << 30);
+    // A job from well before this shortage says nothing about it.
+ boolean stale = now - shortFor - finishedAt > STALE_AFTER;
     finishedAt = now;
-    runBeforeLast = lastRun;
+    runBeforeLast = stale ? 0 : lastRun;
     lastRun = now - startedAt;
     meanRun += (lastRun - meanRun) / Math.min(finished, Math.max(RUNS_AVERAGED, running));
     virtualTime += lastRun / type.policy.weight();
   }
 
-  private void learn(int finishes, long now, boolean calm) {
+  private double slowRun() {
+ return 4 * usualRunning / usualFinishesPerNano + 50 * Nanos.MILLI;
+}
+
+private void learn(int finishes, long now, boolean calm) {
     if (calm && changedAt != Nanos.NEVER) {
       long elapsed = now - changedAt;
       // A slowdown becomes the usual only if it lasts for minutes without causing a shortage.

@@ -22,6 +22,7 @@ final class Diagnosis {
 
   private int runningFavoured;
 
+
   /** Slots held by types that have slowed down, however they got them. */
   private int runningSlowed;
 
@@ -41,7 +42,9 @@ final class Diagnosis {
     return Math.max(runningLate, runningSlowed);
   }
 
-  /** Whether slots are going to slower handlers, as opposed to more jobs. */
+  
+
+/** Whether slots are going to slower handlers, as opposed to more jobs. */
   boolean isSlowdown() {
     return slowdown;
   }
@@ -88,7 +91,7 @@ final class Diagnosis {
     if (blameless) {
       return runningFavoured < slots / 2 ? Lane.CATCHING_UP : Lane.FAIR;
     }
-    return switch (claim.strikes(waitersRunTime / 2)) {
+    return switch (claim.strikes(waitersRunTime / 2, now - shortFor(now))) {
       case 0 -> Lane.TRIAL;
       case 1 -> Lane.RETRIAL;
       default -> Lane.FAIR;
@@ -101,7 +104,7 @@ final class Diagnosis {
       return false;
     }
     return (isSlowdown() && claim.hasPast())
-        ? !claim.hasSlowed(now)
+        ? claim.isAsQuickAsEver(now)
         : claim.runTime(now) * QUICK_FACTOR < waitersRunTime;
   }
 
@@ -112,9 +115,12 @@ final class Diagnosis {
   }
 
   void finished(Lease lease, long now) {
-    lease.claim.finished(lease.startedAt, now, isCalm(now));
+    lease.claim.finished(lease.startedAt, now, isCalm(now), shortFor(now));
     if ((now - lease.startedAt) * QUICK_FACTOR < waitersRunTime) {
       lease.claim.quickStartAt = Math.max(lease.claim.quickStartAt, lease.startedAt);
+      lease.claim.longRunsSince = 0;
+    } else {
+      lease.claim.longRunsSince = Math.min(lease.claim.longRunsSince + 1, STRAGGLERS_MAX + 1);
     }
     count(lease.lane, -1);
     checkSlowed(lease.claim, now);
@@ -122,7 +128,9 @@ final class Diagnosis {
 
   /** Behind a slow downstream no job is quick. So if one just was, the long ones are chance. */
   private boolean hasOnlyStragglers(Claim claim, long now) {
-    return now - claim.quickStartAt < Math.min((double) shortFor(now), 2 * waitersRunTime);
+    long sinceQuick = now - claim.quickStartAt;
+    return sinceQuick < shortFor(now)
+        && (sinceQuick < 2 * waitersRunTime || claim.running + claim.longRunsSince <= STRAGGLERS_MAX);
   }
 
   private boolean isCalm(long now) {
@@ -140,6 +148,7 @@ final class Diagnosis {
 
   private void count(Lane lane, int change) {
     runningLate += lane == Lane.PROMPT ? 0 : change;
-    runningFavoured += lane == Lane.CATCHING_UP ? change : 0;
+    
+runningFavoured += lane == Lane.CATCHING_UP ? change : 0;
   }
 }

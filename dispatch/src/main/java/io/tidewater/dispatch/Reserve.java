@@ -47,7 +47,7 @@ final class Reserve {
         >= switch (lane) {
           case PROMPT, CATCHING_UP -> narrow / 4;
           case TRIAL -> narrow / 2;
-          case RETRIAL -> Math.max(narrow, wide / 2);
+          case RETRIAL ->  Math.max(narrow, wide / 2);
           case FAIR -> Math.max(narrow, wide);
         };
   }

@@ -11,6 +11,7 @@ import io.tidewater.protocol.Outcome.Action;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,6 +128,9 @@ final class Model {
     }
     running.put(group.name(), new int[1]);
     meanRunningBySecond.put(group.name(), new double[backlogBySecond.length]);
+    if (group.reshuffleEverySeconds() > 0) {
+      rig.every(group.reshuffleEverySeconds() * Nanos.SECOND, () -> Collections.shuffle(Arrays.asList(names), rig.random));
+    }
     send(group, names, cumulative);
   }
 
@@ -139,7 +143,9 @@ final class Model {
     boolean delays = rig.random.nextDouble() < group.delayShare();
     long delay = delays ? rig.random.nextLong(Nanos.SECOND, 8 * Nanos.SECOND) : 0;
     FakeShard shard = rig.shards.get(rig.random.nextInt(SHARDS));
-    types.get(type).jobs.add(shard.enqueue(type, 256 * rig.random.nextInt(8, 33), delay));
+    int step = (group.payloadBytesMax() - group.payloadBytesMin()) / 24;
+    int payloadBytes = group.payloadBytesMin() + step * rig.random.nextInt(25);
+    types.get(type).jobs.add(shard.enqueue(type, payloadBytes, delay));
     if (delays) {
       delayed++;
       rig.after(delay, () -> delayed--);

@@ -47,13 +47,21 @@ record Workload(
       Lognormal handler,
       double failShare,
       double delayShare,
-      List<String> calls) {
+ int payloadBytesMin, int payloadBytesMax, int reshuffleEverySeconds, List<String> calls) {
     Group(String name, int types, double zipf, Steps rate, Lognormal handler, String... calls) {
-      this(name, types, zipf, rate, handler, 0.002, 0, List.of(calls));
+      this(name, types, zipf, rate, handler, 0.002, 0, 2_048, 8_192, 0, List.of(calls));
     }
 
     Group with(double fails, double delays) {
-      return new Group(name, types, zipf, jobsPerSecond, handler, fails, delays, calls);
+      return new Group(name, types, zipf, jobsPerSecond, handler, fails, delays, payloadBytesMin, payloadBytesMax, reshuffleEverySeconds, calls);
+    }
+
+    Group withPayloads(int min, int max) {
+      return new Group(name, types, zipf, jobsPerSecond, handler, failShare, delayShare, min, max, reshuffleEverySeconds, calls);
+    }
+
+    Group reshuffledEvery(int seconds) {
+      return new Group(name, types, zipf, jobsPerSecond, handler, failShare, delayShare, payloadBytesMin, payloadBytesMax, seconds, calls);
     }
   }
 

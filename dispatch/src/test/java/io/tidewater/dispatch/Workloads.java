@@ -154,6 +154,50 @@ final class Workloads {
         List.of(new SlotShare("bulk", 5, 30, 0.92)));
   }
 
+  /** workloads/shifting.json: the hot types keep changing, and two databases go slow in turn. */
+  static Workload shifting(double k) {
+    Steps rate = new Steps(0, 4_000, 3, 12_000).times(k);
+    var handler = new Lognormal(4, 40, 400);
+    return new Workload(
+        "shifting-" + k,
+        60,
+        21_000_000,
+        List.of(
+            new Group("plain", 1_500, 1.4, rate.times(0.4), handler).reshuffledEvery(7),
+            new Group("east", 700, 1.4, rate.times(0.3), handler, "east").reshuffledEvery(7),
+            new Group("west", 700, 0.3, rate.times(0.3), handler, "west").reshuffledEvery(7)),
+        Map.of(
+            "east", new Steps(0, 12_000, 8, 800, 14, 12_000, 32, 800, 38, 12_000).times(k),
+            "west", new Steps(0, 12_000, 20, 800, 26, 12_000, 44, 800, 50, 12_000).times(k)),
+        new Fleet((int) (1_000 * k), 1),
+        List.of(
+            new Wait(Set.of("plain"), 5, 60, 99, false, 100),
+            new Wait(Set.of("west"), 8, 19, 99, false, 250),
+            new Wait(Set.of("east"), 20, 31, 99, false, 250),
+            new DownstreamUse("east", 33, 38, 0.9),
+            new DownstreamUse("west", 45, 50, 0.9),
+            new BacklogBound(56, 60, 1_000 * k)));
+  }
+
+  /** The slow types' jobs are so large that a few of them fill the memory. */
+  static Workload mixedSizes() {
+    return new Workload(
+        "mixed-sizes",
+        45,
+        16_000_000,
+        List.of(
+            new Group("tiny", 300, 1, Steps.of(2_400), SHORT).withPayloads(64, 256),
+            new Group("documents", 50, 1, Steps.of(570), SHORT).withPayloads(8_000, 64_000),
+            new Group("media", 8, 0.5, Steps.of(30), new Lognormal(50, 300, 2_000), "store")
+                .withPayloads(400_000, 1 << 20)),
+        Map.of("store", new Steps(0, 75, 12, 7.5, 24, 75)),
+        new Fleet(25, 8),
+        List.of(
+            new Wait(Set.of("tiny", "documents"), 5, 45, 99, false, 100),
+            new DownstreamUse("store", 14, 24, 0.9),
+            new DownstreamUse("store", 25, 29, 0.8)));
+  }
+
   /** workloads/smoke.json without its crash, and held to a stricter wait. */
   static Workload smoke() {
     return new Workload(
@@ -171,8 +215,7 @@ final class Workloads {
   static List<Workload> small() {
     return List.of(
         brownout(0.02),
-        smoke(),
-        stall(),
+        smoke(), shifting(1), mixedSizes(), mixedSizes().withMemory("mixed-sizes-8MB", 8_000_000).with("mixed-sizes-tight", new Fleet(10, 6)), stall(),
         creep(),
         coldStart(),
         longHealthy(),
@@ -188,7 +231,7 @@ final class Workloads {
 
   static List<Workload> large() {
     return List.of(
-        brownout(0.1),
+        shifting(0.3), brownout(0.1),
         brownout(1),
         brownout(1).with("brownout-wide", new Fleet(3_000, 4, false, 3)),
         brownout(3));
