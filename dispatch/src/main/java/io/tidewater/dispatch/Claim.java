@@ -9,7 +9,7 @@ final class Claim {
   private static final double USUAL_SPAN = 20.0 * Nanos.SECOND;
   private static final long USUAL_SPAN_MIN = 2 * Nanos.SECOND;
   private static final long STALE_AFTER = 5 * Nanos.SECOND;
-private static final int RUNS_AVERAGED = 8;
+  private static final int RUNS_AVERAGED = 8;
 
   final JobType type;
   final Pool pool;
@@ -20,7 +20,7 @@ private static final int RUNS_AVERAGED = 8;
   /** The start of its latest job that was quick beside those that wait. */
   long quickStartAt = Nanos.NEVER;
 
-int longRunsSince;
+  int longRunsSince;
 
   /** Where it waits; null if it does not. */
   @Nullable Lane lane;
@@ -57,8 +57,8 @@ int longRunsSince;
   /** Counts running jobs too, so that it rises while a stalled type completes nothing. */
   double runTime(long now) {
     // Two short jobs in a row show that long ones in the mean are over.
- double recentRun = Math.min(meanRun, (double) Math.max(lastRun, runBeforeLast));
- return recentRun + meanAge(now) * running / Math.max(running, Math.min(finished + 1, 4));
+    double recentRun = Math.min(meanRun, (double) Math.max(lastRun, runBeforeLast));
+    return recentRun + meanAge(now) * running / Math.max(running, Math.min(finished + 1, 4));
   }
 
   /** Of its running jobs. */
@@ -82,10 +82,10 @@ int longRunsSince;
     return running + (!lastWasLong ? 0 : runBeforeLast <= longRun ? 1 : 2);
   }
 
-  /** How many times longer than its usual job its latest one has been. */
-  double surprise(long now) {
+  /** How many times longer than its usual job its last one was. */
+  double surprise() {
     double usualRun = usualFinishesPerNano > 0 ? usualRunning / usualFinishesPerNano : 0;
-    return (running > 0 ? meanAge(now) : lastRun) / (usualRun + 10 * Nanos.MILLI);
+    return lastRun / (usualRun + 50 * Nanos.MILLI);
   }
 
   /** The mean number of slots that it held. */
@@ -119,7 +119,7 @@ int longRunsSince;
     startTimesSum -= startedAt;
     finished = Math.min(finished + 1, 1 << 30);
     // A job from well before this shortage says nothing about it.
- boolean stale = now - shortFor - finishedAt > STALE_AFTER;
+    boolean stale = now - shortFor - finishedAt > STALE_AFTER;
     finishedAt = now;
     runBeforeLast = stale ? 0 : lastRun;
     lastRun = now - startedAt;
@@ -127,11 +127,11 @@ int longRunsSince;
     virtualTime += lastRun / type.policy.weight();
   }
 
-  private double slowRun() {
- return 4 * usualRunning / usualFinishesPerNano + 50 * Nanos.MILLI;
-}
+  double slowRun() {
+    return 4 * usualRunning / usualFinishesPerNano + 50 * Nanos.MILLI;
+  }
 
-private void learn(int finishes, long now, boolean calm) {
+  private void learn(int finishes, long now, boolean calm) {
     if (calm && changedAt != Nanos.NEVER) {
       long elapsed = now - changedAt;
       // A slowdown becomes the usual only if it lasts for minutes without causing a shortage.

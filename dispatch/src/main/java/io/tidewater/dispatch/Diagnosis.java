@@ -10,6 +10,9 @@ import java.util.List;
  * slots than it did before the shortage, and one whose jobs are seen to be quick during it.
  */
 final class Diagnosis {
+  /** Shorter waits are normal, above all between one poll and the next. */
+  private static final long SHORT_AFTER = 40 * Nanos.MILLI;
+
   private static final long CALM_AFTER = Nanos.SECOND;
   private static final long FAR_BEHIND = 5 * Nanos.SECOND;
   private static final int QUICK_FACTOR = 4;
@@ -22,11 +25,12 @@ final class Diagnosis {
 
   private int runningFavoured;
 
-
   /** Slots held by types that have slowed down, however they got them. */
   private int runningSlowed;
 
   private boolean slowdown;
+
+  private long slowdownAt = Nanos.NEVER;
 
   /** The run time of the types that wait, averaged over the slots that they hold. */
   private double waitersRunTime;
@@ -42,9 +46,7 @@ final class Diagnosis {
     return Math.max(runningLate, runningSlowed);
   }
 
-  
-
-/** Whether slots are going to slower handlers, as opposed to more jobs. */
+  /** Whether slots are going to slower handlers, as opposed to more jobs. */
   boolean isSlowdown() {
     return slowdown;
   }
@@ -54,22 +56,21 @@ final class Diagnosis {
     return isCalm(now) ? 0 : now - shortSince;
   }
 
-  void noteShortage(long now) {
-    if (isCalm(now)) {
-      shortSince = now;
-    }
-    shortAt = now;
-  }
-
   void measure(List<Claim> waiting, long now) {
     double slots = 0;
     double slotTime = 0;
+    long waitedMax = 0;
     for (Claim claim : waiting) {
       double held = claim.running + 0.01;
       slots += held;
+      waitedMax = Math.max(waitedMax, claim.type.waitedFor(now));
       slotTime += held * Math.max(claim.runTime(now), claim.meanAge(now));
     }
     waitersRunTime = slotTime / slots;
+    if (waitedMax > SHORT_AFTER) {
+      shortSince = isCalm(now) ? now - SHORT_AFTER : shortSince;
+      shortAt = now;
+    }
   }
 
   Lane laneOf(Claim claim, long now) {
@@ -91,19 +92,29 @@ final class Diagnosis {
     if (blameless) {
       return runningFavoured < slots / 2 ? Lane.CATCHING_UP : Lane.FAIR;
     }
-    return switch (claim.strikes(waitersRunTime / 2, now - shortFor(now))) {
+    return switch (strikes(claim, now)) {
       case 0 -> Lane.TRIAL;
       case 1 -> Lane.RETRIAL;
       default -> Lane.FAIR;
     };
   }
 
+  /** Whether its next job would go ahead of the backlog. */
+  boolean isUnsuspected(Claim claim, long now) {
+    return strikes(claim, now) == 0 || isQuick(claim, now) || hasOnlyStragglers(claim, now);
+  }
+
+  private int strikes(Claim claim, long now) {
+    double slowRun = isJudgedByItsPast(claim, now) ? claim.slowRun() : 0;
+    return claim.strikes(Math.max(waitersRunTime / 2, slowRun), now - shortFor(now));
+  }
+
   /** Whether its jobs are short beside those that wait, or as short as ever while those slowed. */
-  boolean isQuick(Claim claim, long now) {
+  private boolean isQuick(Claim claim, long now) {
     if (!claim.isProven(now - shortFor(now), now)) {
       return false;
     }
-    return (isSlowdown() && claim.hasPast())
+    return isJudgedByItsPast(claim, now)
         ? claim.isAsQuickAsEver(now)
         : claim.runTime(now) * QUICK_FACTOR < waitersRunTime;
   }
@@ -111,6 +122,7 @@ final class Diagnosis {
   void started(Claim claim, Lane lane, long now) {
     claim.started(now, isCalm(now));
     count(lane, 1);
+
     checkSlowed(claim, now);
   }
 
@@ -123,6 +135,7 @@ final class Diagnosis {
       lease.claim.longRunsSince = Math.min(lease.claim.longRunsSince + 1, STRAGGLERS_MAX + 1);
     }
     count(lease.lane, -1);
+
     checkSlowed(lease.claim, now);
   }
 
@@ -130,7 +143,13 @@ final class Diagnosis {
   private boolean hasOnlyStragglers(Claim claim, long now) {
     long sinceQuick = now - claim.quickStartAt;
     return sinceQuick < shortFor(now)
-        && (sinceQuick < 2 * waitersRunTime || claim.running + claim.longRunsSince <= STRAGGLERS_MAX);
+        && (sinceQuick < 2 * waitersRunTime
+            || claim.running + claim.longRunsSince <= STRAGGLERS_MAX);
+  }
+
+  /** In a slowdown, and while the backlog that it left is cleared. */
+  private boolean isJudgedByItsPast(Claim claim, long now) {
+    return claim.hasPast() && (slowdown || now - slowdownAt < shortFor(now));
   }
 
   private boolean isCalm(long now) {
@@ -143,12 +162,13 @@ final class Diagnosis {
     claim.countedAsSlowed = slowed ? claim.running : 0;
     runningSlowed += claim.countedAsSlowed;
     slowdown = runningSlowed * (slowdown && !isCalm(now) ? 50L : 10L) > pool.slots();
+    slowdownAt = slowdown ? now : slowdownAt;
     return slowed;
   }
 
   private void count(Lane lane, int change) {
     runningLate += lane == Lane.PROMPT ? 0 : change;
-    
-runningFavoured += lane == Lane.CATCHING_UP ? change : 0;
+
+    runningFavoured += lane == Lane.CATCHING_UP ? change : 0;
   }
 }

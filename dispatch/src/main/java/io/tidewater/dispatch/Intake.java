@@ -77,6 +77,7 @@ final class Intake {
       }
     }
     fresh.clear();
+    prefetcher.trim(now);
   }
 
   /** Forgets what is waiting at the shard and what was asked of it. */

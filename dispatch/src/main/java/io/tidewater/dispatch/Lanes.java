@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The types that wait for a pool's slots, in the order in which they are to get them. */
 final class Lanes {
   private static final long REVIEW_EVERY = 50 * Nanos.MILLI;
+  private static final long PROMPT_WAIT_MAX = 25 * Nanos.MILLI;
   private static final List<Lane> IN_ORDER = List.of(Lane.values());
 
   private final Pool pool;
@@ -37,11 +38,15 @@ final class Lanes {
     Lane lane = pool.diagnosis.laneOf(claim, now);
     if (lane == Lane.FAIR) {
       // Fewest slots first. With more types than slots most hold none, and past use decides.
-      claim.virtualTime = Math.max(claim.virtualTime, virtualTime);
+      // It owes one job at most, since what it used while there was plenty cost nobody anything.
+      double oneJob = claim.meanRun() / claim.type.policy.weight();
+      claim.virtualTime = Math.clamp(claim.virtualTime, virtualTime, virtualTime + oneJob);
       claim.rank = claim.running / claim.type.policy.weight();
       claim.tieRank = claim.virtualTime;
     } else if (lane == Lane.RETRIAL) {
-      claim.rank = claim.surprise(now);
+      // A job that is running will soon tell about its type, at no further cost.
+      claim.rank = claim.running;
+      claim.tieRank = claim.surprise();
     }
     claim.lane = lane;
     claimsIn(lane).add(claim);
@@ -84,19 +89,17 @@ final class Lanes {
 
   /** Follows a round of starts that left some type waiting. Time alone can change its lane. */
   void stillWaiting(long now) {
-    pool.diagnosis.noteShortage(now);
+
     if (now - reviewedAt >= REVIEW_EVERY) {
       reviewedAt = now;
       List<Claim> all = new ArrayList<>(waiting);
       claims.values().forEach(all::addAll);
       pool.diagnosis.measure(all, now);
-      for (Claim claim : all) {
-        if (claim.lane == Lane.RETRIAL) {
-          place(claim, now);
-        } else {
-          confirm(claim, now);
-        }
+      if (claimsIn(Lane.PROMPT).stream()
+          .anyMatch(claim -> claim.type.waitedFor(now) > PROMPT_WAIT_MAX)) {
+        pool.reserve.widen(now);
       }
+      all.forEach(claim -> confirm(claim, now));
     }
   }
 
@@ -107,7 +110,7 @@ final class Lanes {
   }
 
   void finished(Claim claim, long now) {
-    if (claim.lane == Lane.FAIR) {
+    if (claim.lane == Lane.FAIR || claim.lane == Lane.RETRIAL) {
       place(claim, now);
     } else if (claim.lane != null) {
       confirm(claim, now);

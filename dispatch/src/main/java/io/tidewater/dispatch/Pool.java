@@ -64,6 +64,10 @@ final class Pool {
     return takers.isEmpty() && running == 0;
   }
 
+  int takersWithRoom() {
+    return ready.size() + doubtful.size();
+  }
+
   /** Only while there is a free slot. */
   Taker nextTaker() {
     return ready.isEmpty() ? doubtful.getFirst() : ready.getFirst();

@@ -68,12 +68,17 @@ final class Prefetcher {
   void limitFresh(Session session, JobType type, long now) {
     int window = type.backlog.windowJobs();
     boolean full = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax();
-    if (type.buffered > window && (full || type.isBehind(now))) {
+    boolean tooMany = type.buffered > window && (full || type.isBehind(now));
+    if (tooMany || (full && !isUnsuspected(type, now))) {
       session.hold(type.name);
     }
-    if (full && type.buffered > 0) {
-      session.hold(type.name);
-      evictDownTo(type, 0, memory.bytesOf(Use.BUFFER) - memory.bufferBytesMax());
+  }
+
+  /** Fresh jobs may overfill the buffer. It evicts extra, so that it is seldom needed. */
+  void trim(long now) {
+    long excess = memory.bytesOf(Use.BUFFER) - memory.bufferBytesMax();
+    if (excess > 0) {
+      evict(excess + memory.bufferBytesMax() / 16, now, now);
     }
   }
 
@@ -81,7 +86,7 @@ final class Prefetcher {
   void makeRoom(long bytes, long now) {
     long lacking = bytes - (memory.limitBytes() - memory.usedBytes());
     if (lacking > 0 && bytes <= memory.recordRoomBytes()) {
-      evict(lacking + memory.limitBytes() / 32, now);
+      evict(lacking + memory.limitBytes() / 32, now, now);
     }
   }
 
@@ -128,45 +133,55 @@ final class Prefetcher {
   /** A buffer full of jobs that cannot start must not keep out those that could. */
   private void unblock(long now) {
     for (JobType type : List.copyOf(ordinary)) {
-      if (hasIdleWorker(type, now)) {
+      if (hasIdleWorker(type, now) || isUnsuspected(type, now)) {
         ordinary.remove(type);
         urgent.add(type);
       }
     }
     long neededBytes = 0;
     for (JobType type : List.copyOf(urgent).reversed()) {
-      if (wantsPull(type) && (hasIdleWorker(type, now) || isQuick(type, now))) {
+      if (wantsPull(type) && (hasIdleWorker(type, now) || isUnsuspected(type, now))) {
         urgent.addFirst(type);
         neededBytes += type.backlog.nextPull(type.name, memory.bufferBytesMax()).bytesMax();
       }
     }
     if (neededBytes > 0) {
       long bytes = Math.min(neededBytes, memory.bufferBytesMax() / 2);
-      evict(bytes - roomBytes(memory.bufferBytesMax()), now - STALE_AFTER);
+      evict(bytes - roomBytes(memory.bufferBytesMax()), now - STALE_AFTER, now);
       pullFor(urgent, memory.bufferBytesMax(), now);
     }
   }
 
-  /** Evicts jobs that arrived by the given time, from the types that have gone longest unserved. */
-  private void evict(long bytes, long arrivedBy) {
+  /** Evicts jobs that arrived by the given time, from the types whose turn is furthest off. */
+  private void evict(long bytes, long arrivedBy, long now) {
     if (bytes <= 0) {
       return;
     }
-    List<JobType> victims = new ArrayList<>();
+    List<JobType> suspects = new ArrayList<>();
+    List<JobType> others = new ArrayList<>();
     catalog.forEachType(type -> {
       BufferedJob oldest = type.oldest();
       if (oldest != null && oldest.arrivedAt <= arrivedBy) {
-        victims.add(type);
+        (isUnsuspected(type, now) ? others : suspects).add(type);
       }
     });
-    victims.sort(Comparator.comparingLong(type -> type.startedAt));
-    long lacking = bytes;
     // A type that keeps one job keeps its place in line for a slot.
-    for (int keep = 1; keep >= 0; keep--) {
-      for (JobType type : victims) {
-        lacking -= evictDownTo(type, keep, lacking);
+    long lacking = bytes - evictFrom(suspects, 1, bytes);
+    lacking -= evictFrom(others, 1, lacking);
+    lacking -= evictFrom(suspects, 0, lacking);
+    evictFrom(others, 0, lacking);
+  }
+
+  /** Returns the bytes freed. */
+  private long evictFrom(List<JobType> types, int keep, long enoughBytes) {
+    long freed = 0;
+    if (enoughBytes > 0) {
+      types.sort(Comparator.comparingLong(type -> type.startedAt));
+      for (JobType type : types) {
+        freed += evictDownTo(type, keep, enoughBytes - freed);
       }
     }
+    return freed;
   }
 
   private void evictDownTo(JobType type, int jobs) {
@@ -198,12 +213,12 @@ final class Prefetcher {
 
   private boolean isUrgent(JobType type, long now) {
     return clock.wallMillis() - type.backlog.oldestDueAtMillis() < RECENT_MILLIS
-        || isQuick(type, now);
+        || isUnsuspected(type, now);
   }
 
-  private static boolean isQuick(JobType type, long now) {
+  private static boolean isUnsuspected(JobType type, long now) {
     for (Claim claim : type.claims) {
-      if (claim.pool.diagnosis.isQuick(claim, now)) {
+      if (claim.pool.diagnosis.isUnsuspected(claim, now)) {
         return type.throttle.allows(type.running, now);
       }
     }

@@ -8,16 +8,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The reserve is a sixteenth. When handlers have just slowed down it is a half, and narrows over
  * a minute: more slots do not help work that waits in a line, and each rare type behind the same
- * downstream will take a slot or two before it is found out.
+ * downstream will take a slot or two before it is found out. It also widens whenever it proves too
+ * small, as it does for jobs that come in bursts.
  */
 final class Reserve {
   private static final long COMPANY_LASTS = 10 * Nanos.SECOND;
-  private static final double NARROWS_OVER = 60.0 * Nanos.SECOND;
+  private static final long NARROWS_OVER = 60 * Nanos.SECOND;
+  private static final long WIDENS_BY = NARROWS_OVER / 64;
+  private static final long SLOW_JOB = 100 * Nanos.MILLI;
+  private static final long FLEET_WINDOW = 5 * Nanos.SECOND;
 
   private final Pool pool;
   private @Nullable Claim lastTimely;
   private long lastTimelyAt = Nanos.NEVER;
   private long otherTimelyAt = Nanos.NEVER;
+
+  /** When what it has been widened by will have worn off. */
+  private long widenedUntil = Nanos.NEVER;
 
   /**
    * A poller does not say how much more it could run, so a lone one may stand for any number of
@@ -25,31 +32,52 @@ final class Reserve {
    */
   private int sparePollsPeak;
 
+  /** The most pollers in sight in this window. Any may be out of sight for a moment. */
+  private int pollersPeak;
+
+  private long windowEndsAt;
+
   Reserve(Pool pool) {
     this.pool = pool;
   }
 
   /** Whether the claim may take a free slot by way of this lane. */
   boolean admits(Claim claim, Lane lane, long now) {
-    int spare = (pool.key.polled() ? pool.takers.size() : pool.freeSlots) - 1;
-    sparePollsPeak = Math.clamp(sparePollsPeak, spare, spare + pool.running);
+    boolean polled = pool.key.polled();
+    int spare = polled ? countSparePolls(now) : pool.freeSlots - 1;
     int backlog = pool.diagnosis.runningBacklog();
     if (lane == Lane.PROMPT
         || backlog < pool.slots() / 8
+        || (polled && pool.nextTaker().hasSlowJob)
         || now - (claim == lastTimely ? otherTimelyAt : lastTimelyAt) > COMPANY_LASTS) {
       return true;
     }
-    int narrow = ((pool.key.polled() ? sparePollsPeak : pool.slots()) + 8) / 16;
-    double youth =
-        pool.diagnosis.isSlowdown() ? 1 - pool.diagnosis.shortFor(now) / NARROWS_OVER : 0;
-    int wide = (int) (youth * (pool.key.polled() ? sparePollsPeak : backlog + spare) / 2);
+    int narrow = ((polled ? sparePollsPeak : pool.slots()) + 8) / 16;
+    long slowdownLeft =
+        pool.diagnosis.isSlowdown() ? NARROWS_OVER - pool.diagnosis.shortFor(now) : 0;
+    double wideShare = 0.5 * Math.max(slowdownLeft, widenedUntil - now) / NARROWS_OVER;
+    int wide = (int) (wideShare * (polled ? sparePollsPeak : backlog + spare));
     return spare
         >= switch (lane) {
           case PROMPT, CATCHING_UP -> narrow / 4;
           case TRIAL -> narrow / 2;
-          case RETRIAL ->  Math.max(narrow, wide / 2);
+          case RETRIAL -> Math.max(narrow, wide / 2);
           case FAIR -> Math.max(narrow, wide);
         };
+  }
+
+  /** Whether the job may keep a poller away for long. Many ask again only once a batch is done. */
+  boolean mayHoldUpPoller(Claim claim, Lane lane, long now) {
+    return pool.key.polled()
+        && lane.compareTo(Lane.TRIAL) >= 0
+        && (pool.diagnosis.isSlowdown() || claim.runTime(now) > SLOW_JOB);
+  }
+
+  /** Whether such a job should wait for a poll that has no quick ones, so that few are held up. */
+  boolean shouldSpare(Taker poll) {
+    boolean othersExist = pool.running > poll.busy || pool.takersWithRoom() > 1;
+    boolean backlogIsServed = pool.diagnosis.runningBacklog() > pool.slots() / 8;
+    return poll.busy > 0 && !poll.hasSlowJob && othersExist && backlogIsServed;
   }
 
   /** A type started a job without having been behind, or ahead of the backlog. */
@@ -59,5 +87,22 @@ final class Reserve {
       otherTimelyAt = lastTimelyAt;
     }
     lastTimelyAt = now;
+  }
+
+  /** A prompt type has had to wait for a slot. */
+  void widen(long now) {
+    widenedUntil = Math.clamp(widenedUntil + WIDENS_BY, now + NARROWS_OVER / 8, now + NARROWS_OVER);
+  }
+
+  private int countSparePolls(long now) {
+    int spare = pool.takersWithRoom() - 1;
+    sparePollsPeak = Math.max(sparePollsPeak, spare);
+    pollersPeak = Math.max(pollersPeak, spare + pool.running);
+    if (now >= windowEndsAt) {
+      sparePollsPeak = Math.min(sparePollsPeak, pollersPeak);
+      pollersPeak = 0;
+      windowEndsAt = now + FLEET_WINDOW;
+    }
+    return spare;
   }
 }

@@ -75,7 +75,17 @@ final class Scheduler {
       if (claim == null) {
         break;
       }
-      start(claim, Objects.requireNonNull(claim.lane), now);
+      Lane lane = Objects.requireNonNull(claim.lane);
+      if (pool.reserve.mayHoldUpPoller(claim, lane, now)) {
+        Taker poll = pool.nextTaker();
+        if (pool.reserve.shouldSpare(poll)) {
+          poll.slots = poll.busy;
+          poll.refresh();
+          continue;
+        }
+        poll.hasSlowJob = true;
+      }
+      start(claim, lane, now);
       pool.lanes.place(claim, now);
       noteThrottling(claim.type, now);
     }

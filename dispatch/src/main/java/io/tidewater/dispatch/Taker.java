@@ -20,6 +20,9 @@ final class Taker {
   int busy;
   boolean ended;
 
+  /** Whether a poll has been given a job that may take long. */
+  boolean hasSlowJob;
+
   /** When a poll's wait ends, and how far that may be put off for jobs that are on their way. */
   long deadline;
 

@@ -99,8 +99,7 @@ final class FakeWorker {
       linkTo(home).request(report);
     }
     if (polls && running == 0) {
-      // An HTTP worker waits for the answer to its report.
-      rig.after(4 * Nanos.MILLI, () -> ask(anyNode()));
+      rig.after(rig.pollGapNanos, () -> ask(anyNode()));
     }
   }
 

@@ -79,6 +79,7 @@ final class Model {
     this.workload = workload;
     Workload.Fleet fleet = workload.fleet();
     rig = new Rig(seed, workload.memoryBytes(), fleet.dispatchers(), SHARDS);
+    rig.pollGapNanos = 15 * Nanos.MILLI;
     backlogBySecond = new long[workload.seconds() + DRAIN_SECONDS + 1];
     workload.downstreams().forEach((name, steps) -> downstreams.put(name, new Downstream(steps)));
     workload.groups().forEach(this::produce);
@@ -117,19 +118,21 @@ final class Model {
   }
 
   private void produce(Group group) {
-    double[] cumulative = new double[group.types()];
-    String[] names = new String[group.types()];
+    double[] cumulative = new double[group.types];
+    String[] names = new String[group.types];
     double sum = 0;
     for (int rank = 0; rank < names.length; rank++) {
-      sum += Math.pow(rank + 1.0, -group.zipf());
+      sum += Math.pow(rank + 1.0, -group.zipf);
       cumulative[rank] = sum;
-      names[rank] = group.name() + rank;
+      names[rank] = group.name + rank;
       types.put(names[rank], new Type(group));
     }
-    running.put(group.name(), new int[1]);
-    meanRunningBySecond.put(group.name(), new double[backlogBySecond.length]);
-    if (group.reshuffleEverySeconds() > 0) {
-      rig.every(group.reshuffleEverySeconds() * Nanos.SECOND, () -> Collections.shuffle(Arrays.asList(names), rig.random));
+    running.put(group.name, new int[1]);
+    meanRunningBySecond.put(group.name, new double[backlogBySecond.length]);
+    if (group.reshuffleEverySeconds > 0) {
+      rig.every(
+          group.reshuffleEverySeconds * Nanos.SECOND,
+          () -> Collections.shuffle(Arrays.asList(names), rig.random));
     }
     send(group, names, cumulative);
   }
@@ -140,39 +143,44 @@ final class Model {
     }
     double draw = rig.random.nextDouble(cumulative[names.length - 1]);
     String type = names[-1 - Arrays.binarySearch(cumulative, draw)];
-    boolean delays = rig.random.nextDouble() < group.delayShare();
+    boolean delays = rig.random.nextDouble() < group.delayShare;
     long delay = delays ? rig.random.nextLong(Nanos.SECOND, 8 * Nanos.SECOND) : 0;
     FakeShard shard = rig.shards.get(rig.random.nextInt(SHARDS));
-    int step = (group.payloadBytesMax() - group.payloadBytesMin()) / 24;
-    int payloadBytes = group.payloadBytesMin() + step * rig.random.nextInt(25);
-    types.get(type).jobs.add(shard.enqueue(type, payloadBytes, delay));
+    int step = (group.payloadBytesMax - group.payloadBytesMin) / 24;
+    int payloadBytes = group.payloadBytesMin + step * rig.random.nextInt(25);
+    rig.after(
+        Math.floorMod(-rig.now, group.beatNanos),
+        () -> types.get(type).jobs.add(shard.enqueue(type, payloadBytes, delay)));
     if (delays) {
       delayed++;
       rig.after(delay, () -> delayed--);
     }
-    double gap = rig.random.nextExponential() / group.jobsPerSecond().at(seconds());
+    double gap = rig.random.nextExponential() / group.jobsPerSecond.at(seconds());
     rig.after((long) (gap * Nanos.SECOND), () -> send(group, names, cumulative));
   }
 
   private void handle(FakeJob job, Consumer<Action> done) {
     Group group = types.get(job.type).group;
-    running.get(group.name())[0]++;
+    running.get(group.name)[0]++;
     call(group, 0, done);
   }
 
   private void call(Group group, int step, Consumer<Action> done) {
-    if (step < group.calls().size()) {
-      downstreams.get(group.calls().get(step)).call(() -> call(group, step + 1, done));
+    if (step < group.calls.size()) {
+      downstreams.get(group.calls.get(step)).call(() -> call(group, step + 1, done));
       return;
     }
-    Workload.Lognormal handler = group.handler();
+    Workload.Lognormal handler = group.handler;
     double sigma = Math.log(handler.p99Millis() / handler.medianMillis()) / 2.326;
     double millis = handler.medianMillis() * Math.exp(sigma * rig.random.nextGaussian());
     rig.after(
-        (long) (Math.min(millis, handler.capMillis()) * Nanos.MILLI),
+        (long)
+            (Math.min(millis, handler.capMillis())
+                * group.handlerFactor.at(seconds())
+                * Nanos.MILLI),
         () -> {
-          running.get(group.name())[0]--;
-          done.accept(rig.random.nextDouble() < group.failShare() ? Action.FAIL : Action.COMPLETE);
+          running.get(group.name)[0]--;
+          done.accept(rig.random.nextDouble() < group.failShare ? Action.FAIL : Action.COMPLETE);
         });
   }
 
@@ -188,7 +196,7 @@ final class Model {
     return switch (condition) {
       case Wait wait -> {
         List<Type> chosen =
-            types.values().stream().filter(t -> wait.groups().contains(t.group.name())).toList();
+            types.values().stream().filter(t -> wait.groups().contains(t.group.name)).toList();
         double millis =
             wait.eachType()
                 ? chosen.stream().mapToDouble(t -> waitOf(List.of(t), wait)).max().orElseThrow()

@@ -46,6 +46,9 @@ final class Rig implements Clock {
   Topology topology;
   long now;
 
+  /** An HTTP worker waits for the answer to its report before it polls again. */
+  long pollGapNanos = 4 * Nanos.MILLI;
+
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<TypeName, Policy> policies = new LinkedHashMap<>();
   private final int width;

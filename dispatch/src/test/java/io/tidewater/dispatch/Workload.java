@@ -39,29 +39,57 @@ record Workload(
 
   record Lognormal(double medianMillis, double p99Millis, double capMillis) {}
 
-  record Group(
-      String name,
-      int types,
-      double zipf,
-      Steps jobsPerSecond,
-      Lognormal handler,
-      double failShare,
-      double delayShare,
- int payloadBytesMin, int payloadBytesMax, int reshuffleEverySeconds, List<String> calls) {
+  static final class Group {
+    final String name;
+    final int types;
+    final double zipf;
+    final Steps jobsPerSecond;
+    final Lognormal handler;
+    final List<String> calls;
+    double failShare = 0.002;
+    double delayShare;
+    int payloadBytesMin = 2_048;
+    int payloadBytesMax = 8_192;
+    int reshuffleEverySeconds;
+    Steps handlerFactor = Steps.of(1);
+
+    /** Jobs arrive together at multiples of this. */
+    long beatNanos = 1;
+
     Group(String name, int types, double zipf, Steps rate, Lognormal handler, String... calls) {
-      this(name, types, zipf, rate, handler, 0.002, 0, 2_048, 8_192, 0, List.of(calls));
+      this.name = name;
+      this.types = types;
+      this.zipf = zipf;
+      this.jobsPerSecond = rate;
+      this.handler = handler;
+      this.calls = List.of(calls);
     }
 
     Group with(double fails, double delays) {
-      return new Group(name, types, zipf, jobsPerSecond, handler, fails, delays, payloadBytesMin, payloadBytesMax, reshuffleEverySeconds, calls);
+      failShare = fails;
+      delayShare = delays;
+      return this;
     }
 
     Group withPayloads(int min, int max) {
-      return new Group(name, types, zipf, jobsPerSecond, handler, failShare, delayShare, min, max, reshuffleEverySeconds, calls);
+      payloadBytesMin = min;
+      payloadBytesMax = max;
+      return this;
     }
 
     Group reshuffledEvery(int seconds) {
-      return new Group(name, types, zipf, jobsPerSecond, handler, failShare, delayShare, payloadBytesMin, payloadBytesMax, seconds, calls);
+      reshuffleEverySeconds = seconds;
+      return this;
+    }
+
+    Group slowedBy(Steps factor) {
+      handlerFactor = factor;
+      return this;
+    }
+
+    Group inBurstsEvery(long millis) {
+      beatNanos = millis * Nanos.MILLI;
+      return this;
     }
   }
 

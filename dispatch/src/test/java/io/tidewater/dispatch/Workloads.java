@@ -110,6 +110,24 @@ final class Workloads {
     return slowDatabase("pollers-" + batch, 0.1, 10, 30, healthy(1_000, SHORT), fleet, 250);
   }
 
+  /** Healthy jobs come in bursts, between which the workers that they need look spare. */
+  static Workload bursty(boolean polls) {
+    var handler = new Lognormal(5, 6, 7);
+    return new Workload(
+        polls ? "bursty-pollers" : "bursty",
+        100,
+        NODE_MEMORY,
+        List.of(
+            new Group("healthy", 4_000, 1, Steps.of(1_340), handler)
+                .inBurstsEvery(polls ? 20 : 200),
+            new Group("slow", 4, 2, Steps.of(160), handler).slowedBy(new Steps(0, 1, 10, 180))),
+        Map.of(),
+        new Fleet(120, 1, polls, 1),
+        List.of(
+            new Wait(Set.of("healthy"), 10, 100, 99, false, 100),
+            new SlotShare("slow", 15, 100, 0.4)));
+  }
+
   /** One type dumps far more than the fleet can run, among types that keep up. */
   static Workload burst() {
     var dump = new Steps(0, 5, 10, 20_000, 15, 5);
@@ -215,7 +233,15 @@ final class Workloads {
   static List<Workload> small() {
     return List.of(
         brownout(0.02),
-        smoke(), shifting(1), mixedSizes(), mixedSizes().withMemory("mixed-sizes-8MB", 8_000_000).with("mixed-sizes-tight", new Fleet(10, 6)), stall(),
+        smoke(),
+        bursty(true),
+        bursty(false),
+        shifting(1),
+        mixedSizes(),
+        mixedSizes()
+            .withMemory("mixed-sizes-8MB", 8_000_000)
+            .with("mixed-sizes-tight", new Fleet(10, 6)),
+        stall(),
         creep(),
         coldStart(),
         longHealthy(),
@@ -231,7 +257,8 @@ final class Workloads {
 
   static List<Workload> large() {
     return List.of(
-        shifting(0.3), brownout(0.1),
+        shifting(0.3),
+        brownout(0.1),
         brownout(1),
         brownout(1).with("brownout-wide", new Fleet(3_000, 4, false, 3)),
         brownout(3));
