@@ -108,7 +108,8 @@ public final class Control implements Component {
       case Heartbeat heartbeat -> answer(from, heartbeat, leading);
       case Update update -> {
         // A founder that has yet to apply its first entry must not join another cluster.
-        if (book.clusterId() == 0 ? control == null : book.clusterId() == update.clusterId()) {
+        boolean mayJoin = control == null || control.group().leader() == from;
+        if (book.clusterId() == 0 ? mayJoin : book.clusterId() == update.clusterId()) {
           heartbeats.receive(from, update);
         }
       }

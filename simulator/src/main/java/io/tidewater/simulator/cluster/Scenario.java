@@ -38,13 +38,15 @@ public record Scenario(
     RELAY_FAILOVERS,
     /** Dispatchers die, so only their youngest leases run again. */
     DISPATCHER_LOSSES,
+    /** Nodes restart gracefully, one at a time, so no job runs twice. */
+    ROLLING_RESTARTS,
     /** Any fault. */
     STORM
   }
 
   public static Scenario draw(RandomGenerator random) {
-    int die = random.nextInt(12);
-    Weather weather = die < 3 ? Weather.values()[die] : Weather.STORM;
+    int die = random.nextInt(14);
+    Weather weather = die < 4 ? Weather.values()[die] : Weather.STORM;
     boolean apart =
         weather == Weather.RELAY_FAILOVERS
             || weather == Weather.DISPATCHER_LOSSES

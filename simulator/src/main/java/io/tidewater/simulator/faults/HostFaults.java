@@ -47,7 +47,7 @@ final class HostFaults {
     }
   }
 
-  private void stopGracefully(Host<WatchedNode> host) {
+  void stopGracefully(Host<WatchedNode> host) {
     if (host.isUp()) {
       host.execute(life -> life.node().beginStop());
       stopWhenReady(host, host.program(), world.nowMillis() + STOP_MILLIS_MAX);

@@ -15,6 +15,7 @@ public final class Schedule {
   private final World world;
   private final Cluster cluster;
   private final List<Host<?>> clients;
+  private long wholeAtMillis;
 
   public Schedule(World world, Cluster cluster, Scenario scenario, List<Host<?>> clients) {
     this.stage = new Stage(world, cluster, scenario);
@@ -29,6 +30,8 @@ public final class Schedule {
       case RELAY_FAILOVERS -> repeat(List.of(new Fault("relay failover", this::failRelay)), 1_500);
       case DISPATCHER_LOSSES ->
           repeat(List.of(new Fault("dispatcher lost", this::loseDispatcher)), 3_000);
+      case ROLLING_RESTARTS ->
+          repeat(List.of(new Fault("rolling restart", this::restartOne)), 1_000);
       case STORM -> startStorm();
     }
     if (stage.scenario.growing()) {
@@ -76,12 +79,33 @@ public final class Schedule {
 
   private void failRelay() {
     List<Host<WatchedNode>> leaders = cluster.shardLeaders();
-    if (leaders.isEmpty() || !cluster.nodes().stream().allMatch(Cluster::isWell)) {
+    if (leaders.isEmpty() || !isWhole()) {
       return;
     }
     Host<WatchedNode> leader = stage.anyOf(leaders);
-    stage.kill(leader);
-    stage.restartAfter(stage.anyMillis(), leader);
+    long millis = stage.anyMillis();
+    wholeAtMillis = world.nowMillis() + millis;
+    switch (world.random().nextInt(4)) {
+      case 0 -> stage.pauseFor(millis, leader);
+      case 1 -> {
+        stage.isolate(leader);
+        stage.healAfter(millis);
+      }
+      default -> {
+        stage.kill(leader);
+        stage.restartAfter(millis, leader);
+      }
+    }
+  }
+
+  private void restartOne() {
+    if (isWhole()) {
+      new HostFaults(stage).stopGracefully(stage.anyNode());
+    }
+  }
+
+  private boolean isWhole() {
+    return world.nowMillis() > wholeAtMillis && cluster.nodes().stream().allMatch(Cluster::isWell);
   }
 
   private void loseDispatcher() {

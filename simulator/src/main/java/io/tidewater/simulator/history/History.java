@@ -49,7 +49,9 @@ public final class History {
     world.random().nextBytes(payload);
     ByteBuffer.wrap(payload).putInt(serial);
     Map<String, String> headers = serial % 7 == 0 ? Map.of("traceparent", "t" + serial) : Map.of();
-    NewJob job = new NewJob(id, queue, kind.name(), delayMillis, 0, headers, payload);
+    // Nodes never look inside a compressed payload, so claiming to be one is enough.
+    int plainBytes = serial % 5 == 0 ? 2 * payload.length : 0;
+    NewJob job = new NewJob(id, queue, kind.name(), delayMillis, 0, headers, payload, plainBytes);
     submissions.add(new Submission(serial, job, now()));
     unanswered++;
     return submissions.getLast();
@@ -98,6 +100,7 @@ public final class History {
     NewJob sent = submission.job;
     Check.PAYLOAD_INTACT.require(
         Arrays.equals(sent.payload(), job.payload())
+            && sent.plainBytes() == job.plainBytes()
             && sent.id().equals(job.id())
             && sent.queue().equals(job.queue())
             && sent.type().equals(job.type())

@@ -109,6 +109,10 @@ public final class Witness {
         TypeName name = new TypeName(result.queue(), result.type());
         history.sighted(
             jobs.get(i).id(), new History.Sighting(heard.at, history.now(), name, null));
+      } else if (result.status() == EnqueueResult.Status.QUOTA_EXHAUSTED) {
+        // A repeat is accepted even at quota, so a refusal says that the ID was free.
+        history.sighted(
+            jobs.get(i).id(), new History.Sighting(heard.at, history.now(), null, null));
       }
     }
   }

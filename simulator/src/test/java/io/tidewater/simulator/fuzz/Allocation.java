@@ -9,14 +9,15 @@ import java.lang.management.ManagementFactory;
 public final class Allocation {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  /** Covers loading classes and linking method handles on a path's first use. */
-  private static final long FIXED_BYTES = 32 << 20;
+  private static final long FIXED_BYTES = 1 << 20;
 
   private static final long BYTES_PER_INPUT_BYTE = 1_000;
 
   private Allocation() {}
 
   public static void isBounded(byte[] input, Runnable decoding) {
+    // The first run may load classes, so the second is measured.
+    decoding.run();
     long before = THREADS.getCurrentThreadAllocatedBytes();
     decoding.run();
     assertThat(THREADS.getCurrentThreadAllocatedBytes() - before)

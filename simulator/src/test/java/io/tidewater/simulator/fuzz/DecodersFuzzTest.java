@@ -25,6 +25,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** With {@code JAZZER_FUZZ=1} one target is fuzzed; otherwise each replays its saved inputs. */
 class DecodersFuzzTest {
@@ -36,12 +38,22 @@ class DecodersFuzzTest {
           Codec.of(ClusterMap.class),
           Codec.of(LeaseToken.class));
 
+  static Stream<byte[]> values() throws IOException {
+    return Corpus.named("values");
+  }
+
+  @MethodSource("values")
   @FuzzTest(maxDuration = "2m")
   void anyBytesAreAValueOrMalformed(byte[] input) {
 
     CODECS.forEach(codec -> Allocation.isBounded(input, () -> roundTrip(codec, input)));
   }
 
+  static Stream<byte[]> requests() throws IOException {
+    return Corpus.named("requests");
+  }
+
+  @MethodSource("requests")
   @FuzzTest(maxDuration = "4m")
   void noRequestStopsANodeOrDisturbsAnotherClient(byte[] input) {
     List<Message> messages = decodeAll(Unpooled.wrappedBuffer(input));
@@ -57,7 +69,12 @@ class DecodersFuzzTest {
     assertThat(lone.enqueue(LoneNode.JOBS)).singleElement().isInstanceOf(ShardReply.Enqueued.class);
   }
 
+  static Stream<byte[]> damage() throws IOException {
+    return Corpus.named("damage");
+  }
+
   /** Each eight bytes of input choose a file, a place in it and four bytes to write there. */
+  @MethodSource("damage")
   @FuzzTest(maxDuration = "3m")
   void aDamagedFileIsRefusedOrNeverServed(byte[] input) throws IOException {
     LoneNode lone = LoneNode.filled();
