@@ -53,3 +53,23 @@ Stats are summed in a tree with six branches a node, so 1,000 nodes make four le
 decodes six lists of 1.9 MB and sums seven. Sorting all rows and adding neighbours took 120 to 380 ms once warm. Summing in a hash
 table and sorting only the result took 90 to 140 ms, and decoding 40 to 110 ms more on other threads. Both ran on an overloaded
 machine. Four levels come to 0.6 to 1 s, so the one-second goal is plausible and unproven.
+
+## Growing under load
+
+`scripts/grow-and-shrink` takes real processes from 3 nodes to 12 and back at 4,000 jobs/s. Four runs (one of 110 s, three of 38 s)
+lost no job and reran none. Growing took 9 to 21 s and shrinking 12 to 19 s. Enqueue p99 was 698, 277, 583 and 152 ms against a goal
+of 50, on a machine with a load average of 26 to 108, where nine cold JVMs start in the middle of the run. In one run a job waited
+10.1 s, the length of a lease, after its queue had moved. It has not recurred, and the cause is not known.
+
+To separate the protocols from that noise, `ResizeTest` does the same with the real client in simulated time, on 12 seeds. Enqueue
+p99 was 7 to 40 ms, but jobs waited far longer for a worker. Each worker paused for a second between fetches of the map, so that
+a run of changes would cost it little, and so it often learnt a second late that its queue had moved. The node now does the spacing,
+and makes an exception of a change to the members or widths.
+
+| | Wait p99 | Longest wait |
+|---|---|---|
+| The client pauses | 171 to 914 ms | 270 to 1,041 ms |
+| The node spaces its answers | 14 to 40 ms | 81 to 250 ms |
+
+The real runs came before this change. Sixty real processes on one machine passed smoke.json on 18 cores. They had failed it, with
+3,156 jobs overdue but none lost, when they shared 14 cores at a load average over 100.

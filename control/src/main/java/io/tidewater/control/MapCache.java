@@ -30,6 +30,7 @@ final class MapCache {
   private final ArrayDeque<MapDelta> history = new ArrayDeque<>();
   private Topology topology = new Topology(ClusterMap.NONE);
   private ClusterMap durable;
+  private long queuesMovedVersion;
   private boolean writing;
   private long writeAtMillis = Long.MIN_VALUE;
 
@@ -99,6 +100,11 @@ final class MapCache {
     chainBroken = false;
   }
 
+  /** The latest version that may have moved a queue to another dispatcher. */
+  long queuesMovedVersion() {
+    return queuesMovedVersion;
+  }
+
   Changes since(long knownVersion) {
     if (knownVersion >= version()) {
       return Changes.NONE;
@@ -163,6 +169,10 @@ final class MapCache {
       if (before == null || !before.address().equals(member.address())) {
         book.learn(member.id(), member.address());
       }
+    }
+    if (!next.members().equals(map().members())
+        || !next.queueWidths().equals(map().queueWidths())) {
+      queuesMovedVersion = next.version();
     }
     book.joined(next.clusterId());
     topology = new Topology(next);

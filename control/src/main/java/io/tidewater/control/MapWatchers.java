@@ -12,7 +12,10 @@ final class MapWatchers {
   private static final long WAIT_MILLIS_MAX = 60_000;
   private static final long SCAN_MILLIS = 100;
 
-  private record Watcher(ControlRequest.FetchMap request, long deadlineMillis) {}
+  /** A run of changes costs each watcher one message in this time, unless it moves queues. */
+  private static final long SPACING_MILLIS = 900;
+
+  private record Watcher(ControlRequest.FetchMap request, long askedAtMillis) {}
 
   private final Platform platform;
   private final MapCache cache;
@@ -28,14 +31,13 @@ final class MapWatchers {
   }
 
   void fetch(Link client, ControlRequest.FetchMap request) {
-    if (request.waitMillis() <= 0 || request.knownVersion() < cache.version()) {
+    Watcher watcher = new Watcher(request, platform.clock().monotonicMillis());
+    if (dueAtMillis(watcher) <= watcher.askedAtMillis()) {
       answer(client, request);
       return;
     }
-    long deadlineMillis =
-        platform.clock().monotonicMillis() + Math.min(request.waitMillis(), WAIT_MILLIS_MAX);
-    scanAtMillis = Math.min(scanAtMillis, deadlineMillis);
-    Watcher replaced = watchers.put(client, new Watcher(request, deadlineMillis));
+    scanAtMillis = Math.min(scanAtMillis, dueAtMillis(watcher));
+    Watcher replaced = watchers.put(client, watcher);
     if (replaced != null) {
       answer(client, replaced.request());
     }
@@ -55,15 +57,23 @@ final class MapWatchers {
     for (var each = watchers.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<Link, Watcher> entry = each.next();
       Watcher watcher = entry.getValue();
-      if (watcher.deadlineMillis() <= nowMillis
-          || watcher.request().knownVersion() < scannedVersion) {
+      if (dueAtMillis(watcher) <= nowMillis) {
         answer(entry.getKey(), watcher.request());
         each.remove();
       } else {
         scanAtMillis =
-            Math.min(scanAtMillis, Math.max(watcher.deadlineMillis(), nowMillis + SCAN_MILLIS));
+            Math.min(scanAtMillis, Math.max(dueAtMillis(watcher), nowMillis + SCAN_MILLIS));
       }
     }
+  }
+
+  private long dueAtMillis(Watcher watcher) {
+    long known = watcher.request().knownVersion();
+    long waitMillisMax =
+        known < cache.queuesMovedVersion()
+            ? 0
+            : known < cache.version() ? SPACING_MILLIS : WAIT_MILLIS_MAX;
+    return watcher.askedAtMillis() + Math.clamp(watcher.request().waitMillis(), 0, waitMillisMax);
   }
 
   private void answer(Link client, ControlRequest.FetchMap request) {

@@ -1,6 +1,7 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class MapWatch implements Part {
   private static final long WAIT_MILLIS = 60_000;
 
-  /** A run of changes then costs each client one message a second. */
-  private static final long PAUSE_MILLIS = 1_000;
+  /** The node spaces its answers, as it knows which changes cannot wait. */
+  private static final long PAUSE_MILLIS = 20;
+
+  private static final long PAUSE_AFTER_REFUSAL_MILLIS = 1_000;
 
   private final class Waiter extends Errand {
     private final CompletableFuture<Topology> result = new CompletableFuture<>();
@@ -113,7 +116,7 @@ final class MapWatch implements Part {
     @Override
     void answered(Reply reply) {
       fetch = null;
-      pause.ringWithin(PAUSE_MILLIS);
+      pause.ringWithin(reply instanceof ControlReply ? PAUSE_MILLIS : PAUSE_AFTER_REFUSAL_MILLIS);
       cluster.learn(reply);
     }
 

@@ -20,7 +20,8 @@ public sealed interface ControlRequest extends Request {
    * belongs to no cluster yet.
    *
    * @param knownVersion 0 for none
-   * @param waitMillis how long to wait, up to a minute, for a later version than that
+   * @param waitMillis how long to wait, up to a minute, for a later version than that. One that
+   *     moves no queue is held until the request is about a second old
    */
   @Tag(50)
   record FetchMap(long requestId, long knownVersion, long waitMillis) implements ControlRequest {}

@@ -2,9 +2,6 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.control.AddressBook;
-import io.tidewater.platform.Network;
-import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
@@ -12,7 +9,6 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
-import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
@@ -21,9 +17,7 @@ import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Connection;
 import io.tidewater.world.Host;
-import io.tidewater.world.Program;
 import io.tidewater.world.World;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -130,7 +124,7 @@ class NodeTest {
   }
 
   private void start(int id) {
-    hosts.add(world.addHost(id, platform -> Running.on(platform)));
+    hosts.add(world.addHost(id, Running::on));
     hosts.getLast().start();
   }
 
@@ -167,74 +161,5 @@ class NodeTest {
       world.runFor(10L * tries);
     }
     throw new AssertionError("no node took job " + id);
-  }
-
-  /** A node whose address is its ID, and whose seed is node 1. */
-  private record Running(Node node) implements Program {
-    static Running on(Platform machine) throws IOException {
-      var settings =
-          new NodeSettings(
-              machine.self(),
-              String.valueOf(machine.self()),
-              "",
-              "",
-              true,
-              true,
-              List.of("1"),
-              50 << 20,
-              4 << 20,
-              8 << 20);
-      AddressBook book = Node.identify(machine.disk(), settings, machine.random());
-      Network network =
-          new Network() {
-            @Override
-            public void send(int node, Message message) {
-              String address = book.addressOf(node);
-              if (address != null) {
-                machine.network().send(Integer.parseInt(address), message);
-              }
-            }
-
-            @Override
-            public boolean isBroken(int node) {
-              return machine.network().isBroken(node);
-            }
-          };
-      var platform =
-          new Platform(
-              machine.self(),
-              machine.clock(),
-              machine.random(),
-              network,
-              machine.background(),
-              machine.disk(),
-              machine.index());
-      return new Running(new Node(platform, settings, book));
-    }
-
-    @Override
-    public void receive(int from, Message message) {
-      node.receive(from, message);
-    }
-
-    @Override
-    public void receive(Link client, Message message) {
-      node.receive(client, message);
-    }
-
-    @Override
-    public void closed(Link client) {
-      node.closed(client);
-    }
-
-    @Override
-    public void tick() {
-      node.tick();
-    }
-
-    @Override
-    public void flush() {
-      node.flush();
-    }
   }
 }

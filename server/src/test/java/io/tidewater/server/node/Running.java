@@ -1,0 +1,79 @@
+package io.tidewater.server.node;
+
+import io.tidewater.control.AddressBook;
+import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.world.Program;
+import java.io.IOException;
+import java.util.List;
+
+/** A node whose address is its ID, and whose seed is node 1. */
+record Running(Node node) implements Program {
+  static Running on(Platform machine) throws IOException {
+    var settings =
+        new NodeSettings(
+            machine.self(),
+            String.valueOf(machine.self()),
+            "",
+            "",
+            true,
+            true,
+            List.of("1"),
+            400 << 20,
+            4 << 20,
+            8 << 20);
+    AddressBook book = Node.identify(machine.disk(), settings, machine.random());
+    Network network =
+        new Network() {
+          @Override
+          public void send(int node, Message message) {
+            String address = book.addressOf(node);
+            if (address != null) {
+              machine.network().send(Integer.parseInt(address), message);
+            }
+          }
+
+          @Override
+          public boolean isBroken(int node) {
+            return machine.network().isBroken(node);
+          }
+        };
+    var platform =
+        new Platform(
+            machine.self(),
+            machine.clock(),
+            machine.random(),
+            network,
+            machine.background(),
+            machine.disk(),
+            machine.index());
+    return new Running(new Node(platform, settings, book));
+  }
+
+  @Override
+  public void receive(int from, Message message) {
+    node.receive(from, message);
+  }
+
+  @Override
+  public void receive(Link client, Message message) {
+    node.receive(client, message);
+  }
+
+  @Override
+  public void closed(Link client) {
+    node.closed(client);
+  }
+
+  @Override
+  public void tick() {
+    node.tick();
+  }
+
+  @Override
+  public void flush() {
+    node.flush();
+  }
+}
