@@ -7,7 +7,7 @@ backlog with nobody to harm must get the whole fleet.
 ## Method
 
 `Model`, in the dispatch module's tests, drives the real dispatcher in simulated time with fake shards (2 ms commits, reads of
-1 ms), workers and first-come downstreams. `Workloads` holds brownout.json at several scales and twelve other incidents, each
+1 ms), workers and first-come downstreams. `Workloads` holds brownout.json at several scales and other incidents, most
 written to defeat one signal that a policy might lean on. Run `io.tidewater.dispatch.Model 'brownout-1.0'` from the test class path;
 `-Dseed=N` picks the seed. Waits leave out the enqueue, so 1 ms is the floor.
 
@@ -20,7 +20,7 @@ written to defeat one signal that a policy might lean on. Run `io.tidewater.disp
 - **Thresholds on free slots.** Types are sorted into lanes by what they have done, and each lane may dig into a reserve of free
   slots to a different depth.
 
-The p99 wait of healthy types, then that of the worst single type, in ms, on seed 1. Bold misses the workload's limit.
+The p99 wait of healthy types, then that of the worst single type, in ms, on seed 1 at commit 337547c. Bold misses the workload's limit.
 
 | Incident | Equal shares | Adapted | Thresholds |
 |---|---|---|---|
@@ -65,12 +65,35 @@ times a second. The reserve matters in small fleets and total stalls.
 A reserve for pollers cannot be a share of running plus waiting, as it is for subscriptions. A client with one poll open and a
 hundred jobs running would look like a full fleet, and be refused jobs for ever.
 
+## What other workloads found
+
+The policy above passed 43 of 45 runs on fresh seeds, and that flattered it. Workloads that had played no part in the tuning found
+faults on real clusters at once. Each was then reproduced in the model, and stays there.
+
+| Seen | Cause | Change |
+|---|---|---|
+| shifting.json: a group waited 4.7 s in the *next* incident | Its mean run time still held the last one | Two short jobs override the mean, and jobs from before a shortage count for nothing in it |
+| 120 HTTP pollers: healthy p99 of 900 ms | Polls already filled in a flush still counted as spare, and the known size of the fleet collapsed whenever pollers were between requests | Both corrected; the p99 is now 17 ms |
+| Pollers with batches of ten and 15 ms between polls: 4 s | Waits of a few milliseconds counted as a shortage, so no baseline was ever learnt | A shortage needs a wait of 40 ms. Slow jobs also share polls with each other, not with quick ones |
+| Healthy jobs in bursts: 114 ms | Between bursts their slots look spare | The reserve widens each time a prompt type waits 25 ms |
+| One type waited 17 s with no job running | Slot time that it had used in calm times counted as debt | A type owes one job at most |
+| shifting.json in little memory: 4 s | Rare healthy types were evicted, and their pulls queued behind 700 slow ones | Eviction and pulls ask the same diagnosis as slots do |
+
+The last change has a price: in brownout.json 187,000 of 10 million jobs are evicted and sent twice, against 30,000 before.
+
+Tried twice and dropped: letting a few second tries jump the reserve. It moved the misses at scale 0.02 about, and raised the p99.
+
 ## What still misses
 
-On three seeds that were not used for tuning, 43 of 45 runs passed. Both misses were the worst single type: 6.2 s at scale 0.02,
-and 1,001 ms with the fleet 70% full. In the cases traced while tuning, a rare healthy type had one or two jobs that happened to
-take as long as the slow ones, and then waited its turn among them.
+On three fresh seeds of 21 workloads, 57 of 63 runs pass.
 
-On three real processes at scale 0.1, on a machine with a load of 40 to 68 on 32 cores, every wait and downstream condition of
+- **shifting.json at scale 0.3** misses on every seed, with a p99 of 315 to 353 ms against 100. It passes at scale 1. Seven hundred
+  equally rare types go slow on 300 slots, and trying each once takes three seconds of the database's time. An untried healthy type
+  waits in the same line.
+- **The worst single type** passed 1 s in three runs (1.1, 1.7 and 3.3 s). At scale 0.02 it does so on about one seed in three,
+  though not on these. In the cases traced, a rare healthy type had a job that happened to take about as long as the slow ones,
+  and then waited its turn among them. `IsolationTest` runs seed 1, so a change to the policy can tip it either way.
+
+Before the changes in the last table, on three real processes at scale 0.1, on a machine with a load of 40 to 68 on 32 cores, every wait and downstream condition of
 brownout.json held: healthy p99 of 70 ms with enqueue included, worst type 397 ms, audit p90 1.4 s. The run still failed, on
 enqueue latency (p99 71 ms) and on one backlog sample (1,626 against 1,000).

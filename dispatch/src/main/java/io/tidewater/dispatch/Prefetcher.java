@@ -67,9 +67,9 @@ final class Prefetcher {
    */
   void limitFresh(Session session, JobType type, long now) {
     int window = type.backlog.windowJobs();
-    boolean full = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax();
-    boolean tooMany = type.buffered > window && (full || type.isBehind(now));
-    if (tooMany || (full && !isUnsuspected(type, now))) {
+    // Holding starts short of the limit, as a job that has to be evicted is sent twice.
+    boolean full = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax() * 3 / 4;
+    if ((type.buffered > window && type.isBehind(now)) || (full && !isUnsuspected(type, now))) {
       session.hold(type.name);
     }
   }
@@ -78,7 +78,7 @@ final class Prefetcher {
   void trim(long now) {
     long excess = memory.bytesOf(Use.BUFFER) - memory.bufferBytesMax();
     if (excess > 0) {
-      evict(excess + memory.bufferBytesMax() / 16, now, now);
+      evict(excess + memory.bufferBytesMax() / 16, now, true, now);
     }
   }
 
@@ -86,7 +86,7 @@ final class Prefetcher {
   void makeRoom(long bytes, long now) {
     long lacking = bytes - (memory.limitBytes() - memory.usedBytes());
     if (lacking > 0 && bytes <= memory.recordRoomBytes()) {
-      evict(lacking + memory.limitBytes() / 32, now, now);
+      evict(lacking + memory.limitBytes() / 32, now, true, now);
     }
   }
 
@@ -139,21 +139,23 @@ final class Prefetcher {
       }
     }
     long neededBytes = 0;
+    boolean workersIdle = false;
     for (JobType type : List.copyOf(urgent).reversed()) {
       if (wantsPull(type) && (hasIdleWorker(type, now) || isUnsuspected(type, now))) {
+        workersIdle |= hasIdleWorker(type, now);
         urgent.addFirst(type);
         neededBytes += type.backlog.nextPull(type.name, memory.bufferBytesMax()).bytesMax();
       }
     }
     if (neededBytes > 0) {
       long bytes = Math.min(neededBytes, memory.bufferBytesMax() / 2);
-      evict(bytes - roomBytes(memory.bufferBytesMax()), now - STALE_AFTER, now);
+      evict(bytes - roomBytes(memory.bufferBytesMax()), now - STALE_AFTER, workersIdle, now);
       pullFor(urgent, memory.bufferBytesMax(), now);
     }
   }
 
   /** Evicts jobs that arrived by the given time, from the types whose turn is furthest off. */
-  private void evict(long bytes, long arrivedBy, long now) {
+  private void evict(long bytes, long arrivedBy, boolean fromAny, long now) {
     if (bytes <= 0) {
       return;
     }
@@ -165,6 +167,10 @@ final class Prefetcher {
         (isUnsuspected(type, now) ? others : suspects).add(type);
       }
     });
+    if (!fromAny) {
+      // Swapping one deserving type's jobs for another's would only have them read twice.
+      others.clear();
+    }
     // A type that keeps one job keeps its place in line for a slot.
     long lacking = bytes - evictFrom(suspects, 1, bytes);
     lacking -= evictFrom(others, 1, lacking);
@@ -212,8 +218,8 @@ final class Prefetcher {
   }
 
   private boolean isUrgent(JobType type, long now) {
-    return clock.wallMillis() - type.backlog.oldestDueAtMillis() < RECENT_MILLIS
-        || isUnsuspected(type, now);
+    boolean recent = clock.wallMillis() - type.backlog.oldestDueAtMillis() < RECENT_MILLIS;
+    return type.buffered == 0 ? recent || isUnsuspected(type, now) : isUnsuspected(type, now);
   }
 
   private static boolean isUnsuspected(JobType type, long now) {
