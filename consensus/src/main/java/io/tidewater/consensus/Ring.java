@@ -19,6 +19,7 @@ final class Ring implements WalReader {
   /** Written in full at the first start and used last, so that a full disk leaves room to work. */
   private static final int RESERVE_FILES = 4;
 
+  private static final int OUTCOME_FILES_MAX = 10;
   private static final int FILES_MIN = 8;
   private static final long BYTES_MIN = FILES_MIN * 4L * BatchHeader.BLOCK_BYTES;
   private static final long USUAL_SEGMENT_BYTES_MIN = 4 << 20;
@@ -159,7 +160,7 @@ final class Ring implements WalReader {
 
   /** What is left is for outcomes and for Raft's own records. */
   boolean isShortOfSpace() {
-    return freeSegments() <= Math.max(1, usableFiles / 4);
+    return freeSegments() <= Math.clamp(usableFiles / 4, 1, OUTCOME_FILES_MAX);
   }
 
   /** The position before which the ring wants its space back, or 0. */

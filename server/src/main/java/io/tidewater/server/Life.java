@@ -29,7 +29,6 @@ import io.tidewater.server.security.Tls;
 import io.tidewater.server.storage.DataDirectory;
 import io.tidewater.server.storage.RocksIndex;
 import io.tidewater.transport.Addresses;
-import io.tidewater.transport.Pace;
 import io.tidewater.transport.Settings;
 import io.tidewater.transport.Transport;
 import java.io.IOException;
@@ -48,7 +47,7 @@ final class Life implements Component, Endpoint, AutoCloseable {
   private static final long CHORE_TICKS = 2_000 / TICK_MILLIS;
 
   private final NodeLoop loop = new NodeLoop();
-  private final Pace pace;
+
   private final Clock clock = new SystemClock();
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
   private final DataDirectory disk;
@@ -80,11 +79,12 @@ final class Life implements Component, Endpoint, AutoCloseable {
     try {
       // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
       Transport transport =
-          open(new Transport(Integer.getInteger("tw.io", Math.clamp(cores / 3, 1, 4))));
+          open(
+              new Transport(Integer.getInteger("tw.io", Math.clamp(cores / 3, 1, 4)), loop.pace()));
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());
       peers =
           new Peers(loop, this, transport, dialling, book, clock, security.clusterSecret(), limits);
-      pace = transport.pace();
+
       clients = new Clients(loop, this, limits);
       var doorman = new Doorman(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
@@ -166,7 +166,7 @@ final class Life implements Component, Endpoint, AutoCloseable {
 
   /** Runs the state machines on the calling thread until they have stopped, or one throws. */
   void run() {
-    loop.run(this, pace);
+    loop.run(this);
   }
 
   /** Hands leaderships and queues to other nodes, and then ends {@link #run}. Thread-safe. */

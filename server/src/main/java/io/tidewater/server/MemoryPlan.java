@@ -3,6 +3,7 @@ package io.tidewater.server;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How a node divides the memory of its process. Page cache comes on top.
@@ -73,21 +74,37 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
 
   /** The options for a JVM that is to run a node within this plan, on so many cores. */
   public List<String> jvmFlags(int cores) {
+    return Stream.concat(collectorFlags(cores).stream(), commonFlags(cores).stream()).toList();
+  }
+
+  /** G1 stops to copy buffered payloads. ZGC does not, but needs cores and heap to spare. */
+  private List<String> collectorFlags(int cores) {
+    if (cores >= 4 && heapBytes >= 1024 * MIB) {
+      return List.of(
+          "-XX:+UseZGC",
+          "-Xms1g",
+          "-XX:SoftMaxHeapSize=" + Math.max(1024, heapBytes * 2 / 3 / MIB) + "m");
+    }
     return List.of(
-        "-Xmx" + heapBytes / MIB + "m",
-        "-Xms" + Math.min(heapBytes, 512 * MIB) / MIB + "m",
-        "-XX:MaxDirectMemorySize=" + socketBytes() / MIB + "m",
-        "-XX:ActiveProcessorCount=" + cores,
         "-XX:+UseG1GC",
+        "-Xms" + Math.min(heapBytes, 512 * MIB) / MIB + "m",
         "-XX:MaxGCPauseMillis=10",
         // Payloads of 1 MiB must not each take a region of their own.
-        "-XX:G1HeapRegionSize=4m",
+        "-XX:G1HeapRegionSize=4m");
+  }
+
+  private List<String> commonFlags(int cores) {
+    return List.of(
+        "-Xmx" + heapBytes / MIB + "m",
+        "-XX:MaxDirectMemorySize=" + socketBytes() / MIB + "m",
+        "-XX:ActiveProcessorCount=" + cores,
         "-XX:+UseCompactObjectHeaders",
         "-XX:+UseTransparentHugePages",
         "-XX:+ExitOnOutOfMemoryError",
         // The statistics file is mapped from a disk, and a pause can wait for its write-back.
         "-XX:+PerfDisableSharedMem",
         "-Dio.netty.leakDetection.level=disabled",
+        "-Dio.netty.buffer.checkAccessible=false",
         "--enable-native-access=ALL-UNNAMED",
         "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");

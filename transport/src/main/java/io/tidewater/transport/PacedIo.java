@@ -4,16 +4,20 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import org.jspecify.annotations.Nullable;
 
 /** An I/O thread's handler that lets events gather between its rounds, as its {@link Pace} says. */
 final class PacedIo implements IoHandler {
   private final IoHandler handler;
   private final Pace pace;
+  private final boolean setsPace;
   private long roundStartNanos;
 
-  PacedIo(IoHandler handler, Pace pace) {
+  /** With no pace to follow, the thread sets its own. */
+  PacedIo(IoHandler handler, @Nullable Pace followed) {
     this.handler = handler;
-    this.pace = pace;
+    pace = followed != null ? followed : new Pace();
+    setsPace = followed == null;
   }
 
   @Override
@@ -22,7 +26,11 @@ final class PacedIo implements IoHandler {
       pace.awaitNextRound(roundStartNanos);
     }
     roundStartNanos = System.nanoTime();
-    return handler.run(context);
+    int events = handler.run(context);
+    if (setsPace) {
+      pace.count(events, System.nanoTime());
+    }
+    return events;
   }
 
   @Override

@@ -58,22 +58,23 @@ public final class Transport implements AutoCloseable {
     }
   }
 
-  private final Pace pace = new Pace();
   private final EventLoopGroup group;
 
   /** Its threads are daemons, and each starts when first used. */
   public Transport(int threads) {
+    this(threads, null);
+  }
+
+  /**
+   * The threads follow the given pace, for an owner that knows their load better than each does.
+   */
+  public Transport(int threads, @Nullable Pace pace) {
     IoHandlerFactory plain = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     group =
         new MultiThreadIoEventLoopGroup(
             threads,
             new DefaultThreadFactory("tidewater-io", true),
             executor -> new PacedIo(plain.newHandler(executor), pace));
-  }
-
-  /** The pace of these threads, which whoever knows their load may set. */
-  public Pace pace() {
-    return pace;
   }
 
   /** For other servers, such as HTTP, that share these threads. */

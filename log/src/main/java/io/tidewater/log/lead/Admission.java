@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
 final class Admission {
   private static final int LOOKUPS_MAX = 4;
   private static final int JOBS_PER_LOOKUP = 256;
+  private static final long HELD_BACK_MILLIS = 100;
+  private static final long WARN_EVERY_MILLIS = Long.getLong("tw.warn", 10_000);
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final EnqueueResult NO_ROOM =
       EnqueueResult.failed(
@@ -38,7 +40,7 @@ final class Admission {
   private static final EnqueueResult OVERTAKEN =
       EnqueueResult.failed(Status.UNKNOWN, "a later request of the same sender came first");
 
-  private record Waiting(Call call, Enqueue request, long[] hashes) {}
+  private record Waiting(Call call, Enqueue request, long[] hashes, long sinceMillis) {}
 
   private final ShardLeader leader;
   private final Proposals proposals;
@@ -46,6 +48,7 @@ final class Admission {
   private final int batchBytes;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private int lookups;
+  private long warnAtMillis = Long.MIN_VALUE;
 
   Admission(ShardLeader leader, int batchBytes) {
     this.leader = leader;
@@ -57,7 +60,7 @@ final class Admission {
   void receive(Call call, Enqueue request) {
     long[] hashes = new long[request.jobs().size()];
     Arrays.setAll(hashes, i -> JobKey.hashOf(request.jobs().get(i).id()));
-    waiting.add(new Waiting(call, request, hashes));
+    waiting.add(new Waiting(call, request, hashes, leader.clock.monotonicMillis()));
   }
 
   /** Requests that must wait stay here, and the server then stops reading their sockets. */
@@ -70,6 +73,22 @@ final class Admission {
         return;
       }
       lookUpNextBatch(room == Room.AVAILABLE);
+    }
+  }
+
+  void tick() {
+    long now = leader.clock.monotonicMillis();
+    if (!waiting.isEmpty()
+        && now - waiting.element().sinceMillis() > HELD_BACK_MILLIS
+        && now >= warnAtMillis) {
+      warnAtMillis = now + WARN_EVERY_MILLIS;
+      String cause =
+          lookups > 0
+              ? "ID look-ups are slow"
+              : proposals.hasRoomForJobs()
+                  ? "a majority is reclaiming space"
+                  : "the log is being written or spilled as fast as it can be";
+      LOG.info("shard {} is holding enqueues back: {}", leader.shard(), cause);
     }
   }
 

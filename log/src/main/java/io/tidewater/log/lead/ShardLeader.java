@@ -185,6 +185,7 @@ public final class ShardLeader {
   }
 
   public void tick() {
+    admission.tick();
     hashRange.tick();
     counters.tick(clock.monotonicMillis());
     if (relay != null && store.hasRemembered()) {

@@ -20,6 +20,8 @@ import org.roaringbitmap.RoaringBitmap;
  * The background half of a checkpoint: writes its files, and works out its one atomic index write.
  */
 final class CheckpointWriter {
+  private record IdChange(long hash, Index.Change change) {}
+
   final List<Index.Change> changes = new ArrayList<>();
   final Map<Integer, Rows.Lane> lanes = new TreeMap<>();
   final Map<Long, Rows.File> sweptRows = new HashMap<>();
@@ -33,6 +35,7 @@ final class CheckpointWriter {
   private final ShardIndex index;
   private final CheckpointPlan plan;
   private final Map<TypeName, Integer> newLanes = new HashMap<>();
+  private final List<IdChange> idChanges = new ArrayList<>();
   private long nextFile;
   private int nextLane;
 
@@ -66,6 +69,9 @@ final class CheckpointWriter {
       }
       throw e;
     }
+    // The index takes keys much faster in order, and these would come at random.
+    idChanges.sort(Comparator.comparingLong(IdChange::hash));
+    idChanges.forEach(id -> changes.add(id.change()));
     lanes.values().forEach(lane -> changes.add(index.put(lane)));
     shardRow =
         new Rows.Shard(
@@ -112,7 +118,7 @@ final class CheckpointWriter {
       int bit = file.bit(slot.sequence());
       if (touched.finished().contains(bit)) {
         uncount(slot, withStatus.contains(bit) ? index.readStatus(slot.sequence()) : null);
-        changes.add(index.deleteId(slot));
+        idChanges.add(new IdChange(slot.hash(), index.deleteId(slot)));
         liveBytes -= slot.length();
       } else if (live.contains(bit)) {
         survivors.add(stored);
@@ -177,7 +183,7 @@ final class CheckpointWriter {
     }
     List<Rows.Slot> slots = writer.write(damaged);
     for (int i = 0; i < slots.size(); i++) {
-      changes.add(index.putId(slots.get(i), jobs.get(i).id()));
+      idChanges.add(new IdChange(slots.get(i).hash(), index.putId(slots.get(i), jobs.get(i).id())));
       count(slots.get(i), jobs.get(i).ref().status());
     }
     index.putSlots(file.id, slots, changes);

@@ -27,6 +27,7 @@ public final class Checkpointer {
   private final ShardStore store;
   private final Group group;
   private final Platform platform;
+  private final ReadGate deletions;
   private long releasedIndex;
   private long spillThroughIndex;
   private long spillBelowSequence;
@@ -42,6 +43,7 @@ public final class Checkpointer {
     this.store = store;
     this.group = group;
     platform = store.storage.platform();
+    deletions = new ReadGate(platform.background());
     releasedIndex = store.checkpoint().index();
   }
 
@@ -73,7 +75,7 @@ public final class Checkpointer {
   public void stop(Runnable action) {
     afterStop = action;
     if (!running || retry != null) {
-      store.gate.afterReadsInFlight(action);
+      whenQuiet(action);
     }
   }
 
@@ -218,22 +220,30 @@ public final class Checkpointer {
   private void adopt(
       CheckpointAdoption adoption, CheckpointWriter written, @Nullable Checkpoint installing) {
     adoption.adopt(written);
-    store.writingBytes = written.dropped.stream().mapToLong(file -> file.bytes).sum();
+    long droppedBytes = written.dropped.stream().mapToLong(file -> file.bytes).sum();
+    store.writingBytes = 0;
+    store.deletingBytes += droppedBytes;
     store.gate.afterReadsInFlight(() -> {
       adoption.forgetLooseRecords();
       release(written.shardRow.checkpoint(), installing);
-      platform
-          .background()
-          .run(
-              Pool.MAINTENANCE,
-              () -> {
-                for (SpillFile file : written.dropped) {
-                  platform.disk().delete(SpillFile.name(store.shard, file.id));
-                }
-                return written;
-              },
-              _ -> end());
+      if (droppedBytes > 0) {
+        delete(written.dropped, droppedBytes);
+      }
+      end();
     });
+  }
+
+  /** The next checkpoint does not wait for this. Stopping does, as for a read. */
+  private void delete(List<SpillFile> files, long bytes) {
+    deletions.run(
+        Pool.MAINTENANCE,
+        () -> {
+          for (SpillFile file : files) {
+            platform.disk().delete(SpillFile.name(store.shard, file.id));
+          }
+          return bytes;
+        },
+        freed -> store.deletingBytes -= freed);
   }
 
   private void release(Checkpoint place, @Nullable Checkpoint installing) {
@@ -254,8 +264,12 @@ public final class Checkpointer {
     running = false;
     store.writingBytes = 0;
     if (afterStop != null) {
-      store.gate.afterReadsInFlight(afterStop);
+      whenQuiet(afterStop);
     }
+  }
+
+  private void whenQuiet(Runnable action) {
+    store.gate.afterReadsInFlight(() -> deletions.afterReadsInFlight(action));
   }
 
   private void noteFull(IOException failure) {

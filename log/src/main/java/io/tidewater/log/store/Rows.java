@@ -53,9 +53,6 @@ final class Rows {
       long enqueuedAtMillis,
       boolean plain) {}
 
-  /** Consecutive slots of a file: of all its jobs, or of the plain jobs of one lane. */
-  record Slots(long file, List<Slot> slots) {}
-
   /**
    * A job as the index knows it. A status row does not follow its file, so there {@code file} is 0.
    */

@@ -39,7 +39,7 @@ final class ShardIndex {
   private static final Codec<Rows.Shard> SHARD_ROW = Codec.of(Rows.Shard.class);
   private static final Codec<Rows.Lane> LANE_ROW = Codec.of(Rows.Lane.class);
   private static final Codec<Rows.File> FILE_ROW = Codec.of(Rows.File.class);
-  private static final Codec<Rows.Slots> SLOTS_ROW = Codec.of(Rows.Slots.class);
+
   private static final Codec<Rows.Stored> STORED_ROW = Codec.of(Rows.Stored.class);
 
   private final Index index;
@@ -88,11 +88,13 @@ final class ShardIndex {
   /** Every job that was written to the file covering this range, finished or not. */
   List<Rows.Stored> slotsBetween(long first, long last) throws IOException {
     List<Rows.Stored> found = new ArrayList<>();
-    scanAll(
+    index.scan(
         key(SLOTS, first),
         key(SLOTS, last + 1),
-        SLOTS_ROW,
-        row -> row.slots().forEach(slot -> found.add(new Rows.Stored(slot, row.file(), null))));
+        row -> {
+          new SlotRow(row.value()).addTo(found, first, Integer.MAX_VALUE);
+          return true;
+        });
     return found;
   }
 
@@ -115,19 +117,19 @@ final class ShardIndex {
               return ++idleRows[0] < 4;
             }
             idleRows[0] = 0;
-            next[0] = pick(SLOTS_ROW.decode(row.value()), sequences, next[0], found);
+            next[0] = pick(new SlotRow(row.value()), sequences, next[0], found);
             return next[0] < sequences.length;
           });
     }
     return found;
   }
 
-  private static int pick(Rows.Slots row, long[] sequences, int from, List<Rows.Stored> found) {
+  private static int pick(SlotRow row, long[] sequences, int from, List<Rows.Stored> found) {
     int next = from;
-    for (Rows.Slot slot : row.slots()) {
-      for (; next < sequences.length && sequences[next] <= slot.sequence(); next++) {
-        if (sequences[next] == slot.sequence()) {
-          found.add(new Rows.Stored(slot, row.file(), null));
+    for (int i = 0; i < row.size(); i++) {
+      for (; next < sequences.length && sequences[next] <= row.sequenceAt(i); next++) {
+        if (sequences[next] == row.sequenceAt(i)) {
+          found.add(row.get(i));
         }
       }
     }
@@ -175,19 +177,14 @@ final class ShardIndex {
     return found;
   }
 
-  /** At least {@code count} of a lane's plain jobs from a number on, or all that there are. */
+  /** Up to {@code count} of a lane's plain jobs from a number on. */
   List<Rows.Stored> readPlain(int lane, long fromSequence, int count) throws IOException {
     List<Rows.Stored> found = new ArrayList<>();
     index.scan(
         key(RUN, lane, fromSequence),
         key(RUN, lane + 1L),
         row -> {
-          Rows.Slots run = SLOTS_ROW.decode(row.value());
-          for (Rows.Slot slot : run.slots()) {
-            if (slot.sequence() >= fromSequence) {
-              found.add(new Rows.Stored(slot, run.file(), null));
-            }
-          }
+          new SlotRow(row.value()).addTo(found, fromSequence, count);
           return found.size() < count;
         });
     return found;
@@ -249,9 +246,7 @@ final class ShardIndex {
   void putSlots(long file, List<Rows.Slot> slots, List<Index.Change> changes) {
     forEachSlotsRow(
         slots,
-        (key, part) ->
-            changes.add(
-                new Index.Put(Table.ROWS, key, SLOTS_ROW.encode(new Rows.Slots(file, part)))));
+        (key, part) -> changes.add(new Index.Put(Table.ROWS, key, SlotRow.encode(file, part))));
   }
 
   void deleteFile(long file, List<Rows.Slot> slots, List<Index.Change> changes) {

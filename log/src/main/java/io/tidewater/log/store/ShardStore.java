@@ -35,8 +35,9 @@ public final class ShardStore {
 
   @Nullable StoreListener listener;
 
-  /** Spill files that a checkpoint is writing or deleting. */
+  // Spill files that are on their way in or out.
   long writingBytes;
+  long deletingBytes;
 
   private final SenderMarks marks = new SenderMarks();
   private final Map<String, Changes.Holders> holders = new TreeMap<>();
@@ -227,7 +228,7 @@ public final class ShardStore {
         loose.bytes(),
         unspilled.bytes(),
         cold.fileBytes(),
-        writingBytes,
+        writingBytes + deletingBytes,
         cold.fileBytes() - spilled.bytes(),
         unspilled.jobs() + spilled.jobs());
   }

@@ -91,9 +91,12 @@ final class SpillWriter {
     Disk disk = store.storage.platform().disk();
     try (DiskFile file = disk.open(SpillFile.name(store.shard, fileId))) {
       for (int at = 0; at < image.length; at += WRITE_BYTES_MAX) {
-        file.write(at, ByteBuffer.wrap(image, at, Math.min(WRITE_BYTES_MAX, image.length - at)));
+        // The log's next sync queues behind whatever the disk has been given, so give it little.
+        synchronized (store.storage) {
+          file.write(at, ByteBuffer.wrap(image, at, Math.min(WRITE_BYTES_MAX, image.length - at)));
+          file.sync();
+        }
       }
-      file.sync();
     }
     disk.syncFolder(Storage.SPILL_FOLDER);
   }

@@ -143,7 +143,9 @@ final class ClientLink implements Link {
     long charge = answer(message);
     if (charge == LARGE_REPLY) {
       connection.send(message, this::largeReplyGone);
-    } else if (subscribed && message instanceof WorkerReply.Settled && clients.loop().isBusy()) {
+    } else if (subscribed
+        && message instanceof WorkerReply.Settled
+        && clients.loop().pace().isBusy()) {
       // A worker's slots do not wait for this, so several can share one system call.
       connection.sendLater(message);
       if (ticksToFlush == 0) {

@@ -13,16 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class NodeLoop implements Executor {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Component.TICK_MILLIS);
   private static final int EVENTS_PER_ROUND_MAX = 4_096;
-  private static final long ROUND_NANOS_MAX = Long.getLong("tw.round", 300_000);
 
-  /** Below this many events a tick, nothing waits. Rounds reach their longest at twice as many. */
-  private static final int BUSY_EVENTS_PER_TICK = 100;
-
+  private final Pace pace = new Pace();
   private final MpscUnboundedArrayQueue<Runnable> inbox = new MpscUnboundedArrayQueue<>(4_096);
   private final AtomicBoolean asleep = new AtomicBoolean();
   private volatile @Nullable Thread thread;
   private volatile boolean stopped;
-  private double eventsPerTick;
 
   /** Queues an event, which may wait for the next tick unless {@link #wake} follows. */
   public void post(Runnable event) {
@@ -41,9 +37,9 @@ public final class NodeLoop implements Executor {
     wake();
   }
 
-  /** Whether saving system calls now matters more than a little delay. For the loop's thread. */
-  public boolean isBusy() {
-    return eventsPerTick > BUSY_EVENTS_PER_TICK;
+  /** Set by this loop's load, for the threads that serve it too. */
+  public Pace pace() {
+    return pace;
   }
 
   /** Ends {@link #run} after its present round. */
@@ -53,7 +49,7 @@ public final class NodeLoop implements Executor {
   }
 
   /** Drives the node on the calling thread until it is stopped or throws. */
-  public void run(Component node, Pace pace) {
+  public void run(Component node) {
     thread = Thread.currentThread();
     long nextTickNanos = System.nanoTime();
 
@@ -61,11 +57,8 @@ public final class NodeLoop implements Executor {
       long startNanos = System.nanoTime();
       // Events go first, so that after a pause timeouts see what arrived meanwhile.
       int events = inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX);
-      eventsPerTick += events / 8.0;
+      pace.count(events, startNanos);
       if (startNanos - nextTickNanos >= 0) {
-        pace.setRoundNanos(
-            (long) (ROUND_NANOS_MAX * Math.clamp(eventsPerTick / BUSY_EVENTS_PER_TICK - 1, 0, 1)));
-        eventsPerTick *= 7 / 8.0;
         node.tick();
         nextTickNanos = startNanos + TICK_NANOS;
       }

@@ -19,6 +19,10 @@ import java.util.stream.Stream;
 
 /** A node's data directory, locked against every other node for as long as it is open. */
 public final class DataDirectory implements Disk, Closeable {
+  /** As large as a segment of the log, which must never be left half deleted. */
+  private static final long FREED_AT_ONCE_BYTES_MAX = 16 << 20;
+
+  private static final long SHRINK_STEP_BYTES = 2 << 20;
   private static final String LOCK = "tidewater.lock";
   private static final String DAMAGED = "damaged";
   private static final String DISCARDING = "discarding";
@@ -160,7 +164,20 @@ public final class DataDirectory implements Disk, Closeable {
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(root.resolve(name));
+    Path path = root.resolve(name);
+    if (path.toFile().length() > FREED_AT_ONCE_BYTES_MAX) {
+      shrink(path);
+    }
+    Files.deleteIfExists(path);
+  }
+
+  /** Freeing a large file in one go can hold up the log's syncs while the device discards it. */
+  private static synchronized void shrink(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      for (long size = file.size(); size > 0; size = file.size()) {
+        file.truncate(Math.max(0, size - SHRINK_STEP_BYTES));
+      }
+    }
   }
 
   @Override

@@ -24,7 +24,7 @@ import org.rocksdb.Status;
 /** The {@link Index} on RocksDB, through full disks and damage. */
 public final class RocksIndex implements Index, Closeable {
   /** The page cache serves whatever a larger one would hold, and gives way under pressure. */
-  private static final long CACHE_BYTES_MAX = 64 << 20;
+  private static final long CACHE_BYTES_MAX = 128 << 20;
 
   private interface Call {
     void run(RocksStore store) throws RocksDBException, IOException;
