@@ -129,6 +129,15 @@ public final class Dispatcher implements Component {
     return memory.usedBytes();
   }
 
+  /**
+   * Whether any job here is buffered, running, or has an outcome that its shard has not confirmed.
+   */
+  public boolean holdsJobs() {
+    return catalog.queues().stream()
+        .flatMap(queue -> queue.types.values().stream())
+        .anyMatch(type -> type.buffered + type.leases > 0);
+  }
+
   /** The types that have jobs here or waiting in the log, or had some lately. */
   public List<NodeStats.DispatchType> typeStats() {
     long now = now();

@@ -201,16 +201,12 @@ public final class Node implements Component {
   }
 
   public boolean mayStop() {
-    return stopping && !consensus.leadsAny() && !(hasOtherDispatcher() && holdsJobs());
+    return stopping && !consensus.leadsAny() && !(hasOtherDispatcher() && dispatcher.holdsJobs());
   }
 
   private boolean hasOtherDispatcher() {
     return topology().map().members().stream()
         .anyMatch(member -> member.id() != self && member.dispatch() && member.takesWork());
-  }
-
-  private boolean holdsJobs() {
-    return dispatcher.typeStats().stream().anyMatch(type -> type.buffered() + type.running() > 0);
   }
 
   /** The worker's map is out of date, as this node has no dispatch role. */
@@ -274,7 +270,7 @@ public final class Node implements Component {
 
     @Override
     public boolean holdsJobs() {
-      return Node.this.holdsJobs();
+      return dispatcher.holdsJobs();
     }
 
     @Override
