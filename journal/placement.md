@@ -71,5 +71,8 @@ and makes an exception of a change to the members or widths.
 | The client pauses | 171 to 914 ms | 270 to 1,041 ms |
 | The node spaces its answers | 14 to 40 ms | 81 to 250 ms |
 
-The real runs came before this change. Sixty real processes on one machine passed smoke.json on 18 cores. They had failed it, with
+On 80 seeds one still had an enqueue p99 of 52 ms. The end of a split waited for three ticks in a row on its way through the control
+group. With two of them gone, p99 on those seeds is 2 to 30 ms, and the longest wait 164 ms.
+
+The real runs came before these changes. Sixty real processes on one machine passed smoke.json on 18 cores. They had failed it, with
 3,156 jobs overdue but none lost, when they shared 14 cores at a load average over 100.

@@ -146,6 +146,10 @@ final class Controller {
   }
 
   void flush() {
+    // The range of a finished split takes no jobs until the map says so, so this skips the tick.
+    if (roster.isUrgent() || roster.isAnyoneBehind(cache.map())) {
+      tick();
+    }
     if (!decided.isEmpty() && cache.version() >= proposedVersion) {
       decided.forEach(this::answer);
       decided.clear();
