@@ -23,6 +23,7 @@
     <module>server</module>
     <module>simulator</module>
     <module>bench</module>
+    <module>chaos</module>
     <module>cli</module>
     <module>embedded</module>
     <module>examples</module>

@@ -43,6 +43,7 @@ import picocli.CommandLine.Command;
       BulkCommand.RetryNow.class,
       NodeCommands.class,
       BenchCommand.class,
+      ChaosCommand.class,
       CertsCommand.class,
       TokenCommand.class,
       AutoComplete.GenerateCompletion.class,

@@ -54,7 +54,7 @@ class ArchitectureTest {
         .layer("client")
         .definedBy("io.tidewater.transport..", "io.tidewater.client..")
         .layer("users of the client")
-        .definedBy("io.tidewater.gateway..", "io.tidewater.bench..")
+        .definedBy("io.tidewater.gateway..", "io.tidewater.bench..", "io.tidewater.chaos..")
         .layer("runtime")
         .definedBy("io.tidewater.server", "io.tidewater.server.(net|runtime|security|storage)")
         .whereLayer("shared")

@@ -1,0 +1,71 @@
+package io.tidewater.chaos;
+
+import io.tidewater.chaos.check.Verdict;
+import io.tidewater.chaos.fault.Cluster;
+import io.tidewater.chaos.fault.FaultKind;
+import io.tidewater.chaos.fault.Schedule;
+import io.tidewater.chaos.history.Event.Fault;
+import io.tidewater.chaos.history.Recorder;
+import io.tidewater.chaos.load.Load;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One run: the load, the faults, the drain, and then the verdict on its history. */
+public record Chaos(
+    Load.Settings settings,
+    Duration length,
+    Duration skew,
+    Path directory,
+    Consumer<String> progress) {
+  public Path historyFile() {
+    return directory.resolve("history.jsonl");
+  }
+
+  /** Starts a cluster with {@code program}, and keeps its data only if a promise is broken. */
+  public Verdict withFaults(List<String> program, int nodes, List<FaultKind> faults)
+      throws IOException, InterruptedException {
+    Cluster cluster;
+    try (Recorder history = new Recorder(historyFile())) {
+      cluster = new Cluster(directory, history);
+      try (cluster) {
+        cluster.found(program, nodes);
+        try (Load load =
+            new Load(
+                settings, "chaos" + settings.seed(), cluster.addresses(), cluster::urls, history)) {
+          load.start();
+          new Schedule(cluster, load, history, settings.seed(), progress).run(faults, length);
+          progress.accept("draining");
+          load.drain();
+        }
+      }
+    }
+    Verdict verdict = judge();
+    if (verdict.passed()) {
+      cluster.discardData();
+    }
+    return verdict;
+  }
+
+  /** Loads a running cluster, on queues of its own. Any faults come from outside. */
+  public Verdict against(List<String> servers, List<String> urls)
+      throws IOException, InterruptedException {
+    try (Recorder history = new Recorder(historyFile());
+        Load load = new Load(settings, "chaos" + history.now(), servers, () -> urls, history)) {
+      long start = history.now();
+      load.start();
+      progress.accept("sending");
+      Thread.sleep(length);
+      progress.accept("draining");
+      load.drain();
+      history.add(new Fault(Fault.UNTIMED, List.of(), start, history.now()));
+    }
+    return judge();
+  }
+
+  private Verdict judge() throws IOException {
+    return Verdict.of(Recorder.read(List.of(historyFile())), skew);
+  }
+}

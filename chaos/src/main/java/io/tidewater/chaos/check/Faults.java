@@ -1,0 +1,49 @@
+package io.tidewater.chaos.check;
+
+import io.tidewater.chaos.history.Event.Delivery;
+import io.tidewater.chaos.history.Event.Fault;
+import io.tidewater.chaos.history.Event.Via;
+import java.util.Comparator;
+import java.util.List;
+
+/** When the cluster was disturbed. Some promises hold only outside those times. */
+final class Faults {
+  static final long SECOND = 1_000_000;
+
+  /** Clients may take this long to find a node that is ready again. */
+  private static final long SETTLE = SECOND;
+
+  final List<Fault> all;
+
+  Faults(List<Fault> recorded) {
+    boolean timed =
+        recorded.stream()
+            .anyMatch(fault -> !List.of(Fault.UNTIMED, Fault.STALL).contains(fault.kind()));
+    all =
+        recorded.stream()
+            .filter(fault -> !timed || !fault.kind().equals(Fault.UNTIMED))
+            .sorted(Comparator.comparingLong(Fault::start))
+            .toList();
+  }
+
+  List<Fault> during(long start, long end) {
+    return all.stream()
+        .filter(fault -> fault.start() <= end && start <= fault.end() + SETTLE)
+        .toList();
+  }
+
+  boolean isCalm(long start, long end) {
+    return during(start, end).isEmpty();
+  }
+
+  /** The earliest that the lease can have begun. A pushed job may have been held up on its way. */
+  long leasedAfter(Delivery delivery) {
+    if (delivery.via() != Via.WORKER) {
+      return delivery.start();
+    }
+    long sent = delivery.end() - SECOND / 2;
+    return during(sent, delivery.end()).stream()
+        .mapToLong(fault -> fault.start() - SECOND / 2)
+        .reduce(sent, Math::min);
+  }
+}

@@ -1,0 +1,5 @@
+/** Judges a history. Nothing here touches a cluster. */
+@NullMarked
+package io.tidewater.chaos.check;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,152 @@
+package io.tidewater.chaos.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.chaos.history.Recorder;
+import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.ClusterMap;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Nodes on loopback that reach one another only through a {@link Network}. */
+public final class Cluster implements AutoCloseable {
+  /** The least of which payloads are promised half. */
+  public static final long QUOTA_BYTES = 500L << 20;
+
+  private static final List<String> SERVER =
+      List.of(
+          "server",
+          "--memory",
+          "1GB",
+          "--dispatch-memory",
+          "8MB",
+          "--disk-quota",
+          "" + QUOTA_BYTES);
+  private static final long READY_MICROS_MAX = 90_000_000;
+
+  final Network network = new Network();
+  final List<Node> members = new CopyOnWriteArrayList<>();
+  private final List<Node> everyNode = new CopyOnWriteArrayList<>();
+  private final List<String> serverCommand = new ArrayList<>();
+  private final Thread reaper = new Thread(() -> everyNode.forEach(Node::kill));
+  private final Path directory;
+  private final Recorder history;
+  private int nextPort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+
+  public Cluster(Path directory, Recorder history) {
+    this.directory = directory;
+    this.history = history;
+    Runtime.getRuntime().addShutdownHook(reaper);
+  }
+
+  /** Founds the cluster. {@code program} is the java binary and then what runs the command line. */
+  public void found(List<String> program, int copies) throws IOException, InterruptedException {
+    serverCommand.addAll(program);
+    serverCommand.addAll(SERVER);
+    List<String> ask = new ArrayList<>(serverCommand);
+    ask.add("--print-jvm-flags");
+    byte[] flags = new ProcessBuilder(ask).start().getInputStream().readAllBytes();
+    serverCommand.addAll(1, List.of(new String(flags, UTF_8).strip().split(" +", -1)));
+    for (int i = 0; i < copies; i++) {
+      newMember();
+    }
+    for (Node node : members) {
+      start(node);
+    }
+    for (Node node : members) {
+      while (!node.isAlive()) {
+        if (node.hasCrashed()) {
+          throw new IOException("node " + node.id + " did not start; its log is in " + directory);
+        }
+        Thread.sleep(50);
+      }
+    }
+    try (Tidewater client = Tidewater.builder(members.getFirst().address).build()) {
+      client.admin().init(copies, copies);
+    }
+    if (!awaitReady()) {
+      throw new IOException("the cluster did not become ready; its logs are in " + directory);
+    }
+  }
+
+  public List<String> addresses() {
+    return members.stream().map(node -> node.address).toList();
+  }
+
+  public List<String> urls() {
+    return members.stream().map(node -> node.url).toList();
+  }
+
+  /** Deletes the nodes' data, and keeps their logs. */
+  public void discardData() throws IOException {
+    for (Node node : everyNode) {
+      node.kill();
+      node.wipe();
+    }
+  }
+
+  /** Ends the processes. One that had ended by itself is recorded. */
+  @Override
+  public void close() throws IOException {
+    everyNode.forEach(Node::kill);
+    network.close();
+    Runtime.getRuntime().removeShutdownHook(reaper);
+  }
+
+  Node newMember() throws IOException {
+    int id = everyNode.size() + 1;
+    int port = freePort();
+    Node node = new Node(id, port, freePort(), network.front(id, port), directory, history);
+    members.add(node);
+    everyNode.add(node);
+    return node;
+  }
+
+  void start(Node node) throws IOException {
+    List<String> command = new ArrayList<>(serverCommand);
+    command.addAll(List.of("--join", String.join(",", addresses())));
+    node.start(command);
+  }
+
+  void beginRemoval(Node node) {
+    try (Tidewater client = Tidewater.builder(addresses()).build()) {
+      client.admin().setDuty(node.id, ClusterMap.Duty.REMOVING);
+    }
+    members.remove(node);
+  }
+
+  /** A node that has crashed is recorded and started again, so that the run can go on. */
+  boolean awaitReady() throws IOException, InterruptedException {
+    long start = history.now();
+    while (!members.stream().allMatch(Node::isReady)) {
+      for (Node node : members) {
+        if (node.hasCrashed()) {
+          start(node);
+        }
+      }
+      if (history.now() - start > READY_MICROS_MAX) {
+        return false;
+      }
+      Thread.sleep(50);
+    }
+    return true;
+  }
+
+  /** Below the ephemeral range, so that no connection takes the port while its node is down. */
+  private int freePort() {
+    while (true) {
+      try (ServerSocket socket =
+          new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException e) {
+        // In use; the next may be free.
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.tidewater.chaos.fault;
+
+import io.tidewater.chaos.history.Promise;
+import io.tidewater.chaos.history.Recorder;
+import io.tidewater.chaos.load.Web;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One server's process and data directory. */
+final class Node {
+  final int id;
+  final String address;
+  final String url;
+  private final Path data;
+  private final Path copy;
+  private final Path log;
+  private final Recorder history;
+  private final List<String> flags;
+  private volatile @Nullable Process process;
+
+  Node(int id, int port, int httpPort, int advertisedPort, Path directory, Recorder history) {
+    this.id = id;
+    this.history = history;
+    address = "127.0.0.1:" + advertisedPort;
+    url = "http://127.0.0.1:" + httpPort;
+    data = directory.resolve("node" + id);
+    copy = directory.resolve("node" + id + ".old");
+    log = directory.resolve("node" + id + ".log");
+    flags =
+        List.of(
+            "--id",
+            "" + id,
+            "--data",
+            data.toString(),
+            "--listen",
+            "127.0.0.1:" + port,
+            "--http",
+            "127.0.0.1:" + httpPort,
+            "--advertise",
+            address);
+  }
+
+  void start(List<String> serverCommand) throws IOException {
+    List<String> command = new ArrayList<>(serverCommand);
+    command.addAll(flags);
+    process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .start();
+  }
+
+  boolean isReady() {
+    return Web.isOk(url + "/readyz");
+  }
+
+  boolean isAlive() {
+    return Web.isOk(url + "/healthz");
+  }
+
+  /** True once, if the process has exited without being told to. */
+  boolean hasCrashed() {
+    Process running = process;
+    if (running == null || running.isAlive()) {
+      return false;
+    }
+    process = null;
+    history.breach(
+        Promise.AVAILABLE,
+        "node " + id + " exited by itself with code " + running.exitValue() + "; see " + log);
+    return true;
+  }
+
+  void kill() {
+    Process running = process;
+    if (running != null && !hasCrashed()) {
+      process = null;
+      running.destroyForcibly().onExit().join();
+    }
+  }
+
+  void terminate() throws IOException, InterruptedException {
+    signal("TERM");
+    awaitExit("SIGTERM", 10);
+  }
+
+  void awaitExit(String cause, int seconds) throws InterruptedException {
+    Process running = process;
+    if (running != null) {
+      if (!running.waitFor(seconds, TimeUnit.SECONDS) || running.exitValue() != 0) {
+        history.breach(
+            Promise.AVAILABLE,
+            "node " + id + " did not exit with 0 within " + seconds + " s of " + cause);
+      }
+      process = null;
+      running.destroyForcibly().waitFor();
+    }
+  }
+
+  void signal(String name) throws IOException, InterruptedException {
+    Process running = process;
+    if (running != null) {
+      new ProcessBuilder("sh", "-c", "kill -" + name + " " + running.pid()).start().waitFor();
+    }
+  }
+
+  /** Takes the copy that a disk snapshot of the running node would be. */
+  void copyDisk() throws IOException, InterruptedException {
+    signal("STOP");
+    Thread.sleep(200); // Lets system calls that were under way end.
+    try (Stream<Path> paths = Files.walk(data)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(data.relativize(path)));
+      }
+    } finally {
+      signal("CONT");
+    }
+  }
+
+  void restoreDisk() throws IOException {
+    delete(data);
+    Files.move(copy, data);
+  }
+
+  void wipe() throws IOException {
+    delete(data);
+    delete(copy);
+  }
+
+  private static void delete(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.tidewater.chaos.fault;
+
+import io.tidewater.chaos.history.Event;
+import io.tidewater.chaos.history.Promise;
+import io.tidewater.chaos.history.Recorder;
+import io.tidewater.chaos.load.Load;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/** Injects one fault at a time, in an order and on nodes that a seed decides. */
+public final class Schedule {
+  private final Cluster cluster;
+  private final Load load;
+  private final Recorder history;
+  private final Random random;
+  private final Consumer<String> progress;
+
+  public Schedule(
+      Cluster cluster, Load load, Recorder history, long seed, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.load = load;
+    this.history = history;
+    this.progress = progress;
+    random = new Random(seed);
+  }
+
+  /** Runs whole rounds of the faults, each in a new order, until the time is up. */
+  public void run(List<FaultKind> kinds, Duration length) throws IOException, InterruptedException {
+    long origin = history.now();
+    do {
+      for (FaultKind kind : shuffled(kinds)) {
+        rest(4_000, 6_000);
+        List<Node> nodes = shuffled(cluster.members);
+        long start = history.now();
+        List<Integer> ids = inject(kind, nodes).stream().map(node -> node.id).toList();
+        boolean ready = cluster.awaitReady();
+        history.add(new Event.Fault(kind.label(), ids, start, history.now()));
+        progress.accept(
+            "%5.0f s  %s %s, all ready after %.1f s"
+                .formatted(
+                    (start - origin) / 1e6, kind.label(), ids, (history.now() - start) / 1e6));
+        if (!ready) {
+          history.breach(
+              Promise.AVAILABLE, "not every node became ready after " + kind.label() + " " + ids);
+          return;
+        }
+      }
+    } while (history.now() - origin < length.toNanos() / 1_000);
+  }
+
+  /** Returns the nodes that it hit. */
+  private List<Node> inject(FaultKind kind, List<Node> nodes)
+      throws IOException, InterruptedException {
+    // As many as the cluster must survive: one of three, or two of five.
+    List<Node> minority = nodes.subList(0, 1 + random.nextInt(nodes.size() / 2));
+    int one = nodes.getFirst().id;
+    int other = nodes.getLast().id;
+    List<Integer> side = minority.stream().map(node -> node.id).toList();
+    boolean outward = random.nextBoolean();
+    return switch (kind) {
+      case KILL -> bounce(minority, Node::kill, node -> {});
+      case RESTART -> bounce(nodes.subList(0, 1), Node::terminate, node -> {});
+      case WIPE -> bounce(nodes.subList(0, 1), Node::kill, Node::wipe);
+      case KILL_ALL -> bounce(nodes, Node::kill, node -> {});
+      case PAUSE -> pause(minority);
+      case CUT_OFF -> partition(minority, (from, to) -> side.contains(from) != side.contains(to));
+      case ISOLATE ->
+          partition(
+              minority,
+              (from, to) -> betweenNodes(from, to) && side.contains(from) != side.contains(to));
+      case ONE_WAY ->
+          partition(
+              nodes.subList(0, 1),
+              (from, to) -> betweenNodes(from, to) && (outward ? from : to) == one);
+      case ONE_LINK ->
+          partition(
+              List.of(nodes.getFirst(), nodes.getLast()),
+              (from, to) -> (from == one && to == other) || (from == other && to == one));
+      case OLD_DISK -> {
+        nodes.getFirst().copyDisk();
+        rest(2_000, 4_000);
+        yield bounce(nodes.subList(0, 1), Node::kill, Node::restoreDisk);
+      }
+      case OLD_MAJORITY -> oldMajority(nodes);
+      case FLURRY -> flurry(nodes);
+      case QUOTA -> quota(nodes);
+      case REPLACE -> replace(nodes);
+    };
+  }
+
+  private interface Step {
+    void on(Node node) throws IOException, InterruptedException;
+  }
+
+  private List<Node> bounce(List<Node> nodes, Step stop, Step whileDown)
+      throws IOException, InterruptedException {
+    if (nodes.size() > 1) {
+      each(nodes, node -> node.signal("STOP")); // So that none outlives another by much.
+    }
+    each(nodes, stop);
+    each(nodes, whileDown);
+    rest(100, 3_000);
+    each(nodes, cluster::start);
+    return nodes;
+  }
+
+  private List<Node> pause(List<Node> nodes) throws IOException, InterruptedException {
+    each(nodes, node -> node.signal("STOP"));
+    rest(1_500, 6_000);
+    each(nodes, node -> node.signal("CONT"));
+    return nodes;
+  }
+
+  private List<Node> partition(List<Node> nodes, Network.Cut cut) throws InterruptedException {
+    cluster.network.cut(cut);
+    rest(2_000, 7_000);
+    cluster.network.heal();
+    return nodes;
+  }
+
+  /** Jobs are saved while a minority is away. Of their holders, one returns on an old disk. */
+  private List<Node> oldMajority(List<Node> nodes) throws IOException, InterruptedException {
+    int minority = nodes.size() / 2;
+    List<Node> away = nodes.subList(0, minority);
+    Node rolledBack = nodes.get(minority);
+    List<Node> holders = nodes.subList(minority + 1, nodes.size());
+    List<Node> returning = nodes.subList(0, minority + 1);
+    rolledBack.copyDisk();
+    rest(2_000, 3_000);
+    each(away, Node::kill);
+    rest(3_000, 4_000);
+    each(holders, Node::kill);
+    rolledBack.kill();
+    long start = history.now();
+    rolledBack.restoreDisk();
+    each(returning, cluster::start);
+    for (int probe = 0; probe < 40; probe++) {
+      Thread.sleep(200);
+      returning.stream()
+          .filter(Node::isReady)
+          .forEach(node ->
+              history.breach(
+                  Promise.OLD_DISK,
+                  "node " + node.id + " was ready while every holder of some jobs was down"));
+    }
+    history.add(new Event.Outage(start, history.now()));
+    each(holders, cluster::start);
+    return nodes;
+  }
+
+  /** Faults that overlap, and that strike while the last is still being mended. */
+  private List<Node> flurry(List<Node> nodes) throws IOException, InterruptedException {
+    for (int step = 0; step < 10; step++) {
+      Node node = nodes.get(random.nextInt(nodes.size()));
+      switch (random.nextInt(5)) {
+        case 0 -> {
+          node.kill();
+          cluster.start(node);
+        }
+        case 1 -> {
+          node.signal("STOP");
+          rest(400, 1_200);
+          node.signal("CONT");
+        }
+        case 2 -> cluster.network.heal();
+        default ->
+            cluster.network.cut(
+                (from, to) -> betweenNodes(from, to) && (from == node.id) != (to == node.id));
+      }
+      rest(200, 1_500);
+    }
+    cluster.network.heal();
+    return nodes;
+  }
+
+  private List<Node> quota(List<Node> nodes) throws IOException, InterruptedException {
+    load.flood(Cluster.QUOTA_BYTES);
+    rest(2_000, 3_000);
+    bounce(nodes.subList(0, 1), Node::kill, node -> {});
+    cluster.awaitReady();
+    load.drainFlood();
+    rest(5_000, 6_000);
+    return nodes;
+  }
+
+  /**
+   * Grows the cluster, which splits a shard, and then removes a node. A third is killed meanwhile.
+   */
+  private List<Node> replace(List<Node> nodes) throws IOException, InterruptedException {
+    Node added = cluster.newMember();
+    cluster.start(added);
+    rest(3_000, 6_000);
+    bounce(List.of(nodes.getLast()), Node::kill, node -> {});
+    cluster.awaitReady();
+    rest(2_000, 4_000);
+    cluster.beginRemoval(nodes.getFirst());
+    nodes.getFirst().awaitExit("its removal", 120);
+    nodes.getFirst().wipe();
+    return List.of(added, nodes.getLast(), nodes.getFirst());
+  }
+
+  private static boolean betweenNodes(int from, int to) {
+    return from != Network.CLIENT && to != Network.CLIENT;
+  }
+
+  private static void each(List<Node> nodes, Step step) throws IOException, InterruptedException {
+    for (Node node : nodes) {
+      step.on(node);
+    }
+  }
+
+  private <T> List<T> shuffled(List<T> items) {
+    List<T> copy = new ArrayList<>(items);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+
+  private void rest(int leastMillis, int mostMillis) throws InterruptedException {
+    Thread.sleep(random.nextInt(leastMillis, mostMillis));
+  }
+}

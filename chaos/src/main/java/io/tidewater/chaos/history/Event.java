@@ -1,0 +1,117 @@
+package io.tidewater.chaos.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a history. Times are microseconds since 1970 on one process's monotonic clock. A
+ * call's {@code start} is taken before it is made, and its {@code end} after the reply.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** The interface of a call. {@code WORKER} is the Java worker, to which jobs are pushed. */
+  enum Via {
+    JAVA,
+    WORKER,
+    HTTP,
+    SQS
+  }
+
+  /** The reply to an enqueue. SQS says only {@code ACCEPTED}: saved, or a duplicate. */
+  enum Answer {
+    SAVED,
+    DUPLICATE,
+    ACCEPTED,
+    QUOTA,
+    INVALID,
+    UNKNOWN;
+
+    public boolean isAccepted() {
+      return this == SAVED || this == DUPLICATE || this == ACCEPTED;
+    }
+  }
+
+  enum Action {
+    COMPLETE,
+    FAIL,
+    FAIL_PERMANENTLY,
+    EXTEND,
+    RELEASE
+  }
+
+  enum Status {
+    OK,
+    STALE,
+    INVALID,
+    UNKNOWN
+  }
+
+  /** A job as the cluster showed it. Its payload names the one send that it came from. */
+  record Copy(String id, String key, long send, long digest) {}
+
+  record Send(
+      long send,
+      String id,
+      String queue,
+      Kind kind,
+      Via via,
+      long delayMillis,
+      int bytes,
+      long digest,
+      long start,
+      long end,
+      Answer answer,
+      String message)
+      implements Event {}
+
+  /** For a pushed job, {@code start} is its arrival too. */
+  record Delivery(
+      long delivery, Copy job, int attempt, Via via, long leaseMillis, long start, long end)
+      implements Event {}
+
+  /**
+   * Spans all tries of one outcome. {@code millis} is the new lease, or the wait before a retry.
+   */
+  record Report(long delivery, Action action, long millis, long start, long end, Status status)
+      implements Event {}
+
+  /** Recorded only if it was answered. {@code job} is the unfinished one. */
+  record LookUp(String id, @Nullable Copy job, long start, long end) implements Event {}
+
+  record Cancel(String id, @Nullable Copy job, boolean answered, long start, long end)
+      implements Event {}
+
+  record Redrive(Copy job, boolean answered, long count, long start, long end) implements Event {}
+
+  /** {@code atEnd} marks the listing made after the drain. */
+  record DeadLetter(Copy job, int attempts, boolean atEnd, long time) implements Event {}
+
+  /** From the confirmation of a pause to the call that lifts it. */
+  record Paused(String queue, Kind kind, long start, long end) implements Event {}
+
+  record Usage(
+      int node, long dispatchBytes, long dispatchLimit, long diskBytes, long diskQuota, long time)
+      implements Event {}
+
+  /** Lasts until every node is ready again. */
+  record Fault(String kind, List<Integer> nodes, long start, long end) implements Event {
+    /** Stands for faults from outside whose times are not known. */
+    public static final String UNTIMED = "untimed";
+
+    /** The checking process itself stood still, and with it the workers and the proxies. */
+    public static final String STALL = "stall";
+
+    public static final String GRACEFUL = "restart";
+    public static final String FULL_DISK = "full-disk";
+  }
+
+  /** A span in which no majority could know every saved job, so nothing may be confirmed. */
+  record Outage(long start, long end) implements Event {}
+
+  /** A broken promise that needs no history, such as a node that exits unasked. */
+  record Breach(Promise promise, String text, long time) implements Event {}
+
+  /** How many jobs the cluster still held after the drain; -1 if it did not say. */
+  record Drained(long unfinished, long time) implements Event {}
+}

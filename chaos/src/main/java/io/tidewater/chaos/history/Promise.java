@@ -1,0 +1,21 @@
+package io.tidewater.chaos.history;
+
+/** What a history is checked for. docs/chaos.md gives the exact rules. */
+public enum Promise {
+  NOTHING_LOST,
+  INTACT,
+  DEDUP,
+  ONE_JOB_A_SEND,
+  TRUE_ANSWERS,
+  STAYS_FINISHED,
+  NOTHING_EARLY,
+  ATTEMPTS,
+  NO_RERUN,
+  LEASES_SURVIVE,
+  LATE_OUTCOMES,
+  PAUSE_HOLDS,
+  REFUSAL,
+  BOUNDS,
+  OLD_DISK,
+  AVAILABLE
+}

@@ -1,0 +1,205 @@
+package io.tidewater.chaos.load;
+
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.Delivery;
+import io.tidewater.chaos.history.Event.Report;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
+import io.tidewater.chaos.history.Recorder;
+import io.tidewater.client.JobFailure;
+import io.tidewater.client.LeasedJob;
+import io.tidewater.client.Worker;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Outcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+
+/** Java workers, and pollers on each interface, which treat a job as its {@link Kind} says. */
+final class Consumers {
+  private static final long EXTEND_EVERY_MILLIS = 2_000;
+  private static final long REPORT_MICROS_MAX = 90_000_000;
+
+  private record Plan(long runMillis, Action action) {}
+
+  /** All that a confirmation tells of the outcome that it is for. */
+  private record Said(JobKey key, int attempt, Action action) {}
+
+  private final Recorder history;
+  private final LongPredicate isRedriven;
+  private final int holdSeconds;
+  private final Tasks tasks;
+  private final AtomicLong deliveries = new AtomicLong();
+  private final List<Worker> workers = new ArrayList<>();
+  private final Map<Said, Report> unconfirmed = new ConcurrentHashMap<>();
+
+  Consumers(Recorder history, LongPredicate isRedriven, int holdSeconds) {
+    this.history = history;
+    this.isRedriven = isRedriven;
+    this.holdSeconds = holdSeconds;
+    tasks = new Tasks(history);
+  }
+
+  void start(Ports ports, Queues queues) {
+    for (String queue : queues.all()) {
+      workers.add(
+          ports
+              .java(workers.size())
+              .client()
+              .worker(queue)
+              .slots(queues.mixed().contains(queue) ? 16 : 256)
+              .lease(Duration.ofMillis(Kind.LEASE_MILLIS))
+              .onAny(this::handle)
+              .onConfirmed(this::confirmed)
+              .start());
+    }
+    for (String queue : queues.mixed()) {
+      for (Port port :
+          List.of(
+              ports.java(0), ports.java(1), ports.http(), ports.http(), ports.sqs(), ports.sqs())) {
+        tasks.repeat(port.via() == Via.JAVA ? 0 : 20, () -> poll(port, queue));
+      }
+    }
+  }
+
+  void stop() throws InterruptedException {
+    tasks.stop();
+    workers.forEach(Worker::close);
+    unconfirmed.values().forEach(history::add);
+  }
+
+  private Plan plan(String type, Copy job, int attempt) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return switch (Kind.valueOf(type.toUpperCase(Locale.ROOT))) {
+      case REPEATED, REMEMBERED, CANCELLED -> new Plan(random.nextInt(60), Action.COMPLETE);
+      case FLAKY ->
+          new Plan(
+              0,
+              attempt > 3
+                  ? Action.COMPLETE
+                  : oneOf(Action.FAIL, Action.FAIL, Action.RELEASE, Action.COMPLETE));
+      case POISON ->
+          new Plan(
+              0,
+              isRedriven.test(job.send())
+                  ? Action.COMPLETE
+                  : oneOf(Action.FAIL, Action.FAIL, Action.FAIL, Action.FAIL_PERMANENTLY));
+      case LONG ->
+          new Plan(
+              attempt > 2 ? 0 : 2_000 + random.nextInt(1_000 * holdSeconds),
+              oneOf(Action.COMPLETE, Action.COMPLETE, Action.FAIL));
+      case LATE ->
+          attempt > 2
+              ? new Plan(0, Action.COMPLETE)
+              : new Plan(attempt == 1 ? 900 + random.nextInt(1_500) : 700, oneOf(Action.values()));
+      default -> new Plan(0, Action.COMPLETE);
+    };
+  }
+
+  private static Action oneOf(Action... actions) {
+    return actions[ThreadLocalRandom.current().nextInt(actions.length)];
+  }
+
+  private void poll(Port port, String queue) throws IOException {
+    long start = history.now();
+    List<Port.Lease> leases = port.lease(queue);
+    long end = history.now();
+    for (Port.Lease lease : leases) {
+      long delivery = deliveries.incrementAndGet();
+      history.add(
+          new Delivery(
+              delivery, lease.job(), lease.attempt(), port.via(), lease.millis(), start, end));
+      tasks.start(() -> run(port, queue, lease, delivery));
+    }
+  }
+
+  private void run(Port port, String queue, Port.Lease lease, long delivery)
+      throws InterruptedException {
+    Plan plan = plan(lease.type(), lease.job(), lease.attempt());
+    long left = plan.runMillis();
+    for (;
+        left > EXTEND_EVERY_MILLIS && lease.millis() > EXTEND_EVERY_MILLIS;
+        left -= EXTEND_EVERY_MILLIS) {
+      Thread.sleep(EXTEND_EVERY_MILLIS);
+      report(port, queue, lease, delivery, Action.EXTEND);
+    }
+    Thread.sleep(left);
+    boolean inSqs = plan.action() != Action.RELEASE && plan.action() != Action.FAIL_PERMANENTLY;
+    Action action = port.via() == Via.SQS && !inSqs ? Action.FAIL : plan.action();
+    report(port, queue, lease, delivery, action);
+    if (action == Action.COMPLETE && ThreadLocalRandom.current().nextInt(30) == 0) {
+      Thread.sleep(100);
+      report(port, queue, lease, delivery, action);
+    }
+  }
+
+  private void report(Port port, String queue, Port.Lease lease, long delivery, Action action)
+      throws InterruptedException {
+    long millis =
+        action == Action.EXTEND ? lease.millis() : port.via() == Via.SQS ? 0 : Kind.RETRY_MILLIS;
+    long start = history.now();
+    Status status = Status.UNKNOWN;
+    while (status == Status.UNKNOWN && history.now() - start < REPORT_MICROS_MAX) {
+      try {
+        status = port.report(queue, lease.token(), action, millis);
+      } catch (IOException e) {
+        Thread.sleep(50);
+      }
+    }
+    history.add(new Report(delivery, action, millis, start, history.now(), status));
+  }
+
+  private void handle(LeasedJob leased) throws InterruptedException {
+    long now = history.now();
+    long delivery = deliveries.incrementAndGet();
+    Copy job =
+        Payloads.copy(
+            leased.id(),
+            leased.key().toString(),
+            leased.queue(),
+            leased.type(),
+            leased.headers().getOrDefault(Payloads.HEADER, ""),
+            leased.payload());
+    history.add(
+        new Delivery(delivery, job, leased.attempt(), Via.WORKER, Kind.LEASE_MILLIS, now, now));
+    Plan plan = plan(leased.type(), job, leased.attempt());
+    Thread.sleep(plan.runMillis());
+    Action action = plan.action() == Action.EXTEND ? Action.COMPLETE : plan.action();
+    Report report =
+        new Report(
+            delivery, action, Kind.RETRY_MILLIS, history.now(), Long.MAX_VALUE, Status.UNKNOWN);
+    if (unconfirmed.putIfAbsent(new Said(leased.key(), leased.attempt(), action), report) != null) {
+      history.add(report); // Its twin from an earlier lease takes the first confirmation.
+    }
+    switch (action) {
+      case FAIL -> throw JobFailure.retry("planned");
+      case FAIL_PERMANENTLY -> throw JobFailure.permanent("planned");
+      case RELEASE -> throw JobFailure.release();
+      case COMPLETE, EXTEND -> {}
+    }
+  }
+
+  private void confirmed(LeasedJob leased, Outcome.Action action, Outcome.Status status) {
+    Report sent =
+        unconfirmed.remove(new Said(leased.key(), leased.attempt(), Action.valueOf(action.name())));
+    if (sent != null) {
+      history.add(
+          new Report(
+              sent.delivery(),
+              sent.action(),
+              sent.millis(),
+              sent.start(),
+              history.now(),
+              Status.valueOf(status.name())));
+    }
+  }
+}

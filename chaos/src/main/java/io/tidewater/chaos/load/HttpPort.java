@@ -1,0 +1,135 @@
+package io.tidewater.chaos.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.Answer;
+import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** The HTTP API. */
+record HttpPort(Web web) implements Port.ById {
+  @Override
+  public Via via() {
+    return Via.HTTP;
+  }
+
+  @Override
+  public Reply enqueue(Job job) throws IOException {
+    Map<String, Object> item =
+        Map.of(
+            "id",
+            job.id(),
+            "queue",
+            job.queue(),
+            "type",
+            job.type(),
+            "payload_base64",
+            job.payload(),
+            "delay_ms",
+            job.delayMillis(),
+            "headers",
+            Map.of(Payloads.HEADER, job.header()));
+    Web.Response response = web.call("POST", "/v1/jobs", Map.of("jobs", List.of(item)));
+    Answer answer =
+        switch (statusOf(response)) {
+          case "saved" -> Answer.SAVED;
+          case "duplicate" -> Answer.DUPLICATE;
+          case "quota_exhausted" -> Answer.QUOTA;
+          case "unknown" -> Answer.UNKNOWN;
+          default -> Answer.INVALID;
+        };
+    return new Reply(job.id(), answer, response.body().at("/error/message").asString(""));
+  }
+
+  @Override
+  public List<Lease> lease(String queue) throws IOException {
+    return web.call("POST", "/v1/leases", Map.of("queue", queue, "max", LEASES_MAX, "wait_ms", 300))
+        .body()
+        .path("jobs")
+        .valueStream()
+        .map(job ->
+            new Lease(
+                job.path("lease").asString(),
+                copy(job),
+                job.path("type").asString(),
+                job.path("attempt").asInt(),
+                job.path("lease_ms").asLong()))
+        .toList();
+  }
+
+  @Override
+  public Status report(String queue, String token, Action action, long millis) throws IOException {
+    Map<String, Object> outcome =
+        switch (action) {
+          case COMPLETE -> Map.of("lease", token, "action", "complete");
+          case RELEASE -> Map.of("lease", token, "action", "release");
+          case EXTEND -> Map.of("lease", token, "action", "extend", "lease_ms", millis);
+          case FAIL, FAIL_PERMANENTLY ->
+              Map.of(
+                  "lease",
+                  token,
+                  "action",
+                  "fail",
+                  "error",
+                  "planned",
+                  "permanent",
+                  action != Action.FAIL);
+        };
+    Web.Response response = web.call("POST", "/v1/outcomes", Map.of("outcomes", List.of(outcome)));
+    return Status.valueOf(statusOf(response).toUpperCase(Locale.ROOT));
+  }
+
+  @Override
+  public Optional<Found> lookUp(String id) throws IOException {
+    return byId("GET", id);
+  }
+
+  @Override
+  public Optional<Found> cancel(String id) throws IOException {
+    return byId("DELETE", id);
+  }
+
+  private Optional<Found> byId(String method, String id) throws IOException {
+    Web.Response response = web.call(method, "/v1/jobs/" + URLEncoder.encode(id, UTF_8), null);
+    JsonNode job = response.body();
+    return switch (response.status()) {
+      case 200 ->
+          Optional.of(
+              new Found(
+                  copy(job),
+                  job.path("state").asString("").equals("dead"),
+                  job.path("attempts").asInt(0)));
+      case 404 -> Optional.empty();
+      default -> throw new IOException("status " + response.status());
+    };
+  }
+
+  private static String statusOf(Web.Response response) {
+    JsonNode status = response.body().at("/results/0/status");
+    return status.isString() ? status.asString() : response.status() == 503 ? "unknown" : "invalid";
+  }
+
+  private static Copy copy(JsonNode job) {
+    byte[] payload =
+        job.has("payload_base64")
+            ? Base64.getDecoder().decode(job.path("payload_base64").asString())
+            : job.path("payload").asString("").getBytes(UTF_8);
+    return Payloads.copy(
+        job.path("id").asString(),
+        job.path("key").asString(),
+        job.path("queue").asString(),
+        job.path("type").asString(),
+        job.path("headers").path(Payloads.HEADER).asString(""),
+        payload);
+  }
+}

@@ -1,0 +1,108 @@
+package io.tidewater.chaos.load;
+
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.Answer;
+import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.client.JobRequest;
+import io.tidewater.client.Receipt;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.TidewaterException;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** The Java client, with leases taken by hand. */
+record JavaPort(Tidewater client) implements Port.ById {
+  @Override
+  public Via via() {
+    return Via.JAVA;
+  }
+
+  @Override
+  public Reply enqueue(Job job) {
+    JobRequest request =
+        JobRequest.of(job.type(), job.payload())
+            .queue(job.queue())
+            .header(Payloads.HEADER, job.header())
+            .delay(Duration.ofMillis(job.delayMillis()));
+    Receipt receipt =
+        client.submit((job.id().isEmpty() ? request : request.id(job.id())).toNewJob()).join();
+    Answer answer =
+        switch (receipt.status()) {
+          case SAVED -> Answer.SAVED;
+          case DUPLICATE -> Answer.DUPLICATE;
+          case UNKNOWN -> Answer.UNKNOWN;
+          case NOT_SAVED ->
+              receipt.code().equals("quota_exhausted") ? Answer.QUOTA : Answer.INVALID;
+        };
+    return new Reply(receipt.id(), answer, receipt.code());
+  }
+
+  @Override
+  public List<Lease> lease(String queue) throws IOException {
+    return call(() -> client.leases().lease(queue, List.of(), LEASES_MAX, 300, 0).jobs().join())
+        .stream()
+        .map(each ->
+            new Lease(
+                each.lease().toString(),
+                copy(each.lease().key(), each.job()),
+                each.job().type(),
+                each.lease().attempt(),
+                each.leaseMillis()))
+        .toList();
+  }
+
+  @Override
+  public Status report(String queue, String token, Action action, long millis) throws IOException {
+    Outcome outcome =
+        new Outcome(
+            LeaseToken.parse(token),
+            Outcome.Action.valueOf(action.name()),
+            "planned",
+            action == Action.EXTEND ? millis : Outcome.BY_POLICY);
+    return Status.valueOf(
+        call(() -> client.leases().report(List.of(outcome)).join()).getFirst().name());
+  }
+
+  @Override
+  public Optional<Found> lookUp(String id) throws IOException {
+    return call(() -> client.admin().lookUp(id)).map(JavaPort::found);
+  }
+
+  @Override
+  public Optional<Found> cancel(String id) throws IOException {
+    return call(() -> client.admin().cancel(id)).map(JavaPort::found);
+  }
+
+  static Found found(JobView view) {
+    return new Found(
+        copy(view.key(), view.job()), view.state() == JobView.State.DEAD, view.attempts());
+  }
+
+  static <T> T call(Supplier<T> call) throws IOException {
+    try {
+      return call.get();
+    } catch (TidewaterException | CompletionException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private static Copy copy(JobKey key, io.tidewater.protocol.Job job) {
+    return Payloads.copy(
+        job.id(),
+        key.toString(),
+        job.queue(),
+        job.type(),
+        job.headers().getOrDefault(Payloads.HEADER, ""),
+        job.payload());
+  }
+}

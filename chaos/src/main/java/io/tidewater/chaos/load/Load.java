@@ -1,0 +1,155 @@
+package io.tidewater.chaos.load;
+
+import io.tidewater.chaos.history.Event.Drained;
+import io.tidewater.chaos.history.Event.Fault;
+import io.tidewater.chaos.history.Event.Usage;
+import io.tidewater.chaos.history.Kind;
+import io.tidewater.chaos.history.Promise;
+import io.tidewater.chaos.history.Recorder;
+import io.tidewater.client.Tidewater;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** All the clients of a run. */
+public final class Load implements AutoCloseable {
+  private static final long STALL_MICROS = 200_000;
+  private static final long DRAIN_PATIENCE_MICROS = 60_000_000;
+  private static final int FLOOD_JOB_BYTES = 100_000;
+
+  /**
+   * What to send.
+   *
+   * @param rate sends a second
+   * @param payloadBytes the mean
+   * @param holdSeconds the longest delay, pause of a type or run of a handler
+   */
+  public record Settings(long seed, int rate, int payloadBytes, int holdSeconds) {}
+
+  private final Settings settings;
+  private final Recorder history;
+  private final Web web;
+  private final Ports ports;
+  private final Queues queues;
+  private final Operator operator;
+  private final Producers producers;
+  private final Consumers consumers;
+  private final Tasks chores;
+  private final Tasks watchers;
+
+  public Load(
+      Settings settings,
+      String queuePrefix,
+      List<String> servers,
+      Supplier<List<String>> urls,
+      Recorder history) {
+    this.settings = settings;
+    this.history = history;
+    web = new Web(urls);
+    ports =
+        new Ports(
+            Stream.generate(() -> new JavaPort(Tidewater.builder(servers).connect()))
+                .limit(2)
+                .toList(),
+            new HttpPort(web),
+            new SqsPort(web));
+    queues = Queues.named(queuePrefix);
+    operator = new Operator(ports.java(0).client().admin(), queues, history);
+    producers = new Producers(settings, ports, queues, history);
+    consumers = new Consumers(history, operator::isRedriven, settings.holdSeconds());
+    chores = new Tasks(history);
+    watchers = new Tasks(history);
+  }
+
+  public void start() throws IOException, InterruptedException {
+    operator.setPolicies();
+    operator.pause(Kind.PARKED);
+    consumers.start(ports, queues);
+    Thread.sleep(1_000); // A policy applies within a second.
+    watchers.repeat(0, this::watchForStall);
+    watchers.repeat(200, history::flush);
+    watchers.repeat(200, this::sampleUsage);
+    chores.repeat(500, () -> operator.redriveSome(chores));
+    chores.repeat(
+        2_000,
+        () -> {
+          operator.pause(Kind.HELD);
+          Thread.sleep(1_000L * settings.holdSeconds());
+          operator.resume(Kind.HELD);
+        });
+    producers.start();
+  }
+
+  /** Sends jobs of a paused type until one is refused, which must be before so many bytes. */
+  public void flood(long bytesMax) throws IOException, InterruptedException {
+    operator.pause(Kind.FLOOD);
+    Thread.sleep(1_000);
+    for (long bytes = 0; bytes < bytesMax; bytes += FLOOD_JOB_BYTES) {
+      if (!producers.flood(FLOOD_JOB_BYTES).answer().isAccepted()) {
+        return;
+      }
+    }
+    history.breach(Promise.REFUSAL, "a whole quota of payloads was saved, and nothing was refused");
+  }
+
+  public void drainFlood() throws IOException {
+    operator.resume(Kind.FLOOD);
+  }
+
+  /** Stops sending, and lets the workers go on until the queues are empty or stop shrinking. */
+  public void drain() throws InterruptedException {
+    producers.stop();
+    chores.stop();
+    long unfinished = -1;
+    try {
+      for (Kind kind : List.of(Kind.HELD, Kind.PARKED, Kind.FLOOD)) {
+        operator.resume(kind);
+      }
+      long least = Long.MAX_VALUE;
+      long progressAt = history.now();
+      while ((unfinished = operator.unfinished()) > 0
+          && history.now() - progressAt < DRAIN_PATIENCE_MICROS) {
+        if (unfinished < least) {
+          least = unfinished;
+          progressAt = history.now();
+        }
+        Thread.sleep(500);
+      }
+      operator.recordDeadLetters();
+    } catch (IOException e) {
+      history.breach(
+          Promise.AVAILABLE, "the cluster did not answer after the faults: " + e.getMessage());
+    }
+    consumers.stop();
+    watchers.stop();
+    history.add(new Drained(unfinished, history.now()));
+  }
+
+  @Override
+  public void close() {
+    ports.javas().forEach(port -> port.client().abort());
+  }
+
+  private void watchForStall() throws InterruptedException {
+    long start = history.now();
+    Thread.sleep(20);
+    if (history.now() - start > STALL_MICROS) {
+      history.add(new Fault(Fault.STALL, List.of(), start, history.now()));
+    }
+  }
+
+  private void sampleUsage() throws IOException {
+    for (JsonNode node : web.call("GET", "/v1/stats?partial=true", null).body().path("nodes")) {
+      history.add(
+          new Usage(
+              node.path("id").asInt(),
+              node.path("dispatch_bytes").asLong(),
+              node.path("dispatch_limit_bytes").asLong(),
+              node.path("disk_bytes").asLong(),
+              node.path("disk_quota_bytes").asLong(),
+              history.now()));
+    }
+  }
+}

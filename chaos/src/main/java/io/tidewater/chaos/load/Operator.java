@@ -1,0 +1,135 @@
+package io.tidewater.chaos.load;
+
+import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Paused;
+import io.tidewater.chaos.history.Event.Redrive;
+import io.tidewater.chaos.history.Kind;
+import io.tidewater.chaos.history.Recorder;
+import io.tidewater.client.Admin;
+import io.tidewater.client.PolicyEdit;
+import io.tidewater.client.Selections;
+import io.tidewater.client.TidewaterException;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Sets policies, pauses types, redrives dead letters and takes the final count. */
+final class Operator {
+  private final Admin admin;
+  private final Queues queues;
+  private final Recorder history;
+  private final Set<Long> redriven = ConcurrentHashMap.newKeySet();
+  private final Map<Kind, Long> pausedSince = new ConcurrentHashMap<>();
+
+  Operator(Admin admin, Queues queues, Recorder history) {
+    this.admin = admin;
+    this.queues = queues;
+    this.history = history;
+  }
+
+  void setPolicies() {
+    for (String queue : queues.all()) {
+      admin.changePolicy(queue, "*", policyOf(Kind.PLAIN));
+    }
+    for (String queue : queues.mixed()) {
+      admin.changePolicy(queue, Kind.POISON.type(), policyOf(Kind.POISON));
+      admin.changePolicy(queue, Kind.LATE.type(), policyOf(Kind.LATE));
+      admin.changePolicy(
+          queue, Kind.REMEMBERED.type(), new PolicyEdit().remember(Duration.ofHours(1)));
+    }
+  }
+
+  void pause(Kind kind) throws IOException {
+    setPaused(kind, true);
+    pausedSince.putIfAbsent(kind, history.now());
+  }
+
+  void resume(Kind kind) throws IOException {
+    Long since = pausedSince.remove(kind);
+    if (since != null) {
+      queues.mixed().forEach(queue -> history.add(new Paused(queue, kind, since, history.now())));
+    }
+    setPaused(kind, false);
+  }
+
+  boolean isRedriven(long send) {
+    return redriven.contains(send);
+  }
+
+  /** Redrives seven in eight of the dead letters, each by its key and only once. */
+  void redriveSome(Tasks tasks) throws IOException {
+    for (String queue : queues.mixed()) {
+      for (Copy job : listDead(queue, Kind.POISON, false)) {
+        if (redriven.add(job.send())) {
+          tasks.start(() -> redrive(job));
+        }
+      }
+    }
+  }
+
+  void recordDeadLetters() throws IOException {
+    for (String queue : queues.all()) {
+      for (Kind kind : Kind.values()) {
+        listDead(queue, kind, true);
+      }
+    }
+  }
+
+  long unfinished() throws IOException {
+    return JavaPort.call(() ->
+        queues.all().stream()
+            .mapToLong(queue -> admin.purge(Selections.queue(queue)).dryRun(true).run())
+            .sum());
+  }
+
+  private void redrive(Copy job) {
+    long start = history.now();
+    try {
+      long count = admin.redrive(Selections.keys(List.of(JobKey.parse(job.key())))).run();
+      history.add(new Redrive(job, true, count, start, history.now()));
+    } catch (TidewaterException e) {
+      history.add(new Redrive(job, false, 0, start, history.now()));
+    }
+  }
+
+  private List<Copy> listDead(String queue, Kind kind, boolean atEnd) throws IOException {
+    List<Copy> jobs = new ArrayList<>();
+    String cursor = null;
+    do {
+      String from = cursor;
+      var page =
+          JavaPort.call(() -> admin.listDead(Selections.type(queue, kind.type()), 1_000, from));
+      for (JobView view : page.jobs()) {
+        Copy job = JavaPort.found(view).job();
+        if (atEnd || (job.send() % 8 != 0 && !isRedriven(job.send()))) {
+          history.add(new DeadLetter(job, view.attempts(), atEnd, history.now()));
+          jobs.add(job);
+        }
+      }
+      cursor = page.cursor();
+    } while (cursor != null);
+    return jobs;
+  }
+
+  private void setPaused(Kind kind, boolean paused) throws IOException {
+    for (String queue : queues.mixed()) {
+      JavaPort.call(() -> admin.changePolicy(queue, kind.type(), new PolicyEdit().paused(paused)));
+    }
+  }
+
+  private static PolicyEdit policyOf(Kind kind) {
+    return new PolicyEdit()
+        .lease(Duration.ofMillis(kind.leaseMillis()))
+        .retries(
+            Collections.nCopies(kind.attemptsMax() - 1, Duration.ofMillis(Kind.RETRY_MILLIS))
+                .toArray(Duration[]::new));
+  }
+}

@@ -1,0 +1,40 @@
+package io.tidewater.chaos.load;
+
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.Answer;
+import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** One of the product's interfaces. Calls block, and an {@link IOException} means "unknown". */
+interface Port {
+  int LEASES_MAX = 20;
+
+  /** An empty ID is generated. */
+  record Job(
+      String id, String queue, String type, String header, byte[] payload, long delayMillis) {}
+
+  record Reply(String id, Answer answer, String message) {}
+
+  record Lease(String token, Copy job, String type, int attempt, long millis) {}
+
+  record Found(Copy job, boolean dead, int attempts) {}
+
+  Via via();
+
+  Reply enqueue(Job job) throws IOException;
+
+  List<Lease> lease(String queue) throws IOException;
+
+  Status report(String queue, String token, Action action, long millis) throws IOException;
+
+  /** The interfaces that can also name a job by its ID. */
+  interface ById extends Port {
+    Optional<Found> lookUp(String id) throws IOException;
+
+    Optional<Found> cancel(String id) throws IOException;
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidewater.chaos.load;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** JSON over HTTP, to any one of some nodes. */
+public final class Web {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(Duration.ofSeconds(1))
+          .build();
+
+  record Response(int status, JsonNode body) {}
+
+  private final Supplier<List<String>> urls;
+
+  Web(Supplier<List<String>> urls) {
+    this.urls = urls;
+  }
+
+  public static boolean isOk(String url) {
+    try {
+      return send(HttpRequest.newBuilder(URI.create(url)), 1).statusCode() == 200;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  Response call(String method, String path, @Nullable Object body, String... headers)
+      throws IOException {
+    List<String> nodes = urls.get();
+    String url = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url + path))
+            .method(
+                method,
+                body == null
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
+    HttpResponse<byte[]> response =
+        send(headers.length == 0 ? request : request.headers(headers), 20);
+    return new Response(response.statusCode(), JSON.readTree(response.body()));
+  }
+
+  private static HttpResponse<byte[]> send(HttpRequest.Builder request, int seconds)
+      throws IOException {
+    try {
+      return CLIENT.send(
+          request.timeout(Duration.ofSeconds(seconds)).build(),
+          HttpResponse.BodyHandlers.ofByteArray());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}

@@ -1,0 +1,323 @@
+package io.tidewater.chaos.check;
+
+import static io.tidewater.chaos.history.Promise.ATTEMPTS;
+import static io.tidewater.chaos.history.Promise.AVAILABLE;
+import static io.tidewater.chaos.history.Promise.BOUNDS;
+import static io.tidewater.chaos.history.Promise.DEDUP;
+import static io.tidewater.chaos.history.Promise.INTACT;
+import static io.tidewater.chaos.history.Promise.LATE_OUTCOMES;
+import static io.tidewater.chaos.history.Promise.LEASES_SURVIVE;
+import static io.tidewater.chaos.history.Promise.NOTHING_EARLY;
+import static io.tidewater.chaos.history.Promise.NOTHING_LOST;
+import static io.tidewater.chaos.history.Promise.NO_RERUN;
+import static io.tidewater.chaos.history.Promise.OLD_DISK;
+import static io.tidewater.chaos.history.Promise.ONE_JOB_A_SEND;
+import static io.tidewater.chaos.history.Promise.PAUSE_HOLDS;
+import static io.tidewater.chaos.history.Promise.REFUSAL;
+import static io.tidewater.chaos.history.Promise.STAYS_FINISHED;
+import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.Answer;
+import io.tidewater.chaos.history.Event.Breach;
+import io.tidewater.chaos.history.Event.Cancel;
+import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Fault;
+import io.tidewater.chaos.history.Event.LookUp;
+import io.tidewater.chaos.history.Event.Outage;
+import io.tidewater.chaos.history.Event.Paused;
+import io.tidewater.chaos.history.Event.Redrive;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Usage;
+import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
+import io.tidewater.chaos.history.Promise;
+import io.tidewater.chaos.history.Recorder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each case is two histories that differ in one detail. One must pass, and the other must not. */
+final class VerdictTest {
+  record Case(Promise promise, String name, Consumer<Story> story) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("cases")
+  void aBreachIsCaughtAndItsSoundTwinIsNot(Case each) {
+    Story sound = new Story(false);
+    Story broken = new Story(true);
+    each.story().accept(sound);
+    each.story().accept(broken);
+    assertThat(sound.verdict().broken()).as(sound.verdict().report()).isEmpty();
+    assertThat(broken.verdict().broken()).contains(each.promise());
+  }
+
+  @Test
+  void everyPromiseHasACase() {
+    assertThat(cases().map(Case::promise)).contains(Promise.values());
+  }
+
+  @Test
+  void aHistoryIsReadBackAsWritten(@TempDir Path directory) throws IOException {
+    Story story = new Story(true);
+    cases().forEach(each -> each.story().accept(story));
+    try (Recorder recorder = new Recorder(directory.resolve("history"))) {
+      story.events.forEach(recorder::add);
+    }
+    assertThat(Recorder.read(List.of(directory.resolve("history")))).isEqualTo(story.events);
+  }
+
+  static Stream<Case> cases() {
+    return Stream.of(jobs(), ids(), leases(), cluster()).flatMap(List::stream);
+  }
+
+  private static List<Case> jobs() {
+    return List.of(
+        new Case(
+            NOTHING_LOST,
+            "a saved job never runs",
+            s -> s.send("a", 0, s.pick(Answer.UNKNOWN, Answer.SAVED))),
+        new Case(
+            NOTHING_LOST,
+            "a duplicate of nothing",
+            s -> s.send("a", 0, s.pick(Answer.UNKNOWN, Answer.DUPLICATE))),
+        new Case(
+            NOTHING_LOST,
+            "a failed job never returns",
+            s ->
+                s.report(
+                    s.lease(s.saved("a", 0), 1, 10),
+                    s.pick(Action.COMPLETE, Action.FAIL),
+                    20,
+                    Status.OK)),
+        new Case(
+            NOTHING_LOST,
+            "a dead letter vanishes",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.report(s.lease(job, 1, 10), Action.FAIL_PERMANENTLY, 20, Status.OK);
+              s.add(new DeadLetter(job, 1, s.pick(true, false), Story.at(30)));
+            }),
+        new Case(NOTHING_LOST, "jobs are left over", s -> s.unfinished = s.pick(0, 1)),
+        new Case(
+            INTACT,
+            "a payload changes",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.finish(new Copy(job.id(), job.key(), job.send(), s.pick(job.digest(), -1L)), 1, 10);
+            }),
+        new Case(
+            ONE_JOB_A_SEND,
+            "a resend makes a second job",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.fault(0, 100);
+              s.finish(job, 1, 10);
+              s.finish(s.pick(job, Story.rekeyed(job)), 1, 20);
+            }),
+        new Case(
+            TRUE_ANSWERS,
+            "a refused job runs",
+            s -> s.finish(s.send("a", 0, s.pick(Answer.UNKNOWN, Answer.QUOTA)), 1, 10)),
+        new Case(
+            TRUE_ANSWERS,
+            "a cancellation denies its effect",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.add(new Cancel("a", s.broken ? null : job, true, Story.at(10), Story.at(11)));
+            }),
+        new Case(
+            STAYS_FINISHED,
+            "a completed job runs again",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.fault(0, 5_000);
+              s.finish(job, 1, 10);
+              s.finish(job, 1, s.pick(500, 3_000));
+            }));
+  }
+
+  private static List<Case> ids() {
+    return List.of(
+        new Case(
+            DEDUP,
+            "two live jobs share an ID",
+            s -> {
+              s.finish(s.saved("a", 0), 1, 100);
+              s.finish(s.saved("a", s.pick(200, 50)), 1, 300);
+            }),
+        new Case(
+            DEDUP,
+            "a duplicate of a finished job",
+            s -> {
+              s.finish(s.saved("a", 0), 1, 100);
+              s.send("a", s.pick(50, 200), Answer.DUPLICATE);
+            }),
+        new Case(
+            DEDUP,
+            "a look-up misses a saved job",
+            s -> {
+              s.finish(s.saved("a", 0), 1, 100);
+              s.add(new LookUp("a", null, Story.at(50), Story.at(s.pick(150, 60))));
+            }),
+        new Case(
+            DEDUP,
+            "a remembered ID is used again",
+            s -> {
+              s.kind = s.pick(Kind.PLAIN, Kind.REMEMBERED);
+              s.finish(s.saved("a", 0), 1, 100);
+              s.finish(s.saved("a", 200), 1, 300);
+            }),
+        new Case(
+            DEDUP,
+            "a redrive makes a second live job",
+            s -> {
+              Copy dead = s.saved("a", 0);
+              s.report(s.lease(dead, 1, 10), Action.FAIL_PERMANENTLY, 20, Status.OK);
+              s.finish(s.saved("a", 30), 1, s.pick(40, 200));
+              s.add(new Redrive(dead, true, 1, Story.at(100), Story.at(110)));
+              s.finish(Story.rekeyed(dead), 1, 300);
+            }),
+        new Case(
+            DEDUP,
+            "a repeat is refused at quota",
+            s -> {
+              s.add(new Fault(Fault.FULL_DISK, List.of(1, 2, 3), Story.at(0), Story.at(500)));
+              s.finish(s.saved("a", 0), 1, 100);
+              s.send("a", s.pick(200, 50), Answer.QUOTA);
+            }));
+  }
+
+  private static List<Case> leases() {
+    return List.of(
+        new Case(
+            NOTHING_EARLY,
+            "a delay is cut short",
+            s -> {
+              s.delayMillis = 1_000;
+              s.finish(s.saved("a", 0), 1, s.pick(1_000, 990));
+            }),
+        new Case(
+            NOTHING_EARLY,
+            "a retry does not wait",
+            s -> s.finish(s.failedOnce(), 2, s.pick(300, 100))),
+        new Case(
+            ATTEMPTS,
+            "a failover forgets a failure",
+            s -> {
+              s.fault(100, 200);
+              s.finish(s.failedOnce(), s.pick(2, 1), 300);
+            }),
+        new Case(
+            ATTEMPTS,
+            "a release costs an attempt",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.report(s.lease(job, 1, 10), Action.RELEASE, 20, Status.OK);
+              s.finish(job, s.pick(1, 2), 300);
+            }),
+        new Case(
+            ATTEMPTS,
+            "a job dies too soon",
+            s ->
+                s.add(
+                    new DeadLetter(
+                        s.failedOnce(), s.pick(Kind.PLAIN.attemptsMax(), 1), true, Story.at(900)))),
+        new Case(
+            NO_RERUN,
+            "a job runs twice with no cause",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.lease(job, 1, 10);
+              s.finish(job, 2, s.pick(9_000, 5_000));
+            }),
+        new Case(
+            LEASES_SURVIVE,
+            "a failover forgets an extension",
+            s -> {
+              Copy job = s.saved("a", 0);
+              long lease = s.lease(job, 1, 10);
+              s.report(lease, Action.EXTEND, 4_000, Status.OK);
+              s.fault(s.pick(4_100, 7_000), 7_500);
+              s.finish(job, 2, 9_000);
+              s.report(lease, Action.COMPLETE, 11_000, Status.OK);
+            }),
+        new Case(
+            LATE_OUTCOMES,
+            "a late failure touches the next lease",
+            s -> {
+              Copy job = s.saved("a", 0);
+              long first = s.lease(job, 1, 10);
+              s.report(s.lease(job, 2, 9_000), Action.COMPLETE, 9_900, Status.OK);
+              s.report(first, Action.FAIL, 9_500, s.pick(Status.STALE, Status.OK));
+            }),
+        new Case(
+            LATE_OUTCOMES,
+            "a late completion is turned down",
+            s -> {
+              Copy job = s.saved("a", 0);
+              long first = s.lease(job, 1, 10);
+              s.finish(job, 2, 9_000);
+              s.report(first, Action.COMPLETE, 9_500, s.pick(Status.OK, Status.STALE));
+            }),
+        new Case(
+            PAUSE_HOLDS,
+            "a paused type runs",
+            s -> {
+              s.add(new Paused("q", Kind.PLAIN, Story.at(0), Story.at(5_000)));
+              s.finish(s.saved("a", 0), 1, s.pick(5_100, 3_000));
+            }));
+  }
+
+  private static List<Case> cluster() {
+    return List.of(
+        new Case(
+            REFUSAL,
+            "a refusal with room to spare",
+            s -> {
+              s.add(new Usage(1, 0, 8, 0, s.pick(2, 3) * Story.PAYLOAD_BYTES, 0));
+              s.finish(s.saved("a", 0), 1, 100);
+              s.send("b", 50, Answer.QUOTA);
+            }),
+        new Case(
+            REFUSAL,
+            "a refusal for another reason",
+            s -> s.send("a", 0, s.pick(Answer.UNKNOWN, Answer.INVALID))),
+        new Case(
+            BOUNDS, "too much dispatch memory", s -> s.add(new Usage(1, s.pick(8, 9), 8, 0, 8, 0))),
+        new Case(BOUNDS, "too much disk", s -> s.add(new Usage(1, 0, 8, s.pick(8, 9), 8, 0))),
+        new Case(
+            OLD_DISK,
+            "an old majority serves",
+            s -> {
+              s.add(new Outage(Story.at(100), Story.at(5_000)));
+              s.finish(s.saved("a", s.pick(5_000, 4_000)), 1, 6_000);
+            }),
+        new Case(
+            AVAILABLE,
+            "one faulty node fails a call",
+            s -> {
+              s.via = Via.JAVA;
+              s.add(
+                  new Fault("kill", s.pick(List.of(1, 2), List.of(1)), Story.at(0), Story.at(100)));
+              s.send("a", 50, Answer.UNKNOWN);
+            }),
+        new Case(
+            AVAILABLE,
+            "a node crashes",
+            s -> s.add(s.pick(new Outage(0, 0), new Breach(AVAILABLE, "node 1 exited", 0)))));
+  }
+}

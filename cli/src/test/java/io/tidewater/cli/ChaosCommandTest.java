@@ -1,0 +1,44 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ChaosCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void promisesHoldThroughAPartitionAndTheDeathOfEveryNode() throws Exception {
+    Run run =
+        Run.of(
+            "chaos",
+            "--seed=1",
+            "--faults=isolate,kill-all",
+            "--duration=1s",
+            "--rate=200",
+            "--hold=3s",
+            "--dir=" + directory);
+    assertThat(run.exitCode()).as(run.out() + run.err()).isZero();
+    assertThat(run.out())
+        .containsPattern("dedup +[1-9][0-9]{2,} +0\n")
+        .contains("isolate", "kill-all");
+
+    // The same history, had a worker been given a job that nobody sent.
+    Path history = directory.resolve("history.jsonl");
+    Path planted =
+        Files.write(
+            directory.resolve("planted.jsonl"),
+            List.of(
+                """
+                {"event": "Delivery", "delivery": -1, "job": {"id": "x", "key": "x", "send": -1, "digest": 0}, \
+                "attempt": 1, "via": "HTTP", "leaseMillis": 1, "start": 0, "end": 0}\
+                """));
+    Run check = Run.of("chaos", "check", history.toString(), planted.toString());
+    assertThat(check.exitCode()).isOne();
+    assertThat(check.out()).containsPattern("intact +[0-9]+ +1\n");
+  }
+}
