@@ -88,20 +88,22 @@ final class Node {
 
   void terminate() throws IOException, InterruptedException {
     signal("TERM");
-    awaitExit("SIGTERM", 10);
+    if (awaitExit("SIGTERM", 10) != 0) {
+      history.breach(Promise.AVAILABLE, "node " + id + " did not exit with 0 on SIGTERM");
+    }
   }
 
-  void awaitExit(String cause, int seconds) throws InterruptedException {
+  /** Returns the exit code. */
+  int awaitExit(String cause, int seconds) throws InterruptedException {
     Process running = process;
-    if (running != null) {
-      if (!running.waitFor(seconds, TimeUnit.SECONDS) || running.exitValue() != 0) {
-        history.breach(
-            Promise.AVAILABLE,
-            "node " + id + " did not exit with 0 within " + seconds + " s of " + cause);
-      }
-      process = null;
-      running.destroyForcibly().waitFor();
+    if (running == null) {
+      return 0; // Its crash is on record already.
     }
+    if (!running.waitFor(seconds, TimeUnit.SECONDS)) {
+      history.breach(Promise.AVAILABLE, "node " + id + " still ran " + seconds + " s after " + cause);
+    }
+    process = null;
+    return running.destroyForcibly().waitFor();
   }
 
   void signal(String name) throws IOException, InterruptedException {
