@@ -100,7 +100,8 @@ final class Node {
       return 0; // Its crash is on record already.
     }
     if (!running.waitFor(seconds, TimeUnit.SECONDS)) {
-      history.breach(Promise.AVAILABLE, "node " + id + " still ran " + seconds + " s after " + cause);
+      history.breach(
+          Promise.AVAILABLE, "node " + id + " still ran " + seconds + " s after " + cause);
     }
     process = null;
     return running.destroyForcibly().waitFor();
