@@ -2,19 +2,15 @@ package io.tidewater.embedded;
 
 import io.tidewater.client.Tidewater;
 import io.tidewater.server.Founder;
-import io.tidewater.server.MemoryPlan;
 import io.tidewater.server.Server;
 import io.tidewater.server.ServerConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -28,8 +24,6 @@ import java.util.stream.Stream;
 public final class EmbeddedTidewater implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofSeconds(60);
   private static final long QUOTA_BYTES = 512 << 20;
-  private static final long MEMORY_BYTES = 384 << 20;
-  private static final long DISPATCH_BYTES = 16 << 20;
 
   private final ServerConfig config;
   private final Tidewater client;
@@ -46,7 +40,7 @@ public final class EmbeddedTidewater implements AutoCloseable {
     try {
       Path data = Files.createTempDirectory("tidewater-");
       try {
-        return new EmbeddedTidewater(configure(data));
+        return new EmbeddedTidewater(ServerConfig.alone(data, QUOTA_BYTES));
       } catch (IOException | RuntimeException e) {
         delete(data);
         throw e;
@@ -91,30 +85,6 @@ public final class EmbeddedTidewater implements AutoCloseable {
       delete(config.data());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static ServerConfig configure(Path data) throws IOException {
-    InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
-    try (ServerSocket own = new ServerSocket(0, 1, loopback);
-        ServerSocket http = new ServerSocket(0, 1, loopback)) {
-      String address = "127.0.0.1:" + own.getLocalPort();
-      return new ServerConfig(
-          data,
-          /* id= */ 1,
-          /* listen= */ address,
-          /* advertise= */ address,
-          /* httpListen= */ "127.0.0.1:" + http.getLocalPort(),
-          /* zone= */ "",
-          /* log= */ true,
-          /* dispatch= */ true,
-          /* seeds= */ List.of(address),
-          QUOTA_BYTES,
-          MemoryPlan.of(MEMORY_BYTES, DISPATCH_BYTES, 1),
-          /* connectionsMax= */ 0,
-          /* tlsFolder= */ null,
-          /* tokensFile= */ null,
-          /* insecure= */ false);
     }
   }
 

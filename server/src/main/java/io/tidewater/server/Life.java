@@ -23,7 +23,6 @@ import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
 import io.tidewater.server.runtime.NodeLoop;
 import io.tidewater.server.runtime.Pools;
-import io.tidewater.server.runtime.SystemClock;
 import io.tidewater.server.security.Security;
 import io.tidewater.server.security.Tls;
 import io.tidewater.server.storage.DataDirectory;
@@ -48,7 +47,7 @@ final class Life implements Component, Endpoint, AutoCloseable {
 
   private final NodeLoop loop = new NodeLoop();
 
-  private final Clock clock = new SystemClock();
+  private final Clock clock;
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
   private final DataDirectory disk;
   private final Security security;
@@ -63,7 +62,8 @@ final class Life implements Component, Endpoint, AutoCloseable {
   private boolean choresRunning;
 
   /** Binds the ports and recovers from the disk. */
-  Life(ServerConfig config, DataDirectory disk, Security security) throws IOException {
+  Life(ServerConfig config, DataDirectory disk, Security security, Clock clock) throws IOException {
+    this.clock = clock;
     this.disk = disk;
     this.security = security;
     int cores = Runtime.getRuntime().availableProcessors();

@@ -1,10 +1,13 @@
 package io.tidewater.server;
 
 import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.protocol.Clock;
+import io.tidewater.server.runtime.SystemClock;
 import io.tidewater.server.security.Security;
 import io.tidewater.server.storage.DataDirectory;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,23 +19,30 @@ public final class Server implements AutoCloseable {
   private final ServerConfig config;
   private final Security security;
   private final DataDirectory disk;
+  private final Supplier<Clock> clocks;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile Life life;
   private volatile boolean stopping;
 
-  private Server(ServerConfig config, Security security, DataDirectory disk) throws IOException {
+  private Server(ServerConfig config, Security security, DataDirectory disk, Supplier<Clock> clocks)
+      throws IOException {
     this.config = config;
     this.security = security;
     this.disk = disk;
-    this.life = recover(config, security, disk);
+    this.clocks = clocks;
+    this.life = recover();
   }
 
   /** Returns once the node has recovered its disk and listens. It may not be ready yet. */
   public static Server start(ServerConfig config) throws IOException {
+    return start(config, SystemClock::new);
+  }
+
+  static Server start(ServerConfig config, Supplier<Clock> clocks) throws IOException {
     Security security = new Security(config.tlsFolder(), config.tokensFile());
     DataDirectory disk = DataDirectory.lock(config.data());
     try {
-      Server server = new Server(config, security, disk);
+      Server server = new Server(config, security, disk, clocks);
       Thread.ofPlatform().daemon().name("node").start(server::run);
       return server;
     } catch (IOException | RuntimeException e) {
@@ -41,27 +51,24 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  private static Life recover(ServerConfig config, Security security, DataDirectory disk)
-      throws IOException {
+  private Life recover() throws IOException {
     try {
-      return new Life(config, disk, security);
+      return new Life(config, disk, security, clocks.get());
     } catch (IOException | RuntimeException e) {
       if (!isDamagedIndex(e)) {
         throw e;
       }
-      return startEmptied(config, security, disk, e);
+      return startEmptied(e);
     }
   }
 
-  private static Life startEmptied(
-      ServerConfig config, Security security, DataDirectory disk, Throwable damage)
-      throws IOException {
+  private Life startEmptied(Throwable damage) throws IOException {
     LOG.error(
         "Moving this node's replicas to {}, to fetch them again from its peers: {}",
         config.data().resolve("damaged"),
         damage.getMessage());
     disk.discardReplicas();
-    return new Life(config, disk, security);
+    return new Life(config, disk, security, clocks.get());
   }
 
   private static boolean isDamagedIndex(@Nullable Throwable failure) {
@@ -96,7 +103,7 @@ public final class Server implements AutoCloseable {
         throw e;
       }
       life.close();
-      life = startEmptied(config, security, disk, e);
+      life = startEmptied(e);
       return false;
     }
   }

@@ -1,7 +1,10 @@
 package io.tidewater.server;
 
 import io.tidewater.transport.Addresses;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -64,11 +67,36 @@ public record ServerConfig(
     }
   }
 
+  /** A small node that is its own seed, on free loopback ports, to run inside another program. */
+  public static ServerConfig alone(Path data, long diskQuotaBytes) throws IOException {
+    InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    try (ServerSocket own = new ServerSocket(0, 1, loopback);
+        ServerSocket http = new ServerSocket(0, 1, loopback)) {
+      String address = "127.0.0.1:" + own.getLocalPort();
+      return new ServerConfig(
+          data,
+          /* id= */ 1,
+          /* listen= */ address,
+          /* advertise= */ address,
+          /* httpListen= */ "127.0.0.1:" + http.getLocalPort(),
+          /* zone= */ "",
+          /* log= */ true,
+          /* dispatch= */ true,
+          /* seeds= */ List.of(address),
+          diskQuotaBytes,
+          MemoryPlan.of(/* totalBytes= */ 384 << 20, /* dispatchBytes= */ 16 << 20, 1),
+          /* connectionsMax= */ 0,
+          /* tlsFolder= */ null,
+          /* tokensFile= */ null,
+          /* insecure= */ false);
+    }
+  }
+
   private static InetAddress resolve(String address) {
     String host = Addresses.parse(address).getHostString();
     try {
       return InetAddress.getByName(host);
-    } catch (java.net.UnknownHostException e) {
+    } catch (UnknownHostException e) {
       throw new IllegalArgumentException("cannot listen on " + address + ": unknown host", e);
     }
   }

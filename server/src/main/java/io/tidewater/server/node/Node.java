@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 /** One life of one node: its state machines, and which message goes to which. Deterministic. */
 public final class Node implements Component {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final List<Class<? extends Message>> FAMILIES =
+  static final List<Class<? extends Message>> FAMILIES =
       List.of(
           Refusal.class,
           ShardRequest.class,

@@ -1,0 +1,41 @@
+package io.tidewater.server;
+
+import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.Clock;
+import io.tidewater.server.runtime.SystemClock;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+
+/** A real one-node cluster whose calendar starts at a chosen time, whatever today's date is. */
+record DatedNode(Server server, String address, Tidewater client) implements AutoCloseable {
+  private static final long QUOTA_BYTES = 128 << 20;
+
+  private record DatedClock(Instant start, Clock running) implements Clock {
+    @Override
+    public long wallMillis() {
+      return start.toEpochMilli() + monotonicMillis();
+    }
+
+    @Override
+    public long monotonicNanos() {
+      return running.monotonicNanos();
+    }
+  }
+
+  /** Founds a cluster only if the directory has none. */
+  static DatedNode start(Path data, Instant now) throws IOException, InterruptedException {
+    ServerConfig config = ServerConfig.alone(data, QUOTA_BYTES);
+    Server server = Server.start(config, () -> new DatedClock(now, new SystemClock()));
+    try (Founder founder = new Founder(null, "")) {
+      founder.found(config.advertise(), 1, 1, Instant.now().plusSeconds(60));
+    }
+    return new DatedNode(server, config.advertise(), Tidewater.builder(config.advertise()).build());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    server.close();
+  }
+}

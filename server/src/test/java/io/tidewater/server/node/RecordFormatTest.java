@@ -1,0 +1,143 @@
+package io.tidewater.server.node;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Tag;
+import io.tidewater.transport.Handshake;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A record's bytes follow from its declaration and the codec's rules. This pins both. */
+class RecordFormatTest {
+  /** Records that are encoded outside any message: on disk, or in a token or cursor. */
+  private static final List<String> STORED =
+      List.of(
+          "client.core.Sweeps$Position",
+          "consensus.Membership",
+          "consensus.Standing$Saved",
+          "control.ControlMessage$State",
+          "control.Identity",
+          "control.MapCache$Saved",
+          "log.lead.Sweeps$Cursor",
+          "log.store.Changes",
+          "log.store.Rows$File",
+          "log.store.Rows$Lane",
+          "log.store.Rows$Shard",
+          "log.store.Rows$Stored",
+          "protocol.Job",
+          "protocol.LeaseToken",
+          "protocol.MapDelta");
+
+  sealed interface Family {}
+
+  @Tag(100)
+  @SuppressWarnings("ArrayRecordComponent") // It is only ever encoded.
+  record EveryType(
+      int small,
+      long large,
+      boolean flag,
+      double fraction,
+      String text,
+      byte[] bytes,
+      long[] run,
+      Outcome.Action action,
+      List<Integer> list,
+      Map<String, Long> map,
+      @Nullable Long absent,
+      @Nullable JobKey present)
+      implements Family {}
+
+  private final SortedSet<String> declarations = new TreeSet<>();
+
+  @Test
+  void everyMessageAndStoredRecordIsDeclaredAsInFormatOne() throws Exception {
+    Node.FAMILIES.forEach(this::declare);
+    declare(Handshake.class);
+    for (String name : STORED) {
+      declare(Class.forName("io.tidewater." + name));
+    }
+    Files.write(Path.of("target/records.txt"), declarations);
+    assertThat(declarations)
+        .as("the format has changed; see docs/formats.md")
+        .containsExactlyElementsOf(
+            Files.readAllLines(Path.of("src/test/resources/formats/records-1.txt")));
+  }
+
+  @Test
+  void everyTypeIsEncodedAsDocumented() {
+    Codec<Family> codec = Codec.of(Family.class);
+    Family value =
+        new EveryType(
+            -2,
+            1L << 35,
+            true,
+            1.5,
+            "é",
+            new byte[] {7},
+            new long[] {5, 6, 4},
+            Outcome.Action.EXTEND,
+            List.of(1, 64),
+            Map.of("k", 3L),
+            null,
+            new JobKey(1, 2));
+    byte[] bytes =
+        HexFormat.of()
+            .parseHex(
+                "c801 03 808080808002 01 3ff8000000000000 04c3a9 0207 060a0203 06 04028001 02026b06 00 010204"
+                    .replace(" ", ""));
+    assertThat(codec.encode(value)).isEqualTo(bytes);
+    assertThat(codec.decode(bytes)).usingRecursiveComparison().isEqualTo(value);
+  }
+
+  @Test
+  void aLeaseTokenKeepsItsText() {
+    assertThat(new LeaseToken(new JobKey(1, 2), 3, 4, 5, 6)).hasToString("AgQGCAoM");
+  }
+
+  /** Notes the declarations that a type consists of, and returns its name. */
+  private String declare(Type type) {
+    if (type instanceof ParameterizedType generic) {
+      return Stream.of(generic.getActualTypeArguments())
+          .map(this::declare)
+          .collect(joining(", ", declare(generic.getRawType()) + "<", ">"));
+    }
+    Class<?> plain = (Class<?>) type;
+    if (!plain.getName().startsWith("io.tidewater.")) {
+      return plain.getSimpleName();
+    }
+    String name = plain.getCanonicalName().substring(plain.getPackageName().length() + 1);
+    if (plain.isEnum()) {
+      declarations.add(name + " " + List.of(plain.getEnumConstants()));
+    } else if (plain.isRecord()) {
+      Tag tag = plain.getAnnotation(Tag.class);
+      declarations.add(
+          Stream.of(plain.getRecordComponents())
+              .map(this::describe)
+              .collect(joining(", ", name + "(", tag == null ? ")" : ") tag " + tag.value())));
+    } else {
+      Stream.of(plain.getPermittedSubclasses()).forEach(this::declare);
+    }
+    return name;
+  }
+
+  private String describe(RecordComponent component) {
+    boolean optional = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+    return declare(component.getGenericType()) + (optional ? "? " : " ") + component.getName();
+  }
+}
