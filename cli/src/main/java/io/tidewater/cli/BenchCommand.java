@@ -120,7 +120,7 @@ final class BenchCommand implements Callable<Integer> {
     if (file == null) {
       throw misuse("name a workload file, such as workloads/smoke.json");
     }
-    boolean ownCluster = !spec.commandLine().getParseResult().hasMatchedOption("--servers");
+    boolean ownCluster = Sandbox.startsOwnCluster(spec, "--kill");
     Trial trial = trialOf(file);
     Bench.Settings settings = settings(ownCluster);
     PrintWriter out = spec.commandLine().getOut();
@@ -171,19 +171,6 @@ final class BenchCommand implements Callable<Integer> {
     report.check();
     if (processes < 0 || processes > 256) {
       throw misuse("--processes must be from 1 to 256, got " + processes);
-    }
-    for (String option :
-        List.of(
-            "--nodes",
-            "--dispatch-nodes",
-            "--memory",
-            "--secure",
-            "--jvm-flag",
-            "--server-flag",
-            "--kill")) {
-      if (!ownCluster && spec.commandLine().getParseResult().hasMatchedOption(option)) {
-        throw misuse(option + " is for a cluster that bench starts, and cannot go with --servers");
-      }
     }
     if (kills.keySet().stream().anyMatch(node -> node < 0 || node > local.nodes)) {
       throw misuse("--kill must name a node from 1 to " + local.nodes + ", or 0");

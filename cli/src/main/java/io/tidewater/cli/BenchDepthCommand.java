@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -20,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "depth",
     description = {
       "Measure what a deep backlog costs.",
-      "Fills a new cluster while no worker runs, repeats IDs, restarts every node and drains. Exits with 0 if every job came out once and every repeat was a duplicate."
+      "Fills a new cluster while no worker runs, repeats IDs, restarts every node and drains. With --servers it uses the queue `depth` of a running cluster, which must be empty, and restarts nothing. Exits with 0 if every job came out once and every repeat was a duplicate."
     })
 @SuppressWarnings("NullAway.Init") // Picocli injects the spec.
 final class BenchDepthCommand implements Callable<Integer> {
@@ -78,7 +79,15 @@ final class BenchDepthCommand implements Callable<Integer> {
       description = "Also write the JSON report here.")
   private @Nullable Path reportFile;
 
+  @Option(
+      names = "--hold",
+      order = 8,
+      paramLabel = "DURATION",
+      description = "Wait so long at full depth, to leave time for a fault (default: 0s).")
+  private Duration hold = Duration.ZERO;
+
   @Mixin private Sandbox.Options local = new Sandbox.Options();
+  @Mixin private ClusterOptions remote = new ClusterOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -90,18 +99,20 @@ final class BenchDepthCommand implements Callable<Integer> {
     if (reportFile != null) {
       ReportOptions.checkWritable("--report", reportFile);
     }
+    boolean ownCluster = Sandbox.startsOwnCluster(spec, "--dispatch-memory", "--disk-quota");
     PrintWriter out = spec.commandLine().getOut();
     try (Sandbox sandbox = new Sandbox(local, out)) {
       long enough = 1_000_000_000 + 3 * (payloadBytes + 400) * jobs;
-      LocalCluster cluster = sandbox.start(dispatchBytes, quotaBytes > 0 ? quotaBytes : enough);
+      LocalCluster cluster =
+          ownCluster ? sandbox.start(dispatchBytes, quotaBytes > 0 ? quotaBytes : enough) : null;
       Depth.Settings settings =
-          new Depth.Settings(jobs, (int) payloadBytes, types, arrivalsPerSecond);
+          new Depth.Settings(jobs, (int) payloadBytes, types, arrivalsPerSecond, hold);
       ObjectNode report =
           Depth.run(
               settings,
-              Sandbox.endpointOf(cluster),
+              cluster == null ? Sandbox.endpointOf(remote) : Sandbox.endpointOf(cluster),
               sandbox.meter(),
-              () -> restartAll(cluster),
+              cluster == null ? null : () -> restartAll(cluster),
               out);
       out.println(report.toPrettyString());
       out.flush();

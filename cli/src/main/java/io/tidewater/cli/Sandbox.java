@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** A directory and a cluster that last as long as one command, even if it is interrupted. */
@@ -144,6 +145,31 @@ final class Sandbox implements AutoCloseable {
   private static Endpoint endpointOf(List<String> servers, Access access, Duration timeout) {
     return new Endpoint(
         servers, access.token(), Objects.toString(access.authority(), ""), timeout.toMillis());
+  }
+
+  /** Whether --servers is absent. With it, options that shape a new cluster are refused. */
+  static boolean startsOwnCluster(CommandLine.Model.CommandSpec spec, String... shapingOptions) {
+    CommandLine.ParseResult given = spec.commandLine().getParseResult();
+    if (!given.hasMatchedOption("--servers")) {
+      return true;
+    }
+    Stream.concat(
+            Stream.of(
+                "--nodes",
+                "--dispatch-nodes",
+                "--memory",
+                "--secure",
+                "--jvm-flag",
+                "--server-flag"),
+            Stream.of(shapingOptions))
+        .filter(given::hasMatchedOption)
+        .findFirst()
+        .ifPresent(option -> {
+          throw new CommandLine.ParameterException(
+              spec.commandLine(),
+              option + " is for a cluster that bench starts, and cannot go with --servers");
+        });
+    return false;
   }
 
   static Endpoint endpointOf(ClusterOptions remote) {

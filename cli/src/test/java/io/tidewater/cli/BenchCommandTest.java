@@ -71,6 +71,25 @@ class BenchCommandTest {
     assertThat(data).doesNotExist();
   }
 
+  @Test
+  void aDeepBacklogIsCheckedOnARunningClusterWithoutGuessingItsCosts(@TempDir Path dir)
+      throws Exception {
+    Path report = dir.resolve("report.json");
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            new LocalCluster.Settings(dir.resolve("cluster")).nodes(1).quotaBytes(300 << 20))) {
+      String servers = "--servers=" + cluster.addresses().getFirst();
+      assertThat(bench("depth", servers, "--jobs=1000", "--hold=10ms", "--report=" + report))
+          .as(output.toString())
+          .isZero();
+      assertThat(bench("depth", servers, "--disk-quota=1GB")).isEqualTo(2);
+    }
+    JsonNode result = JsonMapper.shared().readTree(report);
+    assertThat(result.get("jobs_waiting").asInt()).isEqualTo(1_000);
+    assertThat(result.at("/deep_drain/server_cpu_us_per_job").isNull()).isTrue();
+    assertThat(result.has("restart_s")).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -26,8 +27,14 @@ public final class Depth {
   private static final int REPEATS = 300_000;
   private static final Duration STALL_MAX = Duration.ofSeconds(60);
 
-  /** {@code arrivalsPerSecond} is how fast new jobs come while the deep backlog drains. */
-  public record Settings(int jobs, int payloadBytes, int types, int arrivalsPerSecond) {}
+  /**
+   * What to run.
+   *
+   * @param arrivalsPerSecond how fast new jobs come while the deep backlog drains
+   * @param hold how long the deep backlog is left alone, for faults made from outside
+   */
+  public record Settings(
+      int jobs, int payloadBytes, int types, int arrivalsPerSecond, Duration hold) {}
 
   /** Something to time. */
   public interface Work {
@@ -58,9 +65,16 @@ public final class Depth {
     this.out = out;
   }
 
-  /** Returns the report. {@code restart} kills every node, and returns once all serve again. */
+  /**
+   * Returns the report. {@code restart} kills every node, and returns once all serve again. It is
+   * null for a cluster that is not ours.
+   */
   public static ObjectNode run(
-      Settings settings, Endpoint endpoint, ServerMeter meter, Work restart, PrintWriter out)
+      Settings settings,
+      Endpoint endpoint,
+      ServerMeter meter,
+      @Nullable Work restart,
+      PrintWriter out)
       throws IOException, InterruptedException {
     try (Backlog backlog = new Backlog(endpoint, settings.payloadBytes(), settings.types());
         Inspector inspector = new Inspector(endpoint, Backlog.QUEUE)) {
@@ -68,7 +82,7 @@ public final class Depth {
     }
   }
 
-  private ObjectNode run(Work restart) throws IOException, InterruptedException {
+  private ObjectNode run(@Nullable Work restart) throws IOException, InterruptedException {
     int shallow = Math.min(SHALLOW_JOBS, settings.jobs() / 10);
     for (int round = 0; round < 2 * SHALLOW_ROUNDS; round++) {
       if (round == SHALLOW_ROUNDS) {
@@ -104,11 +118,18 @@ public final class Depth {
         memoryBefore == null || memoryAfter == null
             ? null
             : (Double) ((memoryAfter - memoryBefore) / (10.0 * tenth) / inspector.copies()));
-    say("killing and restarting every node");
-    long killedAt = System.nanoTime();
-    restart.run();
-    backlog.repeat(100, waiting);
-    report.put("restart_s", (System.nanoTime() - killedAt) / 1e9);
+    if (settings.hold().isPositive()) {
+      say("holding the backlog for %,d s".formatted(settings.hold().toSeconds()));
+      Thread.sleep(settings.hold());
+      backlog.repeat(repeats, waiting);
+    }
+    if (restart != null) {
+      say("killing and restarting every node");
+      long killedAt = System.nanoTime();
+      restart.run();
+      backlog.repeat(100, waiting);
+      report.put("restart_s", (System.nanoTime() - killedAt) / 1e9);
+    }
     drain("deep_drain", settings.arrivalsPerSecond());
     return finish(report);
   }
@@ -162,14 +183,16 @@ public final class Depth {
   }
 
   private Cost measure(Work work) throws IOException, InterruptedException {
-    long cpuMicros = Objects.requireNonNull(meter.cpuMicros());
+    long cpuMicros = cpuMicros();
     long start = System.nanoTime();
     work.run();
-    Cost cost =
-        new Cost(
-            0, System.nanoTime() - start, Objects.requireNonNull(meter.cpuMicros()) - cpuMicros);
+    Cost cost = new Cost(0, System.nanoTime() - start, cpuMicros() - cpuMicros);
     checkBounds();
     return cost;
+  }
+
+  private long cpuMicros() {
+    return Objects.requireNonNullElse(meter.cpuMicros(), 0L);
   }
 
   private void checkBounds() throws InterruptedException {
@@ -188,7 +211,10 @@ public final class Depth {
             .putObject(name)
             .put("per_s", Math.round(cost.jobs() * 1e9 / cost.nanos()))
             .put(
-                "server_cpu_us_per_job", Math.round(10.0 * cost.cpuMicros() / cost.jobs()) / 10.0));
+                "server_cpu_us_per_job",
+                meter.seesServers()
+                    ? (Double) (Math.round(10.0 * cost.cpuMicros() / cost.jobs()) / 10.0)
+                    : null));
     long undelivered = backlog.enqueued() - backlog.drained.get();
     long wrong = backlog.wrongAnswers.sum();
     report.put("dispatch_bytes", peakDispatchBytes).put("within_bounds", withinBounds);
