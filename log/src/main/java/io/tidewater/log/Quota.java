@@ -25,6 +25,7 @@ final class Quota implements Storage.Space {
   private final Supplier<Usage> usage;
   private final Ballast ballast;
   private Measured measured;
+  private long fileBytesAtMeasure = Long.MAX_VALUE;
   private long measureAtMillis = Long.MIN_VALUE;
   private Room room = Room.RECLAIMING;
   private boolean full;
@@ -47,6 +48,7 @@ final class Quota implements Storage.Space {
   void tick() {
     if (platform.clock().monotonicMillis() >= measureAtMillis) {
       measureAtMillis = Long.MAX_VALUE;
+      long fileBytes = usage.get().fileBytes();
       platform
           .background()
           .run(
@@ -54,6 +56,7 @@ final class Quota implements Storage.Space {
               () -> measure(platform),
               result -> {
                 measured = result;
+                fileBytesAtMeasure = fileBytes;
                 measureAtMillis = platform.clock().monotonicMillis() + MEASURE_EVERY_MILLIS;
                 ballast.adjust(result.usableBytes());
               });
@@ -74,7 +77,7 @@ final class Quota implements Storage.Space {
             - used.fileBytes()
             - indexBytes;
     long onFileSystem =
-        measured.usableBytes() - Math.min(sizes.reserveBytes() / 2, FILE_SYSTEM_RESERVE_BYTES_MAX);
+        usableBytes(used) - Math.min(sizes.reserveBytes() / 2, FILE_SYSTEM_RESERVE_BYTES_MAX);
     long freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
     full = freeBytes <= 0;
     hasMemory =
@@ -82,9 +85,7 @@ final class Quota implements Storage.Space {
     // Copying a whole file to free a sliver of it would stall enqueues for nothing.
     worthCompacting = used.garbageBytes() > used.fileBytes() / 50;
     boolean reclaimable =
-        worthCompacting
-            && used.garbageBytes() > -freeBytes
-            && canWrite(sizes.fileBytes(), used.fileBytes());
+        worthCompacting && used.garbageBytes() > -freeBytes && canWrite(sizes.fileBytes(), used);
     if (used.hotMemoryBytes() > 2 * sizes.memoryBytes() && !full) {
       room = Room.OVERRUN;
     } else if (full) {
@@ -111,12 +112,21 @@ final class Quota implements Storage.Space {
   @Override
   public boolean canWrite(long bytes) {
     Usage used = usage.get();
-    return canWrite(used.writingBytes() + bytes, used.fileBytes());
+    return canWrite(used.writingBytes() + bytes, used);
   }
 
-  private boolean canWrite(long bytes, long fileBytes) {
-    return bytes + sizes.ballastBytes() / 2 <= measured.usableBytes()
-        && bytes + fileBytes + measured.indexBytes() + sizes.walBytes() + 2L * sizes.ballastBytes()
+  /** Spills that followed the last measurement can take more than the ballast gives back. */
+  private long usableBytes(Usage used) {
+    return measured.usableBytes() - Math.max(0, used.fileBytes() - fileBytesAtMeasure);
+  }
+
+  private boolean canWrite(long bytes, Usage used) {
+    return bytes + sizes.ballastBytes() / 2 <= usableBytes(used)
+        && bytes
+                + used.fileBytes()
+                + measured.indexBytes()
+                + sizes.walBytes()
+                + 2L * sizes.ballastBytes()
             <= sizes.quotaBytes();
   }
 

@@ -90,7 +90,7 @@ public final class ClientCore {
     controlCalls = new ControlCalls(cluster, timeoutMillis);
     mapWatch = new MapWatch(cluster, timeoutMillis);
     polls = new Polls(cluster, timedOutcomes);
-    sweeps = new Sweeps(cluster, shardCalls, controlCalls);
+    sweeps = new Sweeps(cluster, shardCalls);
     parts.addAll(
         List.of(
             polls, enqueues, workerOutcomes, timedOutcomes, shardCalls, controlCalls, mapWatch));

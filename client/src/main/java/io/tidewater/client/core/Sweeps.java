@@ -26,12 +26,10 @@ final class Sweeps {
 
   private final Cluster cluster;
   private final ShardCalls shards;
-  private final ControlCalls control;
 
-  Sweeps(Cluster cluster, ShardCalls shards, ControlCalls control) {
+  Sweeps(Cluster cluster, ShardCalls shards) {
     this.cluster = cluster;
     this.shards = shards;
-    this.control = control;
   }
 
   CompletableFuture<Sweep.Page> step(Sweep sweep, int limit, @Nullable String cursor) {
@@ -64,6 +62,10 @@ final class Sweeps {
     private int count;
     private long bytes;
     private int requests;
+
+    /** Of the shard last asked, which answers only if it agrees. */
+    private long lastHash;
+
     private int jobsPerRequestMax = Integer.MAX_VALUE;
 
     Step(Sweep sweep, int limit) {
@@ -96,9 +98,11 @@ final class Sweeps {
 
     private ShardRequest request(long requestId, int shard, Position position) {
       ShardRequest.Selection all = sweep.selection();
-      long last = Objects.requireNonNull(cluster.topology().shardOf(position.hash)).lastHash();
+      lastHash = Objects.requireNonNull(cluster.topology().shardOf(position.hash)).lastHash();
       List<JobKey> own =
-          keys.stream().filter(key -> key.hash() >= position.hash && key.hash() <= last).toList();
+          keys.stream()
+              .filter(key -> key.hash() >= position.hash && key.hash() <= lastHash)
+              .toList();
       // No keys would mean every job, which a cursor from another sweep must not bring about.
       ShardRequest.Selection part =
           new ShardRequest.Selection(
@@ -114,7 +118,8 @@ final class Sweeps {
           part,
           sweep.dryRun(),
           Math.min(limit - count, jobsPerRequestMax),
-          position.cursor);
+          position.cursor,
+          lastHash);
     }
 
     private CompletableFuture<Sweep.Page> after(Position position, ShardReply.Page page) {
@@ -134,13 +139,7 @@ final class Sweeps {
       if (page.cursor().length > 0) {
         return from(new Position(position.hash, page.cursor()));
       }
-      // A stale map would pass over a shard that has just been split off.
-      return control
-          .refreshMap()
-          .thenCompose(topology -> {
-            long last = Objects.requireNonNull(topology.shardOf(position.hash)).lastHash();
-            return last == Long.MAX_VALUE ? page(null) : fromHash(last + 1);
-          });
+      return lastHash == Long.MAX_VALUE ? page(null) : fromHash(lastHash + 1);
     }
 
     private CompletableFuture<Sweep.Page> page(@Nullable String cursor) {

@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.Status;
@@ -57,6 +58,10 @@ final class Sweeps {
     leader.reads.find(
         candidates,
         jobs -> {
+          if (!endsAt(request.lastHash())) {
+            call.redirect();
+            return;
+          }
           List<JobRef> chosen = new ArrayList<>();
           long next = choose(request, candidates, jobs, chosen);
           act(
@@ -65,6 +70,11 @@ final class Sweeps {
               chosen,
               next < 0 ? new byte[0] : CURSOR.encode(new Cursor(next, cursor.to())));
         });
+  }
+
+  private boolean endsAt(long lastHash) {
+    Changes.Range range = proposals.range();
+    return range != null && range.lastHash() == lastHash;
   }
 
   private long[] candidates(Sweep request, Cursor cursor) {
@@ -140,7 +150,7 @@ final class Sweeps {
     if (operation == Operation.LIST_DEAD && !request.dryRun()) {
       lookups.replyWithJobs(call, chosen, cursor);
     } else if (operation == Operation.REDRIVE) {
-      leader.reads.load(chosen, loaded -> redrive(call, request.dryRun(), chosen, loaded, cursor));
+      leader.reads.load(chosen, loaded -> redrive(call, request, chosen, loaded, cursor));
     } else {
       for (JobRef job : request.dryRun() ? List.<JobRef>of() : chosen) {
         Status status = job.statusOrInitial();
@@ -164,7 +174,7 @@ final class Sweeps {
 
   /** Works at quota, since each new job frees as much as it takes. */
   private void redrive(
-      Call call, boolean dryRun, List<JobRef> chosen, Map<Long, Job> loaded, byte[] cursor) {
+      Call call, Sweep request, List<JobRef> chosen, Map<Long, Job> loaded, byte[] cursor) {
     if (loaded.size() < chosen.size()
         || leader.group.isCongested()
         || leader.group.majorityRoom() == Room.RECLAIMING) {
@@ -177,12 +187,16 @@ final class Sweeps {
         jobs.stream().map(Job::id).toList(),
         chosen.stream().mapToLong(JobRef::hash).toArray(),
         jobsWithId -> {
+          if (!endsAt(request.lastHash())) {
+            call.redirect();
+            return;
+          }
           Set<String> redriven = new HashSet<>();
           for (int i = 0; i < jobs.size(); i++) {
             Job job = jobs.get(i);
             if (canRedrive(chosen.get(i), job.id(), jobsWithId.apply(job.id()))
                 && redriven.add(job.id())
-                && !dryRun) {
+                && !request.dryRun()) {
               long now = leader.clock.wallMillis();
               proposals.add(
                   new Job(

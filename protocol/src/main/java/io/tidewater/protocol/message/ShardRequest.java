@@ -53,6 +53,8 @@ public sealed interface ShardRequest extends Request {
    * repeats it with the returned cursor, so it sets the pace and can stop.
    *
    * @param cursor empty at first
+   * @param lastHash where the caller believes that the shard's range ends, and will go on from. It
+   *     is redirected unless that is so, since it would pass over a shard that has been split off.
    */
   @Tag(16)
   record Sweep(
@@ -62,7 +64,8 @@ public sealed interface ShardRequest extends Request {
       Selection selection,
       boolean dryRun,
       int limit,
-      byte[] cursor)
+      byte[] cursor,
+      long lastHash)
       implements ShardRequest {}
 
   /** {@code PURGE} and {@code RETRY_NOW} apply to unfinished jobs, the others to dead ones. */

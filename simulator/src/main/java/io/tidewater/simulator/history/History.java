@@ -3,6 +3,7 @@ package io.tidewater.simulator.history;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.world.Describe;
@@ -14,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The record of one run, and the checks that need nothing but the record so far. */
@@ -92,6 +95,23 @@ public final class History {
       bytes += gone ? 0 : submission.job.payload().length + 256;
     }
     return bytes;
+  }
+
+  /** Checks a whole listing of the dead poison jobs, which began at that time. */
+  public void listedPoison(long beganAt, List<JobView> listed) {
+    Set<JobKey> keys = listed.stream().map(JobView::key).collect(Collectors.toSet());
+    for (Submission submission : submissions) {
+      for (JobStory story : submission.jobs.values()) {
+        // Death is the only way in which a poison job finishes.
+        boolean deadThroughout =
+            submission.kind == Kind.POISON
+                && story.finishedBy < beganAt
+                && story.redrivableAt == NEVER
+                && !story.deletable;
+        Check.DEAD_LETTERS_EXACT.require(
+            !deadThroughout || keys.contains(story.key), () -> "a listing left out " + story);
+      }
+    }
   }
 
   /** Checks a job wherever it shows up: relayed, delivered or listed. */

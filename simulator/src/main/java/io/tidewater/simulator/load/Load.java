@@ -71,7 +71,7 @@ public final class Load {
       new PollWorker(world, client).poll();
     });
     addHost(client -> {
-      operator = new Operator(world, client, mix, () -> active);
+      operator = new Operator(world, cluster.audits().history(), client, mix, () -> active);
       operator.act();
     });
     world.afterMillis(

@@ -5,6 +5,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.message.ShardRequest.Operation;
 import io.tidewater.protocol.message.ShardRequest.Selection;
+import io.tidewater.simulator.history.History;
 import io.tidewater.simulator.history.Kind;
 import io.tidewater.world.World;
 import java.util.ArrayList;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Looks jobs up, cancels, purges, retries, redrives and deletes, one thing at a time. */
 final class Operator {
   private final World world;
+  private final History history;
   private final Client client;
   private final Mix mix;
   private final BooleanSupplier active;
   private boolean idle;
 
-  Operator(World world, Client client, Mix mix, BooleanSupplier active) {
+  Operator(World world, History history, Client client, Mix mix, BooleanSupplier active) {
     this.world = world;
+    this.history = history;
     this.client = client;
     this.mix = mix;
     this.active = active;
@@ -41,7 +44,7 @@ final class Operator {
     switch (world.random().nextInt(16)) {
       case 0 -> sweep(Operation.PURGE, ofType(Kind.SCRAP.name()), _ -> pause());
       case 1 -> sweep(Operation.RETRY_NOW, ofType(Kind.FLAKY.name()), _ -> pause());
-      case 2, 3, 4 -> sweep(Operation.LIST_DEAD, ofType(Kind.POISON.name()), this::dealWithDead);
+      case 2, 3, 4 -> listPoison();
       case 5, 6 -> cancel();
       default -> lookUp();
     }
@@ -81,6 +84,19 @@ final class Operator {
           } else {
             step(sweep, page.cursor(), listed, done);
           }
+        });
+  }
+
+  private void listPoison() {
+    long beganAt = world.nowNanos();
+    sweep(
+        Operation.LIST_DEAD,
+        ofType(Kind.POISON.name()),
+        dead -> {
+          if (dead != null) {
+            history.listedPoison(beganAt, dead);
+          }
+          dealWithDead(dead);
         });
   }
 
