@@ -24,7 +24,7 @@ final class Wal {
   private static final Logger LOG = LoggerFactory.getLogger(Wal.class);
   private static final int BATCH_BYTES_MAX = 4 << 20;
   private static final long BACKLOG_BYTES_MAX = 64 << 20;
-  private static final long SLOW_WRITE_MILLIS = Long.getLong("tw.slow", 250);
+  private static final long SLOW_WRITE_MILLIS = 250;
   private static final long FULL_DISK_RETRY_MILLIS = 100;
   private static final long FULL_DISK_CHECK_MILLIS = 1000;
   private static final long IDLE_MOVE_MILLIS = 250;

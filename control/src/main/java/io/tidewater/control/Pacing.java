@@ -20,5 +20,5 @@ public record Pacing(
     boolean splits,
     double dispatcherRateMax) {
   public static final Pacing DEFAULT =
-      new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true, 80_000);
+      new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true, 50_000);
 }

@@ -19,7 +19,7 @@ final class Roster {
   private static final long RESEND_MILLIS = 200;
   private static final int MISSES_MAX = 3;
 
-  private static final double RATE_RISE_MILLIS = 3_000;
+  private static final double RATE_RISE_MILLIS = 1_000;
   private static final double RATE_FALL_MILLIS = 60_000;
 
   /** {@code UNDECIDED}: the ID has turned up at a new address, and may yet be heard at the old. */

@@ -215,8 +215,8 @@ class PlannerTest {
   void aQueueWidensWithItsLoadAndNarrowsOnlyWellBelowIt() {
     PlannedCluster cluster = PlannedCluster.founded(3, 1);
     List<Integer> widths = new ArrayList<>();
-    for (double rate : new double[] {70_000, 90_000, 60_000, 45_000}) {
-      cluster.queueRates.put("busy", rate);
+    for (double share : new double[] {0.875, 1.125, 0.75, 0.5625}) {
+      cluster.queueRates.put("busy", share * Pacing.DEFAULT.dispatcherRateMax());
       cluster.settle();
       widths.add(new Topology(cluster.map).widthOf("busy"));
     }

@@ -16,6 +16,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** One queue of one shard: its lanes, and which dispatcher they feed. */
 final class QueueRelay {
@@ -148,10 +149,11 @@ final class QueueRelay {
     boolean idle = now - busyAtMillis > IDLE_MILLIS;
     for (Session session : List.copyOf(sessions)) {
       if (!session.tick(wasPaused)) {
-        LOG.info(
-            "shard {} has lost touch with the dispatcher on node {}",
-            relay.leader.shard(),
-            session.holder.node());
+        LOG.atLevel(session.jobs > 0 || feeds(session) ? Level.INFO : Level.DEBUG)
+            .log(
+                "shard {} has lost touch with the dispatcher on node {}",
+                relay.leader.shard(),
+                session.holder.node());
         suspectUntilMillis.put(session.holder.node(), now + SUSPECT_MILLIS);
         end(session);
       } else if (session.isOpen() && session.jobs == 0 && (idle || isSuperseded(session))) {

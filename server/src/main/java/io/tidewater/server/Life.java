@@ -78,9 +78,7 @@ final class Life implements Component, Endpoint, AutoCloseable {
     Tls tls = security.tls();
     try {
       // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
-      Transport transport =
-          open(
-              new Transport(Integer.getInteger("tw.io", Math.clamp(cores / 3, 1, 4)), loop.pace()));
+      Transport transport = open(new Transport(Math.clamp(cores / 2, 1, 4), loop.pace()));
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());
       peers =
           new Peers(loop, this, transport, dialling, book, clock, security.clusterSecret(), limits);

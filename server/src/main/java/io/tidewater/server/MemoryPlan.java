@@ -89,6 +89,7 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
         "-XX:+UseG1GC",
         "-Xms" + Math.min(heapBytes, 512 * MIB) / MIB + "m",
         "-XX:MaxGCPauseMillis=10",
+        "-XX:+UseTransparentHugePages",
         // Payloads of 1 MiB must not each take a region of their own.
         "-XX:G1HeapRegionSize=4m");
   }
@@ -99,7 +100,6 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
         "-XX:MaxDirectMemorySize=" + socketBytes() / MIB + "m",
         "-XX:ActiveProcessorCount=" + cores,
         "-XX:+UseCompactObjectHeaders",
-        "-XX:+UseTransparentHugePages",
         "-XX:+ExitOnOutOfMemoryError",
         // The statistics file is mapped from a disk, and a pause can wait for its write-back.
         "-XX:+PerfDisableSharedMem",

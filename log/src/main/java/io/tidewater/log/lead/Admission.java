@@ -28,7 +28,7 @@ final class Admission {
   private static final int LOOKUPS_MAX = 4;
   private static final int JOBS_PER_LOOKUP = 256;
   private static final long HELD_BACK_MILLIS = 100;
-  private static final long WARN_EVERY_MILLIS = Long.getLong("tw.warn", 10_000);
+  private static final long WARN_EVERY_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final EnqueueResult NO_ROOM =
       EnqueueResult.failed(
@@ -85,9 +85,9 @@ final class Admission {
       String cause =
           lookups > 0
               ? "ID look-ups are slow"
-              : proposals.hasRoomForJobs()
-                  ? "a majority is reclaiming space"
-                  : "the log is being written or spilled as fast as it can be";
+              : leader.group.majorityRoom() == Room.RECLAIMING
+                  ? "a majority is spilling or reclaiming space"
+                  : "the log is being written as fast as it can be";
       LOG.info("shard {} is holding enqueues back: {}", leader.shard(), cause);
     }
   }
