@@ -70,6 +70,29 @@ class SharingTest {
         .allSatisfy((_, n) -> assertThat(n).isGreaterThan(10));
   }
 
+  @ParameterizedTest(name = "{0} dispatchers, {1} at once")
+  @CsvSource({"1, 1", "1, 10", "3, 1", "3, 10"})
+  void aConcurrencyLimitStarvesNoShardBehindOneThatKeepsFilling(int dispatchers, int limit) {
+    start(dispatchers);
+    rig.setPolicy("200", Policies.concurrency(limit));
+    addWorkers(12);
+    FakeShard busy = rig.shards.getFirst();
+    for (int i = 0; i < 50 * limit; i++) {
+      busy.enqueue("200", 100, 0);
+    }
+    rig.runMillis(1_000);
+    enqueue("200", 60 * limit);
+    // The jobs so far are 22 s of work, and the busy shard alone gets twice what the limit allows.
+    for (int tick = 0; tick < 600; tick++) {
+      for (int i = 0; i < limit; i++) {
+        busy.enqueue("200", 100, 0);
+      }
+      rig.runMillis(100);
+    }
+    assertThat(rig.shards.subList(1, rig.shards.size()))
+        .allSatisfy(shard -> assertThat(shard.unfinished).isEmpty());
+  }
+
   @ParameterizedTest(name = "{0} dispatchers")
   @ValueSource(ints = {1, 3})
   void aPauseAppliesAtOnceAndCanBeLifted(int dispatchers) {

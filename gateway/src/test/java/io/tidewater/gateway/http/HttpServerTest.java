@@ -139,7 +139,7 @@ class HttpServerTest {
     assertThat(client.send(head).reply().status()).isEqualTo(100);
     client.send(("100000\r\n" + "x".repeat(1 << 20) + "\r\n").repeat(17));
     assertThat(client.reply().status()).isEqualTo(413);
-    assertThat(server.traffic.bufferedBytes()).as("at most the refusal itself").isLessThan(1_000);
+    assertBudgetIsGivenBack();
   }
 
   @Test
@@ -176,7 +176,7 @@ class HttpServerTest {
             .send("POST /enqueue HTTP/1.1\r\nContent-Length: 9000\r\n\r\n" + "x".repeat(8_000));
     assertThat(slowHead.reply().status()).isEqualTo(408);
     assertThat(slowBody.reply().status()).isEqualTo(408);
-    assertThat(server.traffic.bufferedBytes()).as("at most the refusal itself").isLessThan(1_000);
+    assertBudgetIsGivenBack();
     call.answer("late");
     assertThat(waiting.reply().body()).isEqualTo("late");
   }
@@ -229,6 +229,15 @@ class HttpServerTest {
     CountDownLatch undone = new CountDownLatch(1);
     calls.take().reply().complete(text("x".repeat(48 << 20)).ifUndelivered(undone::countDown));
     assertThat(undone.await(20, TimeUnit.SECONDS)).isTrue();
+    assertThat(server.traffic.bufferedBytes()).isZero();
+  }
+
+  /** The body's share goes before the refusal is sent, and the refusal's own just after. */
+  private void assertBudgetIsGivenBack() throws InterruptedException {
+    assertThat(server.traffic.bufferedBytes()).as("at most the refusal itself").isLessThan(1_000);
+    for (int i = 0; i < 2_000 && server.traffic.bufferedBytes() != 0; i++) {
+      Thread.sleep(10);
+    }
     assertThat(server.traffic.bufferedBytes()).isZero();
   }
 
