@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 abstract class BulkCommand extends ClientCommand {
   @Mixin private final SelectionOptions selection = new SelectionOptions();
 
-  @Option(names = "--all", description = "Every queue and type. Needed if none is named.")
+  @Option(names = "--all", description = "Every queue. Needed without --queue or --key.")
   private boolean all;
 
   @Option(
@@ -38,8 +38,8 @@ abstract class BulkCommand extends ClientCommand {
 
   @Override
   boolean run(Tidewater client) {
-    if (selection.namesNothing() && !all) {
-      throw new UserError("say which jobs, with --queue, --type or --key, or else --all");
+    if (selection.spansEveryQueue() && !all) {
+      throw new UserError("say which jobs, with --queue or --key, or --all for every queue");
     }
     BulkOperation bulk =
         client.admin().async().bulk(operation, selection.toSelection()).dryRun(dryRun);

@@ -56,6 +56,26 @@ final class PolicyCommands {
       return true;
     }
 
+    /** A type's own setting wins, so pausing or resuming its whole queue passes it by. */
+    void noteTypesThatDiffer(Admin admin, boolean paused) {
+      if (!type.equals(TypeName.ANY)) {
+        return;
+      }
+      admin
+          .policies()
+          .forEach((name, policy) -> {
+            if (name.queue().equals(queue)
+                && !name.type().equals(TypeName.ANY)
+                && Boolean.valueOf(!paused).equals(policy.paused())) {
+              output.note(
+                  "Type %s has its own setting, and %s."
+                      .formatted(
+                          Output.printable(name.type()),
+                          paused ? "is not paused" : "stays paused"));
+            }
+          });
+    }
+
     private static String describe(PolicyInForce policy) {
       String waits =
           policy.retryMillis().stream().map(Units::showMillis).collect(Collectors.joining(","));
@@ -225,7 +245,9 @@ final class PolicyCommands {
   static final class Pause extends OnePolicy {
     @Override
     ControlReply.PolicyState apply(Admin admin) {
-      return admin.changePolicy(queue, type, new PolicyEdit().paused(true));
+      var state = admin.changePolicy(queue, type, new PolicyEdit().paused(true));
+      noteTypesThatDiffer(admin, true);
+      return state;
     }
   }
 
@@ -238,6 +260,7 @@ final class PolicyCommands {
     ControlReply.PolicyState apply(Admin admin) {
       var state =
           admin.changePolicy(queue, type, new PolicyEdit().clear(PolicyChange.Field.PAUSED));
+      noteTypesThatDiffer(admin, false);
       return state.inForce().paused()
           ? admin.changePolicy(queue, type, new PolicyEdit().paused(false))
           : state;

@@ -44,8 +44,8 @@ final class SelectionOptions {
       description = "Only the job with this key. May be repeated.")
   private List<String> keys = new ArrayList<>();
 
-  boolean namesNothing() {
-    return queue == null && type == null && keys.isEmpty();
+  boolean spansEveryQueue() {
+    return queue == null && keys.isEmpty();
   }
 
   ShardRequest.Selection toSelection() {

@@ -88,12 +88,16 @@ final class StatusCommand extends ClientCommand {
     Table table =
         new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "LEADS", "DISK", "DISPATCH MEMORY");
     for (NodeStats node : stats.nodes()) {
+      List<NodeStats.Replica> ofShards =
+          node.replicas().stream()
+              .filter(replica -> replica.shard() != ClusterMap.CONTROL_GROUP)
+              .toList();
       table.add(
           node.id(),
           addressOf(node.id(), topology),
           node.ready() ? "ready" : "not ready",
-          node.replicas().size(),
-          node.replicas().stream().filter(NodeStats.Replica::leading).count(),
+          ofShards.size(),
+          ofShards.stream().filter(NodeStats.Replica::leading).count(),
           Units.showBytes(node.diskBytes()) + " of " + Units.showBytes(node.diskQuotaBytes()),
           Units.showBytes(node.dispatchBytes())
               + " of "

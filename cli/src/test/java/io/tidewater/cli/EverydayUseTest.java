@@ -103,6 +103,7 @@ class EverydayUseTest {
             "purge")
         .ok();
     run("purge").failedWith("say which jobs");
+    run("purge", "-t", "a").failedWith("--all for every queue");
     run("purge", "-q", "").failedWith("--queue must be");
     assertThat(run("purge", "-q", "purge", "--dry-run").ok()).isEqualTo("3,001 would be purged\n");
     assertThat(run("purge", "-q", "purge", "-t", "a").ok()).isEqualTo("3,000 purged\n");
@@ -114,6 +115,17 @@ class EverydayUseTest {
                 .mapToInt(type -> type.get("unfinished").asInt())
                 .sum())
         .isEqualTo(1);
+  }
+
+  @Test
+  void pausingOrResumingAQueueNamesTheTypesThatItPassesBy() throws Exception {
+    run("pause", "held").ok();
+    run("resume", "held", "urgent").ok();
+    run("pause", "held", "broken").ok();
+    assertThat(run("resume", "held").err())
+        .contains("broken has its own setting, and stays paused");
+    assertThat(run("pause", "held").err())
+        .contains("urgent has its own setting, and is not paused");
   }
 
   @Test

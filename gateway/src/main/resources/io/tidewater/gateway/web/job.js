@@ -30,7 +30,7 @@ export function showJob(job) {
   show(id, [...fields, ...Object.entries(headers), ...(payload_base64 ? [['payload', 'shown in Base64']] : [])], payload ?? payload_base64);
   if (job.state === 'dead') {
     offer('Redrive', () => redriveOne(job));
-  } else if (job.state !== 'remembered') {
+  } else {
     offer('Cancel job', async () => confirm(`Cancel ${id}? It will not run.`) && (await call('DELETE', pathOf(id))) && `Cancelled ${id}`);
   }
 }

@@ -384,13 +384,12 @@ components:
         headers: {$ref: "#/components/schemas/Strings"}
         enqueued_at_ms: *long
         due_at_ms: *long
-        state: {type: string, enum: [waiting, delayed, dispatched, leased, dead, remembered, cancelled]}
+        state: {type: string, enum: [waiting, delayed, dispatched, leased, dead, cancelled]}
         attempts: {type: integer}
         error: {type: string, description: The last one}
         next_attempt_at_ms: *long
         lease_ends_at_ms: *long
         died_at_ms: *long
-        forgotten_at_ms: *long
     Outcome:
       type: object
       additionalProperties: false
