@@ -140,9 +140,9 @@ final class BenchDepthCommand implements Callable<Integer> {
   }
 
   private void checkRange(String option, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw new CommandLine.ParameterException(
-          spec.commandLine(), option + " must be from " + min + " to " + max + ", got " + value);
+    String problem = Limits.checkRange(option, value, min, max);
+    if (problem != null) {
+      throw new CommandLine.ParameterException(spec.commandLine(), problem);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.tidewater.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Dialer;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Dials real connections for a core, and hands their events to its thread. */
 final class Sockets implements Dialer {
   private static final Settings PLAIN =
-      Settings.of(Codec.ofFamilies(Message.class, ClientCore.FAMILIES));
+      Settings.of(Codec.ofFamilies(Message.class, Message.CLIENT_FAMILIES));
 
   private final Transport transport;
   private final EventLoop loop;

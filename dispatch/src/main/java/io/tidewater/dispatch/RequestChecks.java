@@ -16,17 +16,17 @@ final class RequestChecks {
   static @Nullable String check(WorkerRequest.Subscribe request) {
     return first(
         Limits.checkName("queue", request.queue()),
-        range("slots", request.slots(), 0, SLOTS_MAX),
-        range("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX),
-        range("the number of busy leases", request.busy().size(), 0, SLOTS_MAX));
+        Limits.checkRange("slots", request.slots(), 0, SLOTS_MAX),
+        Limits.checkRange("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX),
+        Limits.checkRange("the number of busy leases", request.busy().size(), 0, SLOTS_MAX));
   }
 
   static @Nullable String check(WorkerRequest.Poll request) {
     return first(
         Limits.checkName("queue", request.queue()),
-        range("max", request.max(), 1, SLOTS_MAX),
-        range("wait_ms", request.waitMillis(), 0, WAIT_MILLIS_MAX),
-        range("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX));
+        Limits.checkRange("max", request.max(), 1, SLOTS_MAX),
+        Limits.checkRange("wait_ms", request.waitMillis(), 0, WAIT_MILLIS_MAX),
+        Limits.checkRange("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX));
   }
 
   static @Nullable String check(WorkerRequest.Report request) {
@@ -47,12 +47,6 @@ final class RequestChecks {
       }
     }
     return null;
-  }
-
-  private static @Nullable String range(String field, long value, long min, long max) {
-    return value < min || value > max
-        ? field + " must be from " + min + " to " + max + ", got " + value
-        : null;
   }
 
   private static @Nullable String first(@Nullable String... problems) {

@@ -4,14 +4,13 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.server.Founder;
 import io.tidewater.server.Server;
 import io.tidewater.server.ServerConfig;
+import io.tidewater.server.storage.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /**
  * One node in this process, on free loopback ports and a temporary directory. It runs the same code
@@ -42,7 +41,7 @@ public final class EmbeddedTidewater implements AutoCloseable {
       try {
         return new EmbeddedTidewater(ServerConfig.alone(data, QUOTA_BYTES));
       } catch (IOException | RuntimeException e) {
-        delete(data);
+        Folders.delete(data);
         throw e;
       }
     } catch (IOException e) {
@@ -82,7 +81,7 @@ public final class EmbeddedTidewater implements AutoCloseable {
     client.close();
     server.close();
     try {
-      delete(config.data());
+      Folders.delete(config.data());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -108,16 +107,6 @@ public final class EmbeddedTidewater implements AutoCloseable {
       server.close();
       Thread.currentThread().interrupt();
       throw new IOException("the start was interrupted", e);
-    }
-  }
-
-  private static void delete(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
     }
   }
 }

@@ -25,6 +25,12 @@ public final class Limits {
     return name.equals("*") ? field + " must not be *" : checkText(field, name, NAME_BYTES_MAX);
   }
 
+  public static @Nullable String checkRange(String field, long value, long min, long max) {
+    return value < min || value > max
+        ? field + " must be from " + min + " to " + max + ", got " + value
+        : null;
+  }
+
   public static @Nullable String check(NewJob job) {
     String problem = checkId(job.id());
     if (problem == null) {
@@ -45,8 +51,9 @@ public final class Limits {
           + " bytes before compression, got "
           + job.plainBytes();
     }
-    if (job.delayMillis() < 0 || job.delayMillis() > DELAY_MILLIS_MAX) {
-      return "delay_ms must be from 0 to " + DELAY_MILLIS_MAX + ", got " + job.delayMillis();
+    problem = checkRange("delay_ms", job.delayMillis(), 0, DELAY_MILLIS_MAX);
+    if (problem != null) {
+      return problem;
     }
     return job.headers().isEmpty() ? null : checkHeaders(job.headers());
   }
@@ -55,15 +62,12 @@ public final class Limits {
     if (outcome.action() == Outcome.Action.EXPIRE) {
       return "action must not be EXPIRE, which only the server decides";
     }
-    boolean extend = outcome.action() == Outcome.Action.EXTEND;
-    long max = extend ? LEASE_MILLIS_MAX : DELAY_MILLIS_MAX;
-    return outcome.millis() < Outcome.BY_POLICY || outcome.millis() > max
-        ? (extend ? "lease_ms" : "retry_in_ms")
-            + " must be from 0 to "
-            + max
-            + ", got "
-            + outcome.millis()
-        : null;
+    if (outcome.millis() == Outcome.BY_POLICY) {
+      return null;
+    }
+    return outcome.action() == Outcome.Action.EXTEND
+        ? checkRange("lease_ms", outcome.millis(), 0, LEASE_MILLIS_MAX)
+        : checkRange("retry_in_ms", outcome.millis(), 0, DELAY_MILLIS_MAX);
   }
 
   private static @Nullable String checkHeaders(Map<String, String> headers) {

@@ -72,9 +72,7 @@ public record PolicyChange(Policy set, List<Field> clear) {
 
   private static @Nullable String checkRange(
       String field, @Nullable Number value, long min, long max) {
-    return value == null || (value.longValue() >= min && value.longValue() <= max)
-        ? null
-        : field + " must be from " + min + " to " + max + ", got " + value;
+    return value == null ? null : Limits.checkRange(field, value.longValue(), min, max);
   }
 
   private static @Nullable String checkPositive(String field, @Nullable Double value) {

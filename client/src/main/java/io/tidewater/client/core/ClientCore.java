@@ -8,13 +8,8 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
-import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
-import io.tidewater.protocol.message.ShardReply;
-import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
-import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,17 +26,6 @@ import org.jspecify.annotations.Nullable;
  * future fails with a {@link Failure}.
  */
 public final class ClientCore {
-  /** Every message that a client sends or receives. */
-  public static final List<Class<? extends Message>> FAMILIES =
-      List.of(
-          Refusal.class,
-          ShardRequest.class,
-          ShardReply.class,
-          WorkerRequest.class,
-          WorkerReply.class,
-          ControlRequest.class,
-          ControlReply.class);
-
   /** A shard knows a resend for a minute, so no call goes on for longer. */
   public static final long TIMEOUT_MILLIS_MAX = 60_000;
 

@@ -1,5 +1,7 @@
 package io.tidewater.protocol.message;
 
+import java.util.List;
+
 /**
  * Anything that travels in a frame. Tags by family: 1 to 9 handshake, 10 to 29 {@link ShardRequest}
  * and replies, 30 to 49 {@link WorkerRequest} and replies, 50 to 99 control, 100 to 119 {@link
@@ -7,6 +9,17 @@ package io.tidewater.protocol.message;
  * never changed once sent, since another thread encodes it.
  */
 public interface Message {
+  /** Every message that a client sends or receives. */
+  List<Class<? extends Message>> CLIENT_FAMILIES =
+      List.of(
+          Refusal.class,
+          ShardRequest.class,
+          ShardReply.class,
+          WorkerRequest.class,
+          WorkerReply.class,
+          ControlRequest.class,
+          ControlReply.class);
+
   /** Between two nodes each class has its own connection, so that none waits behind another. */
   enum Traffic {
     URGENT,

@@ -17,14 +17,12 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
-import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.DispatchMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
-import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -43,20 +41,16 @@ import org.slf4j.LoggerFactory;
 /** One life of one node: its state machines, and which message goes to which. Deterministic. */
 public final class Node implements Component {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  static final List<Class<? extends Message>> FAMILIES =
-      List.of(
-          Refusal.class,
-          ShardRequest.class,
-          ShardReply.class,
-          WorkerRequest.class,
-          WorkerReply.class,
-          ControlRequest.class,
-          ControlReply.class,
-          ControlMessage.class,
-          RelayMessage.class,
-          DispatchMessage.class,
-          ConsensusMessage.class,
-          LogMessage.class);
+  private static final List<Class<? extends Message>> FAMILIES =
+      Stream.concat(
+              Message.CLIENT_FAMILIES.stream(),
+              Stream.of(
+                  ControlMessage.class,
+                  RelayMessage.class,
+                  DispatchMessage.class,
+                  ConsensusMessage.class,
+                  LogMessage.class))
+          .toList();
   private static final Codec<Message> CODEC = Codec.ofFamilies(Message.class, FAMILIES);
 
   private final int self;

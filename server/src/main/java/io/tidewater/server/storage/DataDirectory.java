@@ -121,13 +121,7 @@ public final class DataDirectory implements Disk, Closeable {
 
   /** Deletes what {@link #discardReplicas} moved aside. */
   public void deleteDiscarded() throws IOException {
-    if (Files.exists(root.resolve(DAMAGED))) {
-      try (Stream<Path> tree = Files.walk(root.resolve(DAMAGED))) {
-        for (Path path : tree.toList().reversed()) {
-          Files.delete(path);
-        }
-      }
-    }
+    Folders.delete(root.resolve(DAMAGED));
   }
 
   @Override

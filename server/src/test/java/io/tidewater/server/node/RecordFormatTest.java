@@ -67,7 +67,7 @@ class RecordFormatTest {
 
   @Test
   void everyMessageAndStoredRecordIsDeclaredAsInFormatOne() throws Exception {
-    Node.FAMILIES.forEach(this::declare);
+    Node.families().forEach(this::declare);
     declare(Handshake.class);
     for (String name : STORED) {
       declare(Class.forName("io.tidewater." + name));
