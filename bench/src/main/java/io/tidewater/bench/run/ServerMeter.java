@@ -33,6 +33,10 @@ public final class ServerMeter {
     this.servers = servers;
   }
 
+  public boolean seesServers() {
+    return !servers.get().isEmpty();
+  }
+
   public @Nullable Long cpuMicros() {
     for (Server server : servers.get()) {
       ProcessHandle.of(server.pid())
