@@ -35,6 +35,7 @@ public final class Cluster implements AutoCloseable {
   private final List<Node> everyNode = new CopyOnWriteArrayList<>();
   private final List<String> serverCommand = new ArrayList<>();
   private final Thread reaper = new Thread(() -> everyNode.forEach(Node::kill));
+  private final Thread starvation;
   private final Path directory;
   private final Recorder history;
   private int nextPort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
@@ -43,6 +44,7 @@ public final class Cluster implements AutoCloseable {
     this.directory = directory;
     this.history = history;
     Runtime.getRuntime().addShutdownHook(reaper);
+    starvation = Thread.ofPlatform().daemon().start(new Starvation(everyNode, history));
   }
 
   /** Founds the cluster. {@code program} is the java binary and then what runs the command line. */
@@ -95,6 +97,7 @@ public final class Cluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     everyNode.forEach(Node::kill);
+    starvation.interrupt();
     network.close();
     Runtime.getRuntime().removeShutdownHook(reaper);
   }

@@ -99,7 +99,7 @@ public sealed interface Event {
     /** Stands for faults from outside whose times are not known. */
     public static final String UNTIMED = "untimed";
 
-    /** The checking process itself stood still, and with it the workers and the proxies. */
+    /** The machine kept a node waiting for a processor, or the clients and proxies stood still. */
     public static final String STALL = "stall";
 
     public static final String GRACEFUL = "restart";

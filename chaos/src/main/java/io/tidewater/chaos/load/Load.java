@@ -8,7 +8,12 @@ import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
+import io.tidewater.chaos.history.Event.Send;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -17,6 +22,7 @@ import tools.jackson.databind.JsonNode;
 public final class Load implements AutoCloseable {
   private static final long STALL_MICROS = 200_000;
   private static final long DRAIN_PATIENCE_MICROS = 60_000_000;
+  private static final int FLOOD_JOBS_AT_ONCE = 8;
   private static final int FLOOD_JOB_BYTES = 100_000;
 
   /**
@@ -86,9 +92,12 @@ public final class Load implements AutoCloseable {
   public void flood(long bytesMax) throws IOException, InterruptedException {
     operator.pause(Kind.FLOOD);
     Thread.sleep(1_000);
-    for (long bytes = 0; bytes < bytesMax; bytes += FLOOD_JOB_BYTES) {
-      if (!producers.flood(FLOOD_JOB_BYTES).answer().isAccepted()) {
-        return;
+    try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (long bytes = 0; bytes < bytesMax; bytes += (long) FLOOD_JOBS_AT_ONCE * FLOOD_JOB_BYTES) {
+        Callable<Send> send = () -> producers.flood(FLOOD_JOB_BYTES);
+        if (senders.invokeAll(Collections.nCopies(FLOOD_JOBS_AT_ONCE, send)).stream().anyMatch(sent -> !sent.resultNow().answer().isAccepted())) {
+          return;
+        }
       }
     }
     history.breach(Promise.REFUSAL, "a whole quota of payloads was saved, and nothing was refused");
