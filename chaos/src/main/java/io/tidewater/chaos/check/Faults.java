@@ -36,6 +36,16 @@ final class Faults {
     return during(start, end).isEmpty();
   }
 
+  long firstCalmSecond(long from) {
+    long start = from;
+    for (Fault fault : all) {
+      if (fault.start() <= start + SECOND) {
+        start = Math.max(start, fault.end() + SETTLE);
+      }
+    }
+    return start;
+  }
+
   /** The earliest that the lease can have begun. A pushed job may have been held up on its way. */
   long leasedAfter(Delivery delivery) {
     if (delivery.via() != Via.WORKER) {

@@ -38,7 +38,13 @@ final class LeaseChecks {
     // A node that was cut off when the policy changed cannot know of it.
     pauses =
         history.all(Paused.class).stream()
-            .filter(pause -> faults.isCalm(pause.start(), pause.start() + SECOND))
+            .map(pause ->
+                new Paused(
+                    pause.queue(),
+                    pause.kind(),
+                    faults.firstCalmSecond(pause.start()),
+                    pause.end()))
+            .filter(pause -> pause.start() < pause.end())
             .toList();
   }
 

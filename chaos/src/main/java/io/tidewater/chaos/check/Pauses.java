@@ -44,12 +44,14 @@ final class Pauses {
           row(
               fault.kind(),
               fault.nodes(),
-              job -> job.firstSeen >= fault.start() && job.send.start() >= fault.start() - Faults.SECOND && job.send.start() <= fault.end() + Faults.SECOND,
+              job ->
+                  job.firstSeen >= fault.start()
+                      && job.send.start() >= fault.start() - Faults.SECOND
+                      && job.send.start() <= fault.end() + Faults.SECOND,
               graceful ? 100 : 1_000,
               graceful ? 100 : 1_500));
     }
-    return text.append("The machine held up a process %d times.%n".formatted(stalls))
-        .toString();
+    return text.append("The machine held up a process %d times.%n".formatted(stalls)).toString();
   }
 
   private String row(
@@ -68,7 +70,8 @@ final class Pauses {
                 .orElse(0)
             / 1_000;
     boolean hasTarget = !jobs.isEmpty() && nodes.size() <= 1 && !fault.equals(Fault.UNTIMED);
-    String outcome = !hasTarget ? "" : enqueue <= enqueueMax && delivery <= deliveryMax ? "met" : "MISSED";
+    String outcome =
+        !hasTarget ? "" : enqueue <= enqueueMax && delivery <= deliveryMax ? "met" : "MISSED";
     return String.format(Locale.ROOT, ROW, fault, nodes, jobs.size(), enqueue, delivery, outcome)
             .stripTrailing()
         + "\n";

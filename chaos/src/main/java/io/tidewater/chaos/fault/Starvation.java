@@ -41,7 +41,11 @@ record Starvation(List<Node> nodes, Recorder history) implements Runnable {
     long longest = 0;
     try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
       for (Path thread : threads.toList()) {
-        long total = Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[1]);
+        if (Files.readString(thread.resolve("comm")).contains("Compiler")) {
+          continue; // Nothing waits for the JIT.
+        }
+        long total =
+            Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[1]);
         Long before = waited.put(thread, total);
         longest = Math.max(longest, before == null ? 0 : total - before);
       }

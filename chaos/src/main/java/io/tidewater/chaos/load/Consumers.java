@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** Java workers, and pollers on each interface, which treat a job as its {@link Kind} says. */
 final class Consumers {
@@ -40,7 +41,7 @@ final class Consumers {
   private final Tasks tasks;
   private final AtomicLong deliveries = new AtomicLong();
   private final List<Worker> workers = new ArrayList<>();
-  private final Map<Said, Report> unconfirmed = new ConcurrentHashMap<>();
+  private final Map<Said, List<Report>> unconfirmed = new ConcurrentHashMap<>();
 
   Consumers(Recorder history, LongPredicate isRedriven, int holdSeconds) {
     this.history = history;
@@ -74,7 +75,7 @@ final class Consumers {
   void stop() throws InterruptedException {
     tasks.stop();
     workers.forEach(Worker::close);
-    unconfirmed.values().forEach(history::add);
+    unconfirmed.values().forEach(reports -> reports.forEach(history::add));
   }
 
   private Plan plan(String type, Copy job, int attempt) {
@@ -177,9 +178,10 @@ final class Consumers {
     Report report =
         new Report(
             delivery, action, Kind.RETRY_MILLIS, history.now(), Long.MAX_VALUE, Status.UNKNOWN);
-    if (unconfirmed.putIfAbsent(new Said(leased.key(), leased.attempt(), action), report) != null) {
-      history.add(report); // Its twin from an earlier lease takes the first confirmation.
-    }
+    unconfirmed.merge(
+        new Said(leased.key(), leased.attempt(), action),
+        List.of(report),
+        (earlier, added) -> Stream.concat(earlier.stream(), added.stream()).toList());
     switch (action) {
       case FAIL -> throw JobFailure.retry("planned");
       case FAIL_PERMANENTLY -> throw JobFailure.permanent("planned");
@@ -188,18 +190,21 @@ final class Consumers {
     }
   }
 
+  /** A released job can return under the same attempt before its release is confirmed. */
   private void confirmed(LeasedJob leased, Outcome.Action action, Outcome.Status status) {
-    Report sent =
-        unconfirmed.remove(new Said(leased.key(), leased.attempt(), Action.valueOf(action.name())));
-    if (sent != null) {
-      history.add(
-          new Report(
-              sent.delivery(),
-              sent.action(),
-              sent.millis(),
-              sent.start(),
-              history.now(),
-              Status.valueOf(status.name())));
-    }
+    unconfirmed.computeIfPresent(
+        new Said(leased.key(), leased.attempt(), Action.valueOf(action.name())),
+        (said, reports) -> {
+          Report sent = reports.getFirst();
+          history.add(
+              new Report(
+                  sent.delivery(),
+                  sent.action(),
+                  sent.millis(),
+                  sent.start(),
+                  history.now(),
+                  Status.valueOf(status.name())));
+          return reports.size() == 1 ? null : reports.subList(1, reports.size());
+        });
   }
 }

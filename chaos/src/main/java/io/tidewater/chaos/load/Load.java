@@ -2,13 +2,13 @@ package io.tidewater.chaos.load;
 
 import io.tidewater.chaos.history.Event.Drained;
 import io.tidewater.chaos.history.Event.Fault;
+import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Usage;
 import io.tidewater.chaos.history.Kind;
 import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
-import io.tidewater.chaos.history.Event.Send;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -95,7 +95,8 @@ public final class Load implements AutoCloseable {
     try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
       for (long bytes = 0; bytes < bytesMax; bytes += (long) FLOOD_JOBS_AT_ONCE * FLOOD_JOB_BYTES) {
         Callable<Send> send = () -> producers.flood(FLOOD_JOB_BYTES);
-        if (senders.invokeAll(Collections.nCopies(FLOOD_JOBS_AT_ONCE, send)).stream().anyMatch(sent -> !sent.resultNow().answer().isAccepted())) {
+        if (senders.invokeAll(Collections.nCopies(FLOOD_JOBS_AT_ONCE, send)).stream()
+            .anyMatch(sent -> !sent.resultNow().answer().isAccepted())) {
           return;
         }
       }
