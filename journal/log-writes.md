@@ -1,0 +1,44 @@
+# Log writes: buffered or O_DIRECT
+
+## The problem
+
+Most jobs are written once and never read, so copying them into the page cache looks like waste. With the log alone, O_DIRECT had
+saved 4 to 9 µs a job on the ring's first lap and under 1 µs afterwards ([write-ahead-log.md](write-ahead-log.md)). That test never
+read anything back. A brownout does: the relay pulls held jobs from the log, and every replica spills from it.
+
+## The options
+
+- **Buffered:** write, then `fdatasync`. Pulls and spills read from the page cache.
+- **O_DIRECT:** [log-writes-direct.patch](log-writes-direct.patch), on commit 3f843b5. Log writes pass the cache by. Reads still use
+  it, so the shards that spill one segment share one read of it. Not built: a tail cache of our own, direct spill files, and support
+  for file systems without O_DIRECT.
+
+## Measurements
+
+`./tidewater bench workloads/brownout-short.json --scale 2`, which peaks at 90,000 jobs/s. Three nodes and the generators shared one
+otherwise idle 32-core virtual machine and its one disk. The sides took turns, each run with a new seed.
+
+| Writes | Seed | CPU µs a job | Written a payload byte | Disk read, GB | Disk written, GB | Enqueue p99, s | Backlog at 66-70 s | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| Buffered | 19913 | 188 | 1.00 | 0.03 | 72 | 22.6 | 2.46 M | void |
+| Buffered | 29972 | 154 | 0.89 | 0.00 | 64 | 20.9 | 1.20 M | failed |
+| Buffered | 26069 | 152 | 0.84 | 0.00 | 63 | 22.2 | 1.13 M | void |
+| O_DIRECT | 16708 | 146 | 0.65 | 30 | 60 | 14.2 | 0.89 M | failed |
+| O_DIRECT | 26613 | 171 | 0.83 | 39 | 77 | 21.1 | 2.31 M | failed |
+| O_DIRECT | | | | | | | | stopped at our limit of 140 s, with no output |
+
+No run that ended lost a job. Three of them (19913, 26069, 26613) broke the rule that every job finishes in time and intact. We did
+not keep the detail; with such backlogs, lateness is the likely cause.
+
+## What failed
+
+We chose scale 2 to make the disk matter, and it overloaded both sides within 8 s, before any brownout. So these runs compare two
+overloaded systems, and say nothing of latency at a rate that passes. The host also held up the machine's cores in four runs, for
+22 to 60 core-seconds: all three buffered runs, and the one that was stopped.
+
+## The choice
+
+Buffered. O_DIRECT had the best single run, but its other two were no better than buffered, and its CPU lies in the same range. The
+one difference beyond the noise is against it: 30 to 39 GB of reads, half as much again as the disk had to write. A tail cache
+could remove them, but jobs spill when half of the ring is in use, so it would have to hold up to a gigabyte a node. The page cache
+does that already, with no code, and gives the memory back when something else needs it.
