@@ -34,7 +34,7 @@ final class Ballast {
    * plenty.
    */
   void adjust(long usableBytes) {
-    if (!busy && (held ? usableBytes < bytes : usableBytes > 4L * bytes)) {
+    if (!busy && (held ? usableBytes < 2L * bytes : usableBytes > 4L * bytes)) {
       boolean take = !held;
       busy = true;
       platform

@@ -121,7 +121,7 @@ final class Quota implements Storage.Space {
   }
 
   private boolean canWrite(long bytes, Usage used) {
-    return bytes + sizes.ballastBytes() / 2 <= usableBytes(used)
+    return bytes + sizes.ballastBytes() <= usableBytes(used)
         && bytes
                 + used.fileBytes()
                 + measured.indexBytes()

@@ -257,6 +257,8 @@ public final class Checkpointer {
       toInstall = null;
       releasedIndex = place.index();
       group.install(place);
+      // The log may have got there by itself meanwhile, and then ignores the installation.
+      group.checkpointed(releasedIndex);
     }
   }
 
