@@ -51,7 +51,7 @@ final class ServerCommand implements Callable<Integer> {
     try {
       server = Server.start(config);
     } catch (CannotServeException e) {
-      throw new UserError(String.valueOf(e.getMessage()));
+      return explain(e);
     }
     Runtime.getRuntime()
         .addShutdownHook(
@@ -72,7 +72,6 @@ final class ServerCommand implements Callable<Integer> {
   private static void awaitEnd(Server server) {
     try {
       server.ended().join();
-
       Runtime.getRuntime().halt(0);
     } catch (CompletionException e) {
       halt(Objects.requireNonNullElse(e.getCause(), e));
@@ -80,11 +79,16 @@ final class ServerCommand implements Callable<Integer> {
   }
 
   private static void halt(Throwable failure) {
+    Runtime.getRuntime().halt(explain(failure));
+  }
+
+  /** Returns the exit code. A removed node's is 0, so that its supervisor leaves it stopped. */
+  private static int explain(Throwable failure) {
     if (failure instanceof CannotServeException) {
       System.err.println("tidewater: " + failure.getMessage());
     } else {
       LoggerFactory.getLogger(Server.class).error("The node stops", failure);
     }
-    Runtime.getRuntime().halt(1);
+    return failure instanceof CannotServeException.Removed ? 0 : 1;
   }
 }

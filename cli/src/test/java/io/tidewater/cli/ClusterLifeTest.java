@@ -119,6 +119,17 @@ class ClusterLifeTest {
   }
 
   @Test
+  void aRemovedNodeExitsZeroSoThatNoSupervisorRestartsIt() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(settings().nodes(2))) {
+      Run.on(cluster, "", "node", "remove", "2", "--wait").ok();
+      assertThat(cluster.processOf(2).waitFor()).isZero();
+      cluster.restart(2);
+      assertThat(cluster.processOf(2).waitFor()).as("when started again").isZero();
+      assertThat(cluster.logOf(2)).content().contains("node 2 was removed");
+    }
+  }
+
+  @Test
   void theRolesRunApart() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(settings().nodes(2).dispatchNodes(1));
         Tidewater client = Tidewater.builder(cluster.addresses()).connect()) {

@@ -157,11 +157,7 @@ final class MapCache {
       throw new CannotServeException(StoredFile.tooNew("the cluster", next.formatVersion()));
     }
     if (next.removed().contains(platform.self())) {
-      throw new CannotServeException(
-          "node "
-              + platform.self()
-              + " was removed from the cluster; to add this machine again,"
-              + " start it on an empty data directory with another ID");
+      throw new CannotServeException.Removed(platform.self());
     }
     for (ClusterMap.Member member : next.members()) {
       // An address heard from the node itself stands until the map has something new to say.
