@@ -1,6 +1,7 @@
 package io.tidewater.server.net;
 
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.runtime.NodeLoop;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
@@ -17,6 +18,9 @@ final class ClientSession implements Receiver {
   private final ReadGate gate;
   private final ClientLink link;
 
+  /** It only ever turns on, so a worker's messages keep their order. */
+  private boolean isWorker;
+
   ClientSession(NodeLoop loop, ReadGate gate, ClientLink link) {
     this.loop = loop;
     this.gate = gate;
@@ -32,13 +36,16 @@ final class ClientSession implements Receiver {
   public void received(Connection connection, List<Message> messages, int bytes) {
     long enqueueBytes = 0;
     for (Message message : messages) {
+      isWorker |= message instanceof WorkerRequest;
       enqueueBytes += ClientLink.chargeOf(message);
     }
     gate.arrived(bytes, enqueueBytes);
-    loop.execute(() -> {
-      messages.forEach(link::receive);
-      gate.handled(bytes);
-    });
+    loop.execute(
+        isWorker,
+        () -> {
+          messages.forEach(link::receive);
+          gate.handled(bytes);
+        });
   }
 
   @Override
@@ -48,13 +55,13 @@ final class ClientSession implements Receiver {
 
   @Override
   public void released(List<Runnable> callbacks) {
-    loop.execute(() -> callbacks.forEach(Runnable::run));
+    loop.execute(true, () -> callbacks.forEach(Runnable::run));
   }
 
   @Override
   public void closed(Connection connection, TransportException cause) {
     LOG.debug("The client at {} has gone: {}", connection.remoteAddress(), cause.getMessage());
     gate.close();
-    loop.execute(link::closed);
+    loop.execute(isWorker, link::closed);
   }
 }

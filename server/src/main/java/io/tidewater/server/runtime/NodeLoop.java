@@ -13,19 +13,17 @@ import org.jspecify.annotations.Nullable;
 public final class NodeLoop implements Executor {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Component.TICK_MILLIS);
   private static final int EVENTS_PER_ROUND_MAX = 4_096;
+  private static final long DRAINING_NANOS_MIN = 400_000;
+  private static final long DRAINING_NANOS_MAX = 3_000_000;
 
   private final Pace pace = new Pace();
   private final MpscUnboundedArrayQueue<Runnable> inbox = new MpscUnboundedArrayQueue<>(4_096);
+  private final MpscUnboundedArrayQueue<Runnable> draining = new MpscUnboundedArrayQueue<>(4_096);
   private final AtomicBoolean asleep = new AtomicBoolean();
   private volatile @Nullable Thread thread;
   private volatile boolean stopped;
 
-  /** Queues an event, which may wait for the next tick unless {@link #wake} follows. */
-  public void post(Runnable event) {
-    inbox.offer(event);
-  }
-
-  public void wake() {
+  private void wake() {
     if (asleep.get() && asleep.compareAndSet(true, false)) {
       LockSupport.unpark(thread);
     }
@@ -33,13 +31,22 @@ public final class NodeLoop implements Executor {
 
   @Override
   public void execute(Runnable event) {
-    post(event);
-    wake();
+    execute(false, event);
   }
 
   /** Set by this loop's load, for the threads that serve it too. */
   public Pace pace() {
     return pace;
+  }
+
+  /**
+   * {@code isDraining} marks an event of relaying or dispatching. A backlog drains as fast as this
+   * thread can go, so these take turns with enqueues and consensus instead of standing in line
+   * ahead of them.
+   */
+  public void execute(boolean isDraining, Runnable event) {
+    (isDraining ? draining : inbox).offer(event);
+    wake();
   }
 
   /** Ends {@link #run} after its present round. */
@@ -52,25 +59,43 @@ public final class NodeLoop implements Executor {
   public void run(Component node) {
     thread = Thread.currentThread();
     long nextTickNanos = System.nanoTime();
+    long turnNanos = DRAINING_NANOS_MIN;
 
     while (!stopped) {
       long startNanos = System.nanoTime();
       // Events go first, so that after a pause timeouts see what arrived meanwhile.
       int events = inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX);
+      long turnStartNanos = System.nanoTime();
+      events += takeDrainingTurn(turnStartNanos + turnNanos);
+      long turnTookNanos = System.nanoTime() - turnStartNanos;
       pace.count(events, startNanos);
       if (startNanos - nextTickNanos >= 0) {
         node.tick();
         nextTickNanos = startNanos + TICK_NANOS;
       }
       node.flush();
+      // Under a flood of enqueues, draining still gets about half of the thread.
+      turnNanos =
+          Math.clamp(
+              System.nanoTime() - startNanos - turnTookNanos,
+              DRAINING_NANOS_MIN,
+              DRAINING_NANOS_MAX);
       pace.awaitNextRound(startNanos);
       sleepUntil(nextTickNanos);
     }
   }
 
+  private int takeDrainingTurn(long endNanos) {
+    int events = 0;
+    for (int taken = 1; taken > 0 && System.nanoTime() - endNanos < 0; events += taken) {
+      taken = draining.drain(Runnable::run, 4);
+    }
+    return events;
+  }
+
   private void sleepUntil(long deadlineNanos) {
     asleep.set(true);
-    if (inbox.isEmpty() && !stopped) {
+    if (inbox.isEmpty() && draining.isEmpty() && !stopped) {
       LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
     asleep.set(false);

@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -15,9 +14,9 @@ import java.util.function.Consumer;
 /** {@link Background} on a few threads for each pool, which exist only while there is work. */
 public final class Pools implements Background, AutoCloseable {
   private final Map<Pool, ThreadPoolExecutor> executors = new EnumMap<>(Pool.class);
-  private final Executor loop;
+  private final NodeLoop loop;
 
-  public Pools(Executor loop, int cores) {
+  public Pools(NodeLoop loop, int cores) {
     this.loop = loop;
     add(Pool.WAL, 1);
     add(Pool.LOOKUP, Math.clamp(cores / 2, 1, 2));
@@ -44,7 +43,7 @@ public final class Pools implements Background, AutoCloseable {
   @Override
   public <T> void run(Pool pool, Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
     Objects.requireNonNull(executors.get(pool))
-        .execute(() -> loop.execute(attempt(task, done, failed)));
+        .execute(() -> loop.execute(pool == Pool.READ, attempt(task, done, failed)));
   }
 
   /** Runs the task, and returns what the state-machine thread should do about it. */
