@@ -32,8 +32,14 @@ final class WidthPlan {
     queues.addAll(draft.base().queueWidths().keySet());
     for (String queue : queues) {
       double rate = survey.queueRates().getOrDefault(queue, 0.0);
-      int least = widthFor(rate, working.size(), limit, survey.pacing());
-      int most = widthFor(rate * NARROWING_HEADROOM, working.size(), limit, survey.pacing());
+      int least = widthFor(rate, working.size(), draft.shards().size(), limit, survey.pacing());
+      int most =
+          widthFor(
+              rate * NARROWING_HEADROOM,
+              working.size(),
+              draft.shards().size(),
+              limit,
+              survey.pacing());
       if (draft.widthOf(queue) < least) {
         draft.setWidth(queue, least);
       } else if (draft.widthOf(queue) > most
@@ -43,8 +49,11 @@ final class WidthPlan {
     }
   }
 
-  private static int widthFor(double rate, int nodes, long limit, Pacing pacing) {
-    long needed = (long) Math.ceil(rate / pacing.dispatcherRateMax());
+  private static int widthFor(double rate, int nodes, int shards, long limit, Pacing pacing) {
+    // Shards cannot be shared, so the busiest dispatcher takes a whole number of them.
+    int shardsEach =
+        Math.max(1, (int) Math.min(shards, shards * pacing.dispatcherRateMax() / rate));
+    long needed = Math.ceilDiv(shards, shardsEach);
     long useful = Math.min((long) (rate / JOBS_PER_SECOND_MIN), nodes / NODES_PER_DISPATCHER);
     return Math.clamp(Math.max(needed, useful), 1, (int) Math.max(1, limit));
   }
