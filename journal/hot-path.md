@@ -1,0 +1,58 @@
+# Where the time went, and the tails
+
+Every figure here is one run on a 32-core VM whose other half was busy with other work, with all three nodes on one disk. Like runs
+differed by 30%, so only the large steps mean much. Profiles are from async-profiler. "Recovery" is the 20 s after everything
+was slow: 45,000 jobs/s arrive while 90,000/s drain.
+
+## 1. The first version could not hold 45,000 jobs/s
+
+`steady.json` fell behind at once, at 227 us of CPU a job, with enqueue p99 at 198 ms. Once behind, it stayed behind, because a
+backlog made each job dearer: the collector took 24 to 32 us a job. A hot job was seven objects in two large hash maps. Each write to
+those maps dirtied a card in the old generation, and each job that waited was copied until it was promoted.
+
+**Fix:** hot jobs became rows of `long`s in pages, only the leader indexes them by ID, and the relay lists waiting ones as bare
+numbers. With pacing (below) and huge pages in the same step, the run kept up at 155 us, and the collector fell to 1 us.
+
+## 2. Waking threads
+
+A job crosses about ten thread boundaries, and each wake-up costs more than the message. Busy threads now sleep on a timer between
+rounds, so nobody has to wake them. The peers' harness, at 45,000 jobs/s:
+
+| Round | CPU a job | Enqueue p50, p99 |
+|---|---|---|
+| None | 131 us | 2.6, 6.6 ms |
+| 300 us | 111 us | 4.2, 6.7 ms |
+| 700 us | 106 us | 5.4, 7.9 ms |
+
+400 us was chosen, and it switches off below 8,000 events a second so that a lone caller never waits. The hope was to halve the
+cost. It did not, since what remains is system calls that no server-side batching can join: each of 300 producers and 3,000
+workers sends one job at a time. Flat out, where clients batch, the same code costs 56 to 63 us.
+
+Holding a worker's confirmations for up to 30 ms so that they share a write should save about 0.6 writes a job. It measured 152 us
+against 155, which is within the noise. It was kept on the arithmetic, not on that figure.
+
+## 3. Recovery stalled enqueues for up to two seconds
+
+Three causes, found one behind another:
+
+| Step | Enqueue p99 while spilling | In recovery |
+|---|---|---|
+| G1 paused for 25 to 50 ms, copying buffered payloads. With ZGC instead | 210 ms | 1,275 ms |
+| Spill files synced a megabyte at a time, one writer a node | 22 ms | 485 ms |
+| Files freed in steps, more of the log usable, and draining takes turns with enqueues | 28 ms | 63 ms |
+
+The collector was the first guess, and the wrong one: the log said that syncs of the write-ahead log took up to 160 ms. They were
+queued behind 64 MB spill syncs, and later behind the discards that follow deleting such files. ZGC stayed for large nodes, since a
+25 ms pause is the whole budget; flat out the two collectors were level (122,000 and 121,000 jobs/s).
+
+The last cause was the node's one thread. A drain runs as fast as that thread can go, so its inbox always held thousands of
+outcomes, and an enqueue stood in that line at every hop. Relaying and dispatch now have their own queue and a time slice.
+
+## 4. What is left
+
+The node's thread is the limit. Its profile is flat: no part takes more than 1.4 of its 24 us a job, and nearly all of it is cache
+misses in look-ups by type, sender and connection. With 3,000 workers a dispatcher's node saturates near 60,000 jobs/s, so a queue
+now widens at 50,000 rather than 80,000. Flat out, the limit looks like the one disk: 120,000 jobs/s is 1.9 GB/s of synced writes.
+
+Not tried: a second state-machine thread for the dispatcher, encoding a job's record on the I/O thread, overlapping the log's
+encoding with its previous sync, and io_uring for the workers' sockets.

@@ -1,0 +1,29 @@
+# The relay: cursors, rounds and a passive dispatcher
+
+## A backlog as two cursors
+
+A type's waiting jobs must be found in order with no memory for each. Options, costed on paper:
+
+- **An index row for each job by type.** Uniform, but three keys a job on three replicas. At the spike's 11 to 13 us a key, that is
+  more than the whole CPU target.
+- **A bitmap of sequence numbers for each type.** No disk, but with 4,000 interleaved types it comes to 3 to 5 bytes a job.
+- **One row for up to 64 jobs of a type in one file**, and a row each only for jobs that have a status. Built.
+
+So a lane has one cursor over plain jobs by number and one over timed jobs by due time. Nothing is ever "put back": a job that
+returns from a dispatcher rewinds a cursor, and the bitmaps filter what the rescan finds.
+
+## Any anomaly opens a new round
+
+Credit, holds, pulls and outcomes could each have had its own acknowledgement and resend. Instead both sides number their messages.
+A gap or a silence ends the round, and the next one opens with the dispatcher listing what it holds. A lost connection, a restarted
+dispatcher, a new leader and a recall all take that one path.
+
+## The dispatcher owns nothing
+
+If the control group chose a queue's dispatcher, losing a node would cost a control election, then detection, then 3,000 workers
+reconnecting, against a budget of 1.5 s. Instead each shard feeds the first dispatcher that answers, and workers are already
+subscribed at the first two. The cost is a second idle connection for each worker.
+
+A dispatcher that is silent for 600 ms is written off, and its short leases run again. The fault check met this with no fault
+injected, on a freshly started node that was starved of CPU. Waiting longer would hide that case but miss the 1.5 s, so it stays:
+a stall that long counts as a pause.
