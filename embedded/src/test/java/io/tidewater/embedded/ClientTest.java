@@ -77,6 +77,28 @@ final class ClientTest {
   }
 
   @Test
+  void anAsyncHandlerChoosesItsRetryWaitAndAnOperatorEndsIt() throws Exception {
+    client.enqueue(job("t").id(queue));
+    worker()
+        .onAsync(
+            "t",
+            got -> {
+              ran.add(got);
+              return got.attempt() == 1
+                  ? CompletableFuture.failedFuture(JobFailure.retryIn(Duration.ofDays(2), "busy"))
+                  : CompletableFuture.completedFuture("done");
+            })
+        .start();
+    assertThat(confirmed.take()).isEqualTo("FAIL OK");
+    JobView waiting = client.admin().lookUp(queue).orElseThrow();
+    assertThat(waiting.lastError()).isEqualTo("busy");
+    assertThat(waiting.atMillis())
+        .isGreaterThanOrEqualTo(ran.take().enqueuedAt().plus(Duration.ofDays(2)).toEpochMilli());
+    assertThat(client.admin().retryNow(Selections.queue(queue)).run()).isEqualTo(1);
+    assertThat(confirmed.take()).isEqualTo("COMPLETE OK");
+  }
+
+  @Test
   void aHandlerThatOutlastsItsLeaseKeepsTheJob() throws Exception {
     client.enqueue(job("t"));
     worker()
