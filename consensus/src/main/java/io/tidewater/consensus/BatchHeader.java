@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import io.tidewater.protocol.wire.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ record BatchHeader(
     ByteBuffer header = out.slice(0, BYTES);
     header.putInt(0).putInt(MAGIC).putInt(VERSION).putLong(position).putLong(previousEnd);
     header.putLong(salt).putLong(life).putInt(recordBytes).putInt(digest);
-    header.putInt(0, WalRecord.checksumOfRest(header, 0, BYTES));
+    header.putInt(0, Checksums.ofRest(header, 0, BYTES));
   }
 
   /** Null unless a header of this version, and written for this very offset, stands there. */
@@ -64,6 +65,6 @@ record BatchHeader(
   private static boolean isIntact(ByteBuffer in, int offset) {
     return in.limit() - offset >= BYTES
         && in.getInt(offset + 4) == MAGIC
-        && in.getInt(offset) == WalRecord.checksumOfRest(in, offset, BYTES);
+        && in.getInt(offset) == Checksums.ofRest(in, offset, BYTES);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.consensus;
 
 import io.tidewater.platform.DiskFile;
+import io.tidewater.protocol.wire.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ record BootProof(long lineage, long life, long end) {
     ByteBuffer in = ByteBuffer.allocate(BYTES);
     file.read(0, in);
     if (in.hasRemaining()
-        || in.getInt(0) != WalRecord.checksumOfRest(in, 0, BYTES)
+        || in.getInt(0) != Checksums.ofRest(in, 0, BYTES)
         || in.getInt(4) != VERSION) {
       return null;
     }
@@ -29,7 +30,7 @@ record BootProof(long lineage, long life, long end) {
   void write(DiskFile file) throws IOException {
     ByteBuffer out = ByteBuffer.allocate(BYTES);
     out.putInt(0).putInt(VERSION).putLong(lineage).putLong(life).putLong(end);
-    out.putInt(0, WalRecord.checksumOfRest(out, 0, BYTES));
+    out.putInt(0, Checksums.ofRest(out, 0, BYTES));
     try {
       file.write(0, out.flip());
     } catch (IOException e) {

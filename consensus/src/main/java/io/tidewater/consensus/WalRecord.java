@@ -1,7 +1,7 @@
 package io.tidewater.consensus;
 
+import io.tidewater.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One record of the write-ahead log. docs/formats-wal.md describes the bytes. */
@@ -47,7 +47,7 @@ record WalRecord(
     out.putInt(0).putInt(data.length).put((byte) type.ordinal()).put((byte) kind.ordinal());
     out.putShort((short) 0).putInt(group).putLong(index).putLong(term).putLong(previousTerm);
     out.putLong(commit).put(data);
-    int checksum = checksumOfRest(out, start, bytes());
+    int checksum = Checksums.ofRest(out, start, bytes());
     out.putInt(start, checksum);
     return checksum;
   }
@@ -60,7 +60,7 @@ record WalRecord(
       return 0;
     }
     int bytes = HEADER_BYTES + length;
-    return in.getInt(offset) == checksumOfRest(in, offset, bytes) ? bytes : 0;
+    return in.getInt(offset) == Checksums.ofRest(in, offset, bytes) ? bytes : 0;
   }
 
   /** Reads a verified record, leaving out a proposal's data. Null if it is of no known sort. */
@@ -84,12 +84,5 @@ record WalRecord(
         in.getLong(offset + 32),
         in.getLong(offset + 40),
         data);
-  }
-
-  /** The CRC32C of a structure that starts with the four bytes that hold it. */
-  static int checksumOfRest(ByteBuffer buffer, int offset, int bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(buffer.slice(offset + Integer.BYTES, bytes - Integer.BYTES));
-    return (int) crc.getValue();
   }
 }

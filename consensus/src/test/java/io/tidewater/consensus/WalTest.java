@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.platform.DiskFile;
+import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.world.Drive;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -98,7 +99,7 @@ class WalTest {
     DiskFile file = drive.open("wal/5");
     ByteBuffer header = ByteBuffer.allocate(BatchHeader.BYTES);
     file.read(0, header);
-    header.putInt(8, 2).putInt(0, WalRecord.checksumOfRest(header, 0, BatchHeader.BYTES));
+    header.putInt(8, 2).putInt(0, Checksums.ofRest(header, 0, BatchHeader.BYTES));
     file.write(0, header.flip());
     int before = digestOfFiles(drive);
     assertThatThrownBy(cluster.host(1)::start).hasMessageContaining("wal/5 has format version 2");

@@ -3,11 +3,11 @@ package io.tidewater.control;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,8 +94,6 @@ final class StoredFile<T> {
   }
 
   private static int checksum(ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes.slice(Integer.BYTES, bytes.capacity() - Integer.BYTES));
-    return (int) crc.getValue();
+    return Checksums.ofRest(bytes, 0, bytes.capacity());
   }
 }
