@@ -6,11 +6,9 @@ import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
 
-/**
- * A file of zeros that is given up when the disk is really full, so that the index can record
- * draining.
- */
+/** A file that is given up when the disk is really full, so that the index can record draining. */
 final class Ballast {
   private static final String NAME = "ballast";
   private static final int WRITE_BYTES = 1 << 20;
@@ -59,10 +57,12 @@ final class Ballast {
   }
 
   private boolean fill() throws IOException {
-    byte[] zeros = new byte[Math.min(bytes, WRITE_BYTES)];
+    byte[] noise = new byte[Math.min(bytes, WRITE_BYTES)];
+    // Some file systems store zeros in no space.
+    new SplittableRandom(0).nextBytes(noise);
     try (DiskFile file = platform.disk().open(NAME)) {
-      for (int at = 0; at < bytes; at += zeros.length) {
-        file.write(at, ByteBuffer.wrap(zeros, 0, Math.min(zeros.length, bytes - at)));
+      for (int at = 0; at < bytes; at += noise.length) {
+        file.write(at, ByteBuffer.wrap(noise, 0, Math.min(noise.length, bytes - at)));
       }
       file.sync();
       return true;

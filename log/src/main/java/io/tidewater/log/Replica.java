@@ -5,6 +5,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Machine;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.copy.CatchUp;
+import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
 import io.tidewater.log.copy.Repair;
 import io.tidewater.log.copy.SplitImport;

@@ -3,6 +3,7 @@ package io.tidewater.log;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
+import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.platform.Platform;

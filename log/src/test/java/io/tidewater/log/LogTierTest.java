@@ -5,6 +5,7 @@ import static io.tidewater.protocol.EnqueueResult.Status.QUOTA_EXHAUSTED;
 import static io.tidewater.protocol.EnqueueResult.Status.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.copy.LogMessage;
 import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Set;

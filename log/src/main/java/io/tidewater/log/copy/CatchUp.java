@@ -1,8 +1,7 @@
 package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Group;
-import io.tidewater.log.LogMessage;
-import io.tidewater.log.LogMessage.Page;
+import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.Checkpointer;
 import io.tidewater.log.store.EntryBuilder;

@@ -2,9 +2,8 @@ package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Group;
-import io.tidewater.log.LogMessage;
-import io.tidewater.log.LogMessage.Page;
-import io.tidewater.log.LogMessage.PageRequest;
+import io.tidewater.log.copy.LogMessage.Page;
+import io.tidewater.log.copy.LogMessage.PageRequest;
 import io.tidewater.log.store.Bitmaps;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;

@@ -1,8 +1,7 @@
 package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Checkpoint;
-import io.tidewater.log.LogMessage;
-import io.tidewater.log.LogMessage.Page;
+import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.Bitmaps;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;

@@ -1,7 +1,6 @@
 package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Group;
-import io.tidewater.log.LogMessage;
 import io.tidewater.log.store.Damage;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.ShardStore;

@@ -1,7 +1,6 @@
 package io.tidewater.log.copy;
 
-import io.tidewater.log.LogMessage;
-import io.tidewater.log.LogMessage.Page;
+import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.Changes;
 import io.tidewater.platform.Platform;

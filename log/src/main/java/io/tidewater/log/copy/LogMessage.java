@@ -1,4 +1,4 @@
-package io.tidewater.log;
+package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.Changes;
