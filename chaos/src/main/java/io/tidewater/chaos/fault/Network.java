@@ -23,6 +23,7 @@ final class Network implements AutoCloseable {
 
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private volatile Cut cut = (from, to) -> false;
+  private volatile boolean heldNodes;
 
   /** Returns the port that leads to the node's own. */
   int front(int node, int port) throws IOException {
@@ -42,7 +43,13 @@ final class Network implements AutoCloseable {
   }
 
   void cut(Cut links) {
+    heldNodes = false;
     cut = links;
+  }
+
+  /** Whether the last cut stopped anything on its way from one node to another. */
+  boolean heldNodes() {
+    return heldNodes;
   }
 
   void heal() {
@@ -94,13 +101,16 @@ final class Network implements AutoCloseable {
 
   private void awaitOpen(int from, int to) throws InterruptedException {
     while (cut.blocks(from, to)) {
+      if (from != CLIENT && to != CLIENT && from != to) {
+        heldNodes = true;
+      }
       Thread.sleep(10);
     }
   }
 
-  /** By docs/formats-wire.md: kind, tag, version, cluster, node, and then the dialler's ID. */
-  static int diallerOf(ByteBuffer hello) {
-    for (int skipped = 0; skipped < 5; ) {
+  /** By docs/formats-wire.md: kind, tag, version, cluster, and then the dialler's ID. */
+  private static int diallerOf(ByteBuffer hello) {
+    for (int skipped = 0; skipped < 4; ) {
       skipped += hello.get() >= 0 ? 1 : 0;
     }
     return hello.get() >> 1; // A zigzag varint, and these nodes have IDs below 64.

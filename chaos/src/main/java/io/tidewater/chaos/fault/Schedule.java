@@ -119,6 +119,10 @@ public final class Schedule {
   private List<Node> partition(List<Node> nodes, Network.Cut cut) throws InterruptedException {
     cluster.network.cut(cut);
     rest(2_000, 7_000);
+    if (!cluster.network.heldNodes()) {
+      throw new IllegalStateException(
+          "the partition stopped no traffic between nodes, so it tested nothing");
+    }
     cluster.network.heal();
     return nodes;
   }
