@@ -27,8 +27,8 @@ never change.
   could not make it delete a live replica. The simulator showed the deadlock: the leader could need that node's answer. Only
   deleting has to wait.
 - A disk rolled back to the moment when its node was the only voter has nobody to poll. Such a replica now listens for a second
-  and asks the voters that the map names. If no peer can be reached in that second it leads alone. A shard takes no job with
-  fewer voters than copies, so this hole is narrow, but it is not closed.
+  and waits for the voters that its map names. Asking without waiting was not enough ([simulator.md](simulator.md), seed 135036).
+  The hole stays open only for the control group, between `init` and the first join.
 
 ## Identity
 

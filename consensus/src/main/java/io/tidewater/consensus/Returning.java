@@ -175,6 +175,10 @@ final class Returning {
 
   private SortedSet<Integer> awaited() {
     SortedSet<Integer> awaited = latestMembership().named();
+    if (awaited.size() == 1 && awaited.contains(host.self)) {
+      // The disk may be from before the group gained the voters that it was founded to have.
+      awaited.addAll(replica.aim());
+    }
     awaited.removeAll(answers.keySet());
     awaited.remove(host.self);
     return awaited;

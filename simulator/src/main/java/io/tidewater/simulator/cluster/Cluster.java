@@ -228,12 +228,8 @@ public final class Cluster {
 
   private boolean watch(int from, int to, Message message) {
     audits.relays().sent(from, to, message);
-    if (electionsForbidden && message instanceof ConsensusMessage consensus) {
-      // A handover has no trial vote, so one means that a leader was taken for lost.
-      Check.NO_NEEDLESS_ELECTION.require(
-          consensus.signals().stream()
-              .noneMatch(signal -> signal instanceof Signal.VoteRequest request && request.trial()),
-          () -> "n" + from + " sends " + Describe.value(message));
+    if (message instanceof ConsensusMessage consensus) {
+      consensus.signals().forEach(signal -> checkSignal(from, signal));
     }
     return true;
   }
@@ -254,13 +250,19 @@ public final class Cluster {
     Check.DISK_WITHIN_QUOTA.require(
         drive.peakBytes() <= scenario.quotaBytes(),
         () -> "n" + stats.id() + " used " + drive.peakBytes() + " bytes; now " + drive.fileSizes());
-    for (NodeStats.Replica replica : stats.replicas()) {
-      if (replica.leading() && replica.leader() == stats.id()) {
-        Integer earlier = leaders.put(new Reign(replica.shard(), replica.term()), stats.id());
-        Check.ONE_LEADER_A_TERM.require(
-            earlier == null || earlier == stats.id(),
-            () -> "n" + earlier + " and n" + stats.id() + " both led " + replica);
-      }
+  }
+
+  private void checkSignal(int from, Signal signal) {
+    if (signal instanceof Signal.Append || signal instanceof Signal.Heartbeat) {
+      Reign reign = new Reign(signal.group(), signal.term());
+      Integer earlier = leaders.putIfAbsent(reign, from);
+      Check.ONE_LEADER_A_TERM.require(
+          earlier == null || earlier == from,
+          () -> "n" + earlier + " and n" + from + " both led " + reign);
     }
+    // A handover has no trial vote, so one means that a leader was taken for lost.
+    Check.NO_NEEDLESS_ELECTION.require(
+        !(electionsForbidden && signal instanceof Signal.VoteRequest request && request.trial()),
+        () -> "n" + from + " sends " + signal);
   }
 }

@@ -1,0 +1,97 @@
+# The simulator, and what it found
+
+## The problem
+
+The consensus core is ours, and the promises span five state machines and the client. Each module's own tests passed, or were
+still being written, when they first ran together. On that first run 83 of 100 seeds failed, 36 of them on a check that was wrong.
+
+## Choices
+
+- **Check at the node's edge.** A witness sees what each node hears and says, and a tap sees the relay's messages. An answer that
+  the client never received still binds the cluster, and a `duplicate` must have been true between the request's arrival and the
+  reply, which is far tighter than the client's view. Checking clients alone was not built.
+- **Every enqueue has its own payload.** A delivery therefore names the call that made it, and one call that makes two jobs is seen
+  at once.
+- **Terms decide who is bound, not time.** A deposed leader may rightly relay a job that has finished elsewhere.
+- **Mild weathers beside the storm.** Under all faults any job may run again, so a storm cannot see a needless rerun. Seven of the
+  bugs below were first seen in a mild weather.
+- **Tiny sizes.** A 2 MB quota has a 256 KB log. That reaches the wedges within seconds, but proportions are off in places: producers
+  are held to 64 KB in flight, because a real client's 1 MB batch would be half the quota.
+- **Log templates as coverage.** Counting the nodes' debug lines needs no hook in product code.
+
+Of 4,000 seeds, 2,836 had a catch-up, 1,463 a compaction, 1,218 a split, 1,165 a recognised resend, 1,015 a crash inside a disk task,
+449 a torn write, 447 a refusal at quota and 174 a repair. Only 27 met damage in the middle of the write-ahead log at start-up.
+
+## Bugs
+
+One could lose saved jobs, two gave a wrong answer, and most left a node or a shard waiting for ever.
+
+| Seed | Seen as | Cause |
+|---|---|---|
+| 135036 | A shard with two histories, one of them empty | Its founder returned on a disk from the 60 ms in which it was the only voter, while both peers were down, and led after a second's silence. It now waits for every replica in its map |
+| 6859 | A job from an enqueue that was answered `duplicate` | The first try was delayed past the resend and the original's end. A sender's mark now fences older requests |
+| 110836 | Dead letters that a full sweep missed | Between a parent's seal and the new map, the sweep went on from the parent's old end |
+| 594 | A completed job relayed | It finished while it waited in the relay's outbox |
+| 68 | A needless rerun | A repeated old failure was answered `ok`, and revoked the job's later lease |
+| 2184 | A needless rerun | A removed node stopped with leases not yet recorded |
+| 101485 | A needless rerun | A graceful stop did not wait for unconfirmed outcomes |
+| 92 | An offer after 1.4 s | After a join, a queue stayed with a dispatcher that its workers had left |
+| 30488 | Jobs bouncing for ever | A resize crossed a move, and reopened a subscription that the worker had forgotten |
+| 1 | An exception | Truncating a log checked its bound after moving it |
+| 54 | A shard without a leader | An elected node served its state only after a commit, for which its followers needed that state |
+| 2034 | A shard without a leader | Uncommitted entries filled the write-ahead log, so no vote could be recorded |
+| 364 | A shard stuck at quota | Spills took compaction's room, and a full replica would not fetch saved jobs |
+| 33623 | A cluster stuck on a full file system | Our fix for 364 kept room for compaction even with no garbage |
+| 109586, 118102 | A node stuck on a full file system | Spills went by an old measurement, and our fix for 33623 let them into the index's room |
+| 119309 | A node whose log stayed full | Consensus ignored a late installation, and so never heard of its checkpoint |
+| 5750 | A cluster stuck after one flipped bit | A node with a damaged map waited for a control group that was waiting for it |
+| 42315 | A node that never rejoined | With its identity damaged too, it took itself for a founder |
+| 5564 | Disk never freed | A replica removed on a full disk waited for a retry that nothing ran |
+
+Most fixes change a seed's path, so its passing afterwards proves little; the evidence is that the symptom did not come back in later
+seeds. The full file system took three tries, and its failures were rare (two in 20,000 seeds), so it is the least certain.
+Seed 364 failed a second time, on a later commit, for the cause of 33623. Reading that seed also showed that the write-ahead log could grow into the last room of a small disk. It now stops short.
+
+The checks were wrong four times: look-ups do not show remembered IDs; a node's figures can pair a new term with its old role for
+one batch; a handover is no election; and an empty node may refuse to start on a full disk. The model once kept a dead connection
+open long after its host was back. Asking why led to TCP keep-alive on real client connections.
+
+## Still open
+
+- Seed 132207 at commit e2c8822 offers a job after 2.1 s with no fault. Its dispatcher has 64 KB, and seven shards and three queues use up the
+  part kept for sessions and types, so a waiting type goes unnoted until a new round. Starting that round after 0.5 s instead of 2 s
+  still gave 1.6 s, and was dropped. The seed is not among the tests. Promise 5 names the condition.
+- The fix for 135036 needs a map that lists the peers. The control group's founder has none between `init` and the first join, so a
+  disk from that moment still relies on a peer answering within a second.
+
+## Planted bugs
+
+| Bug | First seed | Check |
+|---|---|---|
+| Reply before `fsync` | 0 | `ATTEMPTS_EXACT` |
+| Reply before a majority | 1 | `NO_SAVED_JOB_LOST` |
+| `duplicate` from a deposed leader | 686 | `DEDUP_LINEARIZABLE` |
+| A vote from an old disk | 0 | `ATTEMPTS_EXACT` |
+| An acknowledgement from an old disk | 18 | `RESEND_MAKES_ONE_JOB` |
+| An outcome forgotten in a relay failover | 6 | `NO_NEEDLESS_RERUN` |
+| A live job dropped by compaction | 17 | `EVERY_JOB_FINISHES` |
+| A spill file's folder not synced | 0 | `CLUSTER_RECOVERS` |
+| A resend not recognised | 1 | `RESEND_MAKES_ONE_JOB` |
+| A long lease not kept | 8 | `LONG_LEASE_SURVIVES` |
+| Damage served | 75 | `PAYLOAD_INTACT` |
+| A sweep that misses a split | 3 | `DEAD_LETTERS_EXACT` |
+
+The 200 seeds of the tests would miss the third. It shows in about one seed in 400, since the job must finish elsewhere while the
+deposed leader still holds the repeat.
+
+## Fuzzing
+
+One run of Jazzer found nothing: 4.6 million inputs for frames, 3.2 million for messages and records, 329,000 for requests to a running
+node, and 88,000 for damaged files, in ten minutes all told. It cannot forge a CRC32C, so it tests that damage is caught, and reaches the
+decoders behind the checksums only through the second target.
+
+## Seeds run
+
+About 28,000 seeds ran while the simulator itself was changing. Then seeds 100,000 to 135,999 ran, 4,000 at a time, each batch on the
+latest commit: 36,000 seeds and 156 simulated hours, with 7 failures, all named above. The aim of 100,000 on one late commit was missed.
+A seed costs about 0.25 s of a core, so that run needs 7 core-hours.
