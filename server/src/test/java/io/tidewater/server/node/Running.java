@@ -12,16 +12,20 @@ import java.util.List;
 /** A node whose address is its ID, and whose seed is node 1. */
 record Running(Node node) implements Program {
   static Running on(Platform machine) throws IOException {
+    return in("", 400 << 20, machine);
+  }
+
+  static Running in(String zone, long quotaBytes, Platform machine) throws IOException {
     var settings =
         new NodeSettings(
             machine.self(),
             String.valueOf(machine.self()),
             "",
-            "",
+            zone,
             true,
             true,
             List.of("1"),
-            400 << 20,
+            quotaBytes,
             4 << 20,
             8 << 20);
     AddressBook book = Node.identify(machine.disk(), settings, machine.random());

@@ -1,0 +1,162 @@
+package io.tidewater.server.node;
+
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Demand;
+import io.tidewater.client.core.Dialer;
+import io.tidewater.client.core.Failure;
+import io.tidewater.client.core.Lease;
+import io.tidewater.client.core.Subscription;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.world.Connection;
+import io.tidewater.world.Host;
+import io.tidewater.world.Program;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One job a millisecond from one producer to four workers, all with the real client's core. */
+final class Traffic {
+  final List<Long> enqueueMillis = new ArrayList<>();
+  final List<Long> waitMillis = new ArrayList<>();
+  final Map<String, Long> unstarted = new HashMap<>();
+  private final World world;
+  private final List<String> seeds;
+  private boolean producing = true;
+  private int sent;
+
+  /** Takes five host IDs from {@code firstHost} up. */
+  Traffic(World world, int firstHost, List<String> seeds) {
+    this.world = world;
+    this.seeds = seeds;
+    Host<Client> producer = startClient(firstHost);
+    IntStream.range(firstHost + 1, firstHost + 5)
+        .forEach(id -> startClient(id).execute(Client::work));
+    world.runFor(500);
+    produce(producer);
+  }
+
+  void stopProducing() {
+    producing = false;
+  }
+
+  int sent() {
+    return sent;
+  }
+
+  String summary() {
+    return "%d jobs, %d runs: enqueue p99 %d ms, longest %d; wait p99 %d ms, longest %d"
+        .formatted(
+            sent,
+            waitMillis.size(),
+            percentile(enqueueMillis, 0.99),
+            percentile(enqueueMillis, 1),
+            percentile(waitMillis, 0.99),
+            percentile(waitMillis, 1));
+  }
+
+  private Host<Client> startClient(int id) {
+    Host<Client> host = world.addHost(id, Client::new);
+    host.start();
+    return host;
+  }
+
+  private void produce(Host<Client> producer) {
+    if (producing) {
+      producer.execute(Client::enqueue);
+      world.afterMillis(1, () -> produce(producer));
+    }
+  }
+
+  static long percentile(List<Long> values, double rank) {
+    return values.stream().sorted().toList().get((int) (rank * (values.size() - 1)));
+  }
+
+  private final class Client implements Program, ClientCore.EnqueueListener, Subscription.Listener {
+    private final Host<?> host;
+    private final ClientCore core;
+    private @Nullable Subscription subscription;
+
+    Client(Platform platform) {
+      host = Objects.requireNonNull(world.host(platform.self()));
+      core = new ClientCore(platform.clock(), platform.random(), this::dial, seeds, 30_000);
+    }
+
+    void enqueue() {
+      String id = world.nowMillis() + "/" + ++sent;
+      unstarted.put(id, world.nowMillis());
+      core.enqueue(
+          new NewJob(id, "default", "type" + sent % 20, 0, 0, Map.of(), new byte[500]), this);
+    }
+
+    void work() {
+      subscription = core.subscribe(new Demand("default", List.of(), 8, 0), this);
+    }
+
+    @Override
+    public void saved(String id, EnqueueResult result) {
+      enqueueMillis.add(ageOf(id));
+    }
+
+    @Override
+    public void failed(String id, Failure failure) {
+      throw new AssertionError(id, failure);
+    }
+
+    @Override
+    public void start(Lease lease) {
+      String id = lease.delivery().job().id();
+      unstarted.remove(id);
+      waitMillis.add(ageOf(id));
+      world.afterMillis(
+          world.random().nextInt(10),
+          () ->
+              host.execute(_ ->
+                  Objects.requireNonNull(subscription)
+                      .finish(lease, Outcome.Action.COMPLETE, "", Outcome.BY_POLICY)));
+    }
+
+    @Override
+    public void tick() {
+      core.tick();
+    }
+
+    @Override
+    public void flush() {
+      core.flush();
+    }
+
+    private long ageOf(String id) {
+      return world.nowMillis() - Long.parseLong(id, 0, id.indexOf('/'), 10);
+    }
+
+    private Link dial(String address, long clusterId, int node, Dialer.Listener listener) {
+      Host<?> server = Objects.requireNonNull(world.host(Integer.parseInt(address)));
+      if (server.isUp()) {
+        world.afterMillis(0, () -> host.execute(_ -> listener.opened()));
+      }
+      return host.connectTo(
+          server,
+          new Connection.Listener() {
+            @Override
+            public void receive(Message message) {
+              listener.received(message);
+            }
+
+            @Override
+            public void closed() {
+              listener.closed("the connection broke");
+            }
+          });
+    }
+  }
+}
