@@ -180,9 +180,9 @@ public final class Connection implements Link {
     Objects.requireNonNull(receiver).received(this, messages, bytes);
   }
 
-  void incomplete(int frameBytes) {
+  void incomplete(int frameBytes, long tag) {
     if (open && frameBytes > 0) {
-      Objects.requireNonNull(receiver).incomplete(this, frameBytes);
+      Objects.requireNonNull(receiver).incomplete(this, frameBytes, tag);
     }
   }
 

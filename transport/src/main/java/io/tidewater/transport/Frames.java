@@ -2,6 +2,7 @@ package io.tidewater.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Varints;
 import io.tidewater.transport.TransportException.Kind;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class Frames {
 
   private static final byte MAGIC = (byte) 0xD7;
   private static final byte FORMAT_VERSION = 1;
+  private static final int TAG_BYTES_MAX = 10;
   private static final int LENGTH_OFFSET = 2;
   private static final int CHECKSUM_OFFSET = 6;
   private static final byte TLS_ALERT = 0x15;
@@ -71,6 +73,14 @@ final class Frames {
     return in.readableBytes() < HEADER_BYTES
         ? 0
         : HEADER_BYTES + in.getInt(in.readerIndex() + LENGTH_OFFSET);
+  }
+
+  /** The tag of the message in an incomplete frame, or -1 until enough of it has come. */
+  static long pendingTag(ByteBuf in) {
+    int tagAt = HEADER_BYTES + 1;
+    return in.readableBytes() < tagAt + TAG_BYTES_MAX
+        ? -1
+        : Math.max(0, Varints.read(in.slice(in.readerIndex() + tagAt, TAG_BYTES_MAX)));
   }
 
   private static void checkMagic(byte first) throws TransportException {

@@ -39,7 +39,7 @@ final class Inbound extends ByteToMessageDecoder {
         read(body);
       }
       deliver();
-      connection.incomplete(Frames.pendingBytes(in));
+      connection.incomplete(Frames.pendingBytes(in), Frames.pendingTag(in));
     } catch (TransportException | RuntimeException e) {
       deliver();
       connection.deny(TransportException.of(e));

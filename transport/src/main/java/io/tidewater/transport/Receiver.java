@@ -18,8 +18,10 @@ public interface Receiver {
   /**
    * A read has ended inside a frame of this size, header included. It follows that read's {@link
    * #received}, and is repeated for each read until the frame is whole.
+   *
+   * @param tag of the message in it, or -1 if too little has come to tell
    */
-  default void incomplete(Connection connection, int frameBytes) {}
+  default void incomplete(Connection connection, int frameBytes, long tag) {}
 
   /** The last call other than {@link #released}; it also reports a dial that failed. */
   void closed(Connection connection, TransportException cause);

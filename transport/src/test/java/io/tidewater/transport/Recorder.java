@@ -24,7 +24,7 @@ final class Recorder implements Receiver {
   }
 
   @Override
-  public void incomplete(Connection connection, int frameBytes) {
+  public void incomplete(Connection connection, int frameBytes, long tag) {
     incomplete.add(frameBytes);
   }
 

@@ -1,18 +1,24 @@
 package io.tidewater.server.net;
 
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.protocol.wire.Tag;
 import io.tidewater.server.runtime.NodeLoop;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries what happens on a client's connection from its I/O thread to the state machines. */
 final class ClientSession implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
+
+  private static final long ENQUEUE_TAG =
+      Objects.requireNonNull(ShardRequest.Enqueue.class.getAnnotation(Tag.class)).value();
 
   private final NodeLoop loop;
   private final ReadGate gate;
@@ -49,8 +55,10 @@ final class ClientSession implements Receiver {
   }
 
   @Override
-  public void incomplete(Connection connection, int frameBytes) {
-    gate.incomplete(frameBytes);
+  public void incomplete(Connection connection, int frameBytes, long tag) {
+    if (tag >= 0) {
+      gate.incomplete(frameBytes, tag == ENQUEUE_TAG);
+    }
   }
 
   @Override

@@ -43,8 +43,12 @@ final class ReadGate {
     endFrame();
   }
 
-  /** A read has ended inside a frame of this size. */
-  synchronized void incomplete(int bytes) {
+  /**
+   * A read has ended inside a frame of this size. Even a connection's first enqueue may have to
+   * wait.
+   */
+  synchronized void incomplete(int bytes, boolean isEnqueue) {
+    carriesEnqueues |= isEnqueue;
     silentTicks = 0;
     if (bytes > readBytes && frameBytes == 0) {
       frameBytes = bytes;

@@ -29,12 +29,22 @@ class ReadGateTest {
   }
 
   @Test
+  void aNewProducersFirstLargeFrameWaitsToo() {
+    new Client().gate.arrived(MIB, MIB);
+    Client newcomer = new Client();
+    newcomer.gate.incomplete(MIB, true);
+    assertThat(newcomer.reading).isFalse();
+    enqueues.release(1);
+    assertThat(newcomer.reading).isTrue();
+  }
+
+  @Test
   void aHeldBackProducerLeavesRoomForAWorkersLargeFrame() {
     Client producer = new Client();
     Client worker = new Client();
     producer.gate.arrived(MIB, MIB);
-    producer.gate.incomplete(2 * MIB);
-    worker.gate.incomplete(MIB);
+    producer.gate.incomplete(2 * MIB, true);
+    worker.gate.incomplete(MIB, false);
     assertThat(producer.reading).isFalse();
     assertThat(worker.reading).isTrue();
   }
@@ -42,7 +52,7 @@ class ReadGateTest {
   @Test
   void largeFramesTakeTurnsAndAClosedConnectionGivesUpItsTurn() {
     List<Client> clients = List.of(new Client(), new Client(), new Client());
-    clients.forEach(client -> client.gate.incomplete(MIB));
+    clients.forEach(client -> client.gate.incomplete(MIB, false));
     assertThat(clients).extracting(client -> client.reading).containsExactly(true, false, false);
     clients.get(0).gate.arrived(MIB, 0);
     assertThat(clients).extracting(client -> client.reading).containsExactly(true, true, false);
@@ -54,7 +64,7 @@ class ReadGateTest {
   void aFrameThatHasRoomIsFinishedWhateverHappensMeanwhile() {
     Client producer = new Client();
     producer.gate.arrived(10, 10);
-    producer.gate.incomplete(MIB);
+    producer.gate.incomplete(MIB, true);
     enqueues.take(MIB);
     producer.gate.setBackedUp(true);
     assertThat(producer.reading).isTrue();
