@@ -95,3 +95,4 @@ decoders behind the checksums only through the second target.
 About 28,000 seeds ran while the simulator itself was changing. Then seeds 100,000 to 135,999 ran, 4,000 at a time, each batch on the
 latest commit: 36,000 seeds and 156 simulated hours, with 7 failures, all named above. The aim of 100,000 on one late commit was missed.
 A seed costs about 0.25 s of a core, so that run needs 7 core-hours.
+Another 1,500 seeds passed with the last fix.
