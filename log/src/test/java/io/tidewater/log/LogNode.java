@@ -75,6 +75,11 @@ final class LogNode implements Program {
     }
 
     @Override
+    public boolean mayBeHeldBy(long sequence, int node) {
+      return false;
+    }
+
+    @Override
     public long oldestDueAtMillis(TypeName name) {
       return 0;
     }

@@ -63,6 +63,11 @@ final class QueueRelay {
     return lanes.get(type);
   }
 
+  boolean awaitsJobsOf(int node) {
+    return sessions.stream()
+        .anyMatch(session -> session.holder.node() == node && session.hasUnknownJobs());
+  }
+
   boolean feeds(Session session) {
     return session.equals(active);
   }

@@ -158,6 +158,14 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
+  public boolean mayBeHeldBy(long sequence, int node) {
+    Dispatched out = dispatched.get(sequence);
+    return out != null
+        ? out.session.holder.node() == node
+        : queues.values().stream().anyMatch(queue -> queue.awaitsJobsOf(node));
+  }
+
+  @Override
   public long oldestDueAtMillis(TypeName name) {
     Lane lane = existingLane(name);
     return lane == null ? 0 : lane.oldestDueAtMillis(platform.clock().wallMillis());

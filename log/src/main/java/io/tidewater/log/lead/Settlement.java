@@ -97,6 +97,8 @@ public final class Settlement {
               : Outcome.Status.STALE;
     } else if (job.hash() != key.hash() || job.state() == State.REMEMBERED) {
       result = Outcome.Status.STALE;
+    } else if (!completes && isUndecided(job, next)) {
+      result = Outcome.Status.UNKNOWN;
     } else if (!completes) {
       result =
           change(job, next.outcome(), next.source()) ? Outcome.Status.OK : Outcome.Status.STALE;
@@ -108,6 +110,20 @@ public final class Settlement {
       return;
     }
     proposals.afterCommit(() -> next.done().accept(result));
+  }
+
+  /**
+   * The sender could not reach a dispatcher that may still have the lease and record it later, so
+   * calling it stale now could be contradicted.
+   */
+  private boolean isUndecided(JobRef job, Waiting next) {
+    LeaseToken lease = next.outcome().lease();
+    Status status = job.statusOrInitial();
+    return next.source().mayRepeat()
+        && !next.source().holds().test(job.sequence())
+        && status.state() == State.WAITING
+        && status.attempts() < lease.attempt()
+        && leader.relay().mayBeHeldBy(job.sequence(), lease.dispatcher());
   }
 
   private void completeAndRemember(Waiting next, JobRef job, @Nullable Job loaded) {

@@ -39,6 +39,9 @@ public final class ShardLeader {
   public interface Listener extends StoreListener {
     boolean isDispatched(long sequence);
 
+    /** Also true while that node has yet to tell a new leader what it holds. */
+    boolean mayBeHeldBy(long sequence, int node);
+
     /**
      * When the oldest job that waits in the log fell due; 0 if there is none or it is not known.
      */
