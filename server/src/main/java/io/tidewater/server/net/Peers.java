@@ -70,8 +70,7 @@ public final class Peers implements Network {
   @Override
   public void send(int node, Message message) {
     if (node == book.self()) {
-      loop.execute(
-          message.traffic() == Message.Traffic.RELAY, () -> endpoint.receive(node, message));
+      loop.execute(() -> endpoint.receive(node, message));
     } else {
       peers
           .computeIfAbsent(node, (int id) -> new Peer(id))
@@ -115,14 +114,12 @@ public final class Peers implements Network {
       @Override
       public void received(Connection connection, List<Message> messages, int bytes) {
         account(connection, bytes);
-        loop.execute(
-            messages.getFirst().traffic() == Message.Traffic.RELAY,
-            () -> {
-              for (Message message : messages) {
-                endpoint.receive(from, message);
-              }
-              account(connection, -bytes);
-            });
+        loop.execute(() -> {
+          for (Message message : messages) {
+            endpoint.receive(from, message);
+          }
+          account(connection, -bytes);
+        });
       }
 
       private synchronized void account(Connection connection, int bytes) {

@@ -40,9 +40,9 @@ public final class NodeLoop implements Executor {
   }
 
   /**
-   * {@code isDraining} marks an event of relaying or dispatching. A backlog drains as fast as this
-   * thread can go, so these take turns with enqueues and consensus instead of standing in line
-   * ahead of them.
+   * {@code isDraining} marks a worker's message or a read of the backlog. A backlog drains as fast
+   * as this thread can go, so these take turns with enqueues and consensus instead of standing in
+   * line ahead of them.
    */
   public void execute(boolean isDraining, Runnable event) {
     (isDraining ? draining : inbox).offer(event);
