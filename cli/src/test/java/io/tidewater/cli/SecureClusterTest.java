@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -145,10 +146,16 @@ class SecureClusterTest {
   @Test
   void aRemovedTokenLosesItsOpenConnections() throws Exception {
     try (Transport transport = new Transport(1)) {
-      var ended = dial(transport, Handshake.Hello.ofClient(0, 0, leaver));
-      assertThat(ended).isNotDone();
+      // Each node reads the token file on its own timer.
+      var ends = new ArrayList<CompletableFuture<TransportException>>();
+      for (String node : cluster.addresses()) {
+        ends.add(dial(transport, node, Handshake.Hello.ofClient(0, 0, leaver)));
+      }
+      assertThat(ends).noneMatch(CompletableFuture::isDone);
       token("remove", "leaver");
-      ended.get(60, TimeUnit.SECONDS);
+      for (var ended : ends) {
+        ended.get(60, TimeUnit.SECONDS);
+      }
     }
     assertThatThrownBy(() -> connect(leaver)).hasMessageContaining("not valid");
   }
@@ -161,20 +168,19 @@ class SecureClusterTest {
           token ->
               new Handshake.Hello(
                   Handshake.PROTOCOL_VERSION, 0, 9, 0, Message.Traffic.URGENT, token);
-      assertThat(dial(transport, asPeer.apply(mail)).join()).hasMessageContaining("cluster_secret");
-      assertThat(dial(transport, asPeer.apply(secret)).join()).hasMessageContaining("certificate");
+      assertThat(dial(transport, cluster.addresses().getFirst(), asPeer.apply(mail)).join())
+          .hasMessageContaining("cluster_secret");
+      assertThat(dial(transport, cluster.addresses().getFirst(), asPeer.apply(secret)).join())
+          .hasMessageContaining("certificate");
     }
   }
 
   /** Returns, once the handshake is over, a future of why the connection ends. */
   private static CompletableFuture<TransportException> dial(
-      Transport transport, Handshake.Hello hello) throws IOException {
+      Transport transport, String node, Handshake.Hello hello) throws IOException {
     Probe probe =
         new Probe(
-            transport,
-            cluster.addresses().getFirst(),
-            hello,
-            Settings.of(Node.codec()).withTls(cluster.access().tls()));
+            transport, node, hello, Settings.of(Node.codec()).withTls(cluster.access().tls()));
     CompletableFuture.anyOf(probe.opened, probe.ended).join();
     return probe.ended;
   }
