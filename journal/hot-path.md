@@ -46,7 +46,11 @@ queued behind 64 MB spill syncs, and later behind the discards that follow delet
 25 ms pause is the whole budget; flat out the two collectors were level (122,000 and 121,000 jobs/s).
 
 The last cause was the node's one thread. A drain runs as fast as that thread can go, so its inbox always held thousands of
-outcomes, and an enqueue stood in that line at every hop. Relaying and dispatch now have their own queue and a time slice.
+outcomes, and an enqueue stood in that line at every hop. Workers' messages now have their own queue and a time slice.
+
+Relay messages went into that queue at first, heartbeats among them. When an overloaded run wrote off live dispatchers, that was the
+suspect. Moving them back cut the reruns from 8,501 to 5,552 on 12 cores, so it was not the whole cause: with threads that starved,
+consensus lost its majority too. They stay out of it all the same. The recovery figure above predates that move.
 
 ## 4. What is left
 
