@@ -11,6 +11,7 @@ import java.util.BitSet;
 final class Backlog {
   private static final int WINDOW_JOBS_MIN = 8;
   private static final int WINDOW_JOBS_MAX = 8_192;
+  private static final int PULL_JOBS_MIN = 4;
   private static final int PULL_JOBS_MAX = 512;
   private static final int PULL_BYTES_MAX = 2 << 20;
 
@@ -27,6 +28,12 @@ final class Backlog {
   private int aheadJobs;
 
   private int windowJobs = WINDOW_JOBS_MIN;
+
+  /**
+   * Follows what shards have to give, so that a thin backlog is pulled from many of them at once.
+   */
+  private int pullJobs = PULL_JOBS_MAX;
+
   private int meanJobBytes = 8 << 10;
   private int nextJobBytes;
   private long lastSat;
@@ -59,7 +66,7 @@ final class Backlog {
   }
 
   Pull nextPull(String type, long bufferBytesMax) {
-    int jobs = Math.min(windowJobs / 2, PULL_JOBS_MAX);
+    int jobs = Math.min(windowJobs / 2, pullJobs);
     long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
     long bytes = Math.min(bytesMax, jobs * (meanJobBytes + meanJobBytes / 4L));
     long oneJobBytes = Math.max(nextJobBytes, Math.min(meanJobBytes, bufferBytesMax / 2));
@@ -87,20 +94,30 @@ final class Backlog {
 
   /** Call before its jobs are buffered. */
   void answered(Session session, Pulled pulled, boolean ranDry) {
+    int got = pulled.jobs().size();
     if (!pulled.more()) {
       pullable.clear(session.index);
+      pullJobs = Math.clamp(pullJobs / 2 + got, PULL_JOBS_MIN, pullJobs);
+      if (!pullable.isEmpty()) {
+        resizeWindow(ranDry && got > 0);
+      }
       return;
     }
+    pullJobs = Math.clamp(2L * got, pullJobs, PULL_JOBS_MAX);
     pullable.set(session.index);
     nextJobBytes = Math.max(nextJobBytes, pulled.nextBytes());
     // A shard whose jobs are older than the last one's goes again, so that ages stay level.
-    if (pulled.jobs().isEmpty() || pulled.oldestDueAtMillis() < oldestDueAtMillis) {
+    if (got == 0 || pulled.oldestDueAtMillis() < oldestDueAtMillis) {
       nextSession = session.index;
     }
     oldestDueAtMillis = pulled.oldestDueAtMillis();
+    resizeWindow(ranDry && got > 0);
+  }
+
+  private void resizeWindow(boolean cameLate) {
     if (lastSat > LEAD) {
       windowJobs = Math.max(WINDOW_JOBS_MIN, windowJobs * 3 / 4);
-    } else if (ranDry && !pulled.jobs().isEmpty()) {
+    } else if (cameLate) {
       windowJobs = Math.min(WINDOW_JOBS_MAX, windowJobs * 2);
     }
   }

@@ -31,11 +31,20 @@ final class Traffic {
   final Map<String, Long> unstarted = new HashMap<>();
   private final World world;
   private final List<String> seeds;
+  private final int types;
+  private final int slots;
+  private long stalledUntilMillis;
   private boolean producing = true;
   private int sent;
 
   /** Takes five host IDs from {@code firstHost} up. */
   Traffic(World world, int firstHost, List<String> seeds) {
+    this(world, firstHost, seeds, 20, 8);
+  }
+
+  Traffic(World world, int firstHost, List<String> seeds, int types, int slots) {
+    this.types = types;
+    this.slots = slots;
     this.world = world;
     this.seeds = seeds;
     Host<Client> producer = startClient(firstHost);
@@ -47,6 +56,11 @@ final class Traffic {
 
   void stopProducing() {
     producing = false;
+  }
+
+  /** No handler returns for this long. */
+  void stallFor(long millis) {
+    stalledUntilMillis = world.nowMillis() + millis;
   }
 
   int sent() {
@@ -95,11 +109,11 @@ final class Traffic {
       String id = world.nowMillis() + "/" + ++sent;
       unstarted.put(id, world.nowMillis());
       core.enqueue(
-          new NewJob(id, "default", "type" + sent % 20, 0, 0, Map.of(), new byte[500]), this);
+          new NewJob(id, "default", "type" + sent % types, 0, 0, Map.of(), new byte[500]), this);
     }
 
     void work() {
-      subscription = core.subscribe(new Demand("default", List.of(), 8, 0), this);
+      subscription = core.subscribe(new Demand("default", List.of(), slots, 0), this);
     }
 
     @Override
@@ -118,7 +132,7 @@ final class Traffic {
       unstarted.remove(id);
       waitMillis.add(ageOf(id));
       world.afterMillis(
-          world.random().nextInt(10),
+          Math.max(0, stalledUntilMillis - world.nowMillis()) + world.random().nextInt(10),
           () ->
               host.execute(_ ->
                   Objects.requireNonNull(subscription)

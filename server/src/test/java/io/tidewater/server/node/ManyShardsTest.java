@@ -1,0 +1,44 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Whole nodes in simulated time. */
+class ManyShardsTest {
+  private static final int FIRST_CLIENT = 1_001;
+
+  private final World world = new World(1);
+
+  @Test
+  void aBacklogSpreadThinlyOverManyShardsClearsAsFastAsWorkersTakeIt() {
+    form(300);
+    world.network().setLatencyMicros(10_000);
+    Traffic traffic = new Traffic(world, FIRST_CLIENT, List.of("1"), 1, 50);
+    world.runFor(2_000);
+    traffic.stallFor(2_000);
+    world.runFor(4_000);
+
+    traffic.waitMillis.clear();
+    world.runFor(1_000);
+
+    assertThat(Traffic.percentile(traffic.waitMillis, 0.99)).isLessThan(200);
+  }
+
+  private List<Node> form(int count) {
+    List<Host<Running>> hosts =
+        IntStream.rangeClosed(1, count)
+            .mapToObj(id -> world.addHost(id, machine -> Running.in("", 6 << 20, machine)))
+            .toList();
+    hosts.forEach(Host::start);
+    hosts.getFirst().connect(_ -> {}).send(new ControlRequest.Init(1, 3, count));
+    Node first = hosts.getFirst().program().node();
+    world.await("it forms", () -> first.topology().map().coversAllHashes(), 120_000);
+    return hosts.stream().map(host -> host.program().node()).toList();
+  }
+}
