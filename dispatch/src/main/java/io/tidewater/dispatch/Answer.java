@@ -1,20 +1,18 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.protocol.Outcome;
-import io.tidewater.protocol.message.Link;
-import io.tidewater.protocol.message.WorkerReply;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** The reply to a worker's report. It leaves once every outcome has its status. */
 final class Answer {
-  private final Link link;
-  private final long requestId;
+  private final Consumer<List<Outcome.Status>> reply;
   private final Outcome.Status[] results;
   private int missing;
 
-  Answer(Link link, long requestId, int outcomes) {
-    this.link = link;
-    this.requestId = requestId;
+  Answer(int outcomes, Consumer<List<Outcome.Status>> reply) {
+    this.reply = reply;
     this.results = new Outcome.Status[outcomes];
     this.missing = outcomes;
   }
@@ -22,7 +20,7 @@ final class Answer {
   void set(int index, Outcome.Status status) {
     results[index] = status;
     if (--missing == 0) {
-      link.send(new WorkerReply.Settled(requestId, Arrays.asList(results)));
+      reply.accept(Arrays.asList(results));
     }
   }
 }

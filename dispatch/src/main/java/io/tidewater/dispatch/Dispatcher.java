@@ -53,7 +53,7 @@ public final class Dispatcher implements Component {
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, catalog, agenda, leases, prefetcher);
-    sessions = new Sessions(platform.network(), memory, catalog, intake);
+    sessions = new Sessions(platform.network(), memory, catalog, intake, leases);
     workers = new Workers(memory, catalog, agenda, leases, strays, prefetcher);
     balancer = new Balancer(platform.self(), platform.network(), catalog, workers);
     permits = new Permits(platform.network(), catalog, agenda, firstLeaseId);

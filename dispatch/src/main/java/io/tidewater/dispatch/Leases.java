@@ -5,11 +5,13 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Outcome.Status;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Verdict;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,19 @@ final class Leases {
     } else {
       report.await(answer, index);
     }
+  }
+
+  /** Takes an outcome that came by way of its shard, and gives a {@link RelayMessage.Ruling}. */
+  void rule(Outcome outcome, Consumer<Status> ruling, long now) {
+    if (find(outcome.lease()) == null) {
+      ruling.accept(Status.ELSEWHERE);
+      return;
+    }
+    var answer =
+        new Answer(
+            1,
+            results -> ruling.accept(results.getFirst() == Status.OK ? Status.OK : Status.UNKNOWN));
+    receive(outcome, answer, 0, now);
   }
 
   /** Lets a running lease fill a slot of a worker's new subscription. False if it is not here. */

@@ -9,7 +9,9 @@ import io.tidewater.protocol.message.RelayMessage.Feed;
 import io.tidewater.protocol.message.RelayMessage.Held;
 import io.tidewater.protocol.message.RelayMessage.Open;
 import io.tidewater.protocol.message.RelayMessage.Opened;
+import io.tidewater.protocol.message.RelayMessage.Referral;
 import io.tidewater.protocol.message.RelayMessage.Reopen;
+import io.tidewater.protocol.message.RelayMessage.Ruling;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,16 +36,18 @@ final class Sessions {
   private final Memory memory;
   private final Catalog catalog;
   private final Intake intake;
+  private final Leases leases;
   private final Credit credit;
   private final Set<Session> all = new LinkedHashSet<>();
   private final List<Session> speakers = new ArrayList<>();
   private long creditDividedAt = Nanos.NEVER;
 
-  Sessions(Network network, Memory memory, Catalog catalog, Intake intake) {
+  Sessions(Network network, Memory memory, Catalog catalog, Intake intake, Leases leases) {
     this.network = network;
     this.memory = memory;
     this.catalog = catalog;
     this.intake = intake;
+    this.leases = leases;
     this.credit = new Credit(memory);
   }
 
@@ -57,6 +61,22 @@ final class Sessions {
     switch (message) {
       case Open open -> open(from, session, open, now);
       case Feed feed -> feed(from, session, feed, now);
+      case Referral referral -> {
+        if (session != null && session.inRound && session.round == referral.round()) {
+          leases.rule(
+              referral.outcome(),
+              status ->
+                  network.send(
+                      from,
+                      new Ruling(
+                          referral.shard(),
+                          referral.queue(),
+                          referral.round(),
+                          referral.id(),
+                          status)),
+              now);
+        }
+      }
       case Close close -> {
         if (session != null && close.round() >= session.round) {
           // It stays a while, so that a late copy of its opening is known to be old.

@@ -129,7 +129,10 @@ final class Workers {
     if (outcomes.isEmpty()) {
       link.send(new WorkerReply.Settled(report.requestId(), List.of()));
     }
-    var answer = new Answer(link, report.requestId(), outcomes.size());
+    var answer =
+        new Answer(
+            outcomes.size(),
+            results -> link.send(new WorkerReply.Settled(report.requestId(), results)));
     for (int i = 0; i < outcomes.size(); i++) {
       Outcome outcome = withShortError(outcomes.get(i));
       if (worker != null && outcome.action() != Outcome.Action.EXTEND) {

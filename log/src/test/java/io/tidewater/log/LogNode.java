@@ -7,6 +7,7 @@ import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
@@ -15,6 +16,7 @@ import io.tidewater.world.Program;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node with only consensus and the log tier, whose relay takes nothing. */
@@ -75,7 +77,7 @@ final class LogNode implements Program {
     }
 
     @Override
-    public boolean mayBeHeldBy(long sequence, int node) {
+    public boolean refer(JobRef job, Outcome outcome, Consumer<Outcome.Status> done) {
       return false;
     }
 
@@ -83,9 +85,6 @@ final class LogNode implements Program {
     public long oldestDueAtMillis(TypeName name) {
       return 0;
     }
-
-    @Override
-    public void revoke(long sequence) {}
 
     @Override
     public void recallBuffered() {}

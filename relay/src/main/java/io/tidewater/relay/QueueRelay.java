@@ -63,9 +63,12 @@ final class QueueRelay {
     return lanes.get(type);
   }
 
-  boolean awaitsJobsOf(int node) {
+  /** The session with this node, if it has yet to tell a new leader what it holds. */
+  @Nullable Session inheritedFrom(int node) {
     return sessions.stream()
-        .anyMatch(session -> session.holder.node() == node && session.hasUnknownJobs());
+        .filter(session -> session.holder.node() == node && session.hasUnknownJobs())
+        .findAny()
+        .orElse(null);
   }
 
   boolean feeds(Session session) {

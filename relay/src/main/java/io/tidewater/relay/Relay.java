@@ -5,6 +5,7 @@ import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Status;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
@@ -12,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -158,25 +161,23 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
-  public boolean mayBeHeldBy(long sequence, int node) {
-    Dispatched out = dispatched.get(sequence);
-    return out != null
-        ? out.session.holder.node() == node
-        : queues.values().stream().anyMatch(queue -> queue.awaitsJobsOf(node));
+  public boolean refer(JobRef job, Outcome outcome, Consumer<Outcome.Status> done) {
+    int node = outcome.lease().dispatcher();
+    Dispatched out = dispatched.get(job.sequence());
+    Session holder =
+        out != null && out.session.holder.node() == node
+            ? out.session
+            : queue(job.name().queue()).inheritedFrom(node);
+    if (holder != null) {
+      holder.refer(outcome, done);
+    }
+    return holder != null;
   }
 
   @Override
   public long oldestDueAtMillis(TypeName name) {
     Lane lane = existingLane(name);
     return lane == null ? 0 : lane.oldestDueAtMillis(platform.clock().wallMillis());
-  }
-
-  @Override
-  public void revoke(long sequence) {
-    Dispatched out = dispatched.get(sequence);
-    if (out != null) {
-      takeBack(out.session, sequence, true);
-    }
   }
 
   @Override
@@ -195,7 +196,7 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public void revokeFrom(long hash) {
     for (long sequence : select(out -> out.job != null && out.job.hash() >= hash)) {
-      revoke(sequence);
+      takeBack(Objects.requireNonNull(dispatched.get(sequence)).session, sequence, true);
     }
   }
 

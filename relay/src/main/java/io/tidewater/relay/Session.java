@@ -12,6 +12,7 @@ import io.tidewater.protocol.message.RelayMessage.Reopen;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ final class Session {
   private final Relay relay;
   private final Settlement.Source source;
   private final Outbox outbox = new Outbox();
+  private final Referrals referrals = new Referrals();
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
   private boolean busy;
@@ -58,7 +60,7 @@ final class Session {
     this.holder = holder;
     relay = queue.relay;
     hasUnknownJobs = inherited;
-    source = new Settlement.Source(sequence -> held(sequence) != null, true);
+    source = Settlement.Source.dispatcher(sequence -> held(sequence) != null);
     startRound();
   }
 
@@ -96,6 +98,8 @@ final class Session {
           startRound();
       case Demand demand when demand.round() == round && demand.number() == received + 1 ->
           accept(demand);
+      case RelayMessage.Ruling ruling when ruling.round() == round ->
+          referrals.ruled(ruling.id(), ruling.status());
       default -> {}
     }
   }
@@ -120,6 +124,20 @@ final class Session {
     takeBackAll(kept);
     hasUnknownJobs = false;
     relay.wantsFlush(this);
+    referrals.forEach(this::sendReferral);
+  }
+
+  void refer(Outcome outcome, Consumer<Outcome.Status> done) {
+    long id = referrals.add(outcome, done, now());
+    if (phase == Phase.OPEN) {
+      sendReferral(id, outcome);
+    }
+  }
+
+  /** It is no heartbeat, so it does not go through {@link #send}. */
+  private void sendReferral(long id, Outcome outcome) {
+    var referral = new RelayMessage.Referral(relay.leader.shard(), queue.name, round, id, outcome);
+    relay.platform.network().send(holder.node(), referral);
   }
 
   private void takeBackAll(LongHashSet except) {
@@ -247,6 +265,7 @@ final class Session {
   /** Returns false if the dispatcher has been silent for too long. */
   boolean tick(boolean wasPaused) {
     long now = now();
+    referrals.giveUpOverdue(now);
     if (wasPaused || phase == Phase.CONFIRMING) {
       heardAtMillis = now;
     }
@@ -271,6 +290,7 @@ final class Session {
     phase = Phase.CLOSED;
     round = -1;
     takeBackAll(new LongHashSet());
+    referrals.disownAll();
   }
 
   /** Whether it has had a job since the last call. */

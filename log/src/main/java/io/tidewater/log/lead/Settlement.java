@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides outcomes, in the order in which they arrive: completions, retries, dead letters and
  * leases.
+ *
+ * <p>A lease has one judge at a time: its dispatcher for as long as that holds the job, and then
+ * the shard. So what one has called stale, the other cannot honour.
  */
 public final class Settlement {
   private static final int OUTCOMES_PER_READ = 4_096;
@@ -30,8 +33,19 @@ public final class Settlement {
    *
    * @param holds whether the sender is the dispatcher that holds a job; a client holds none
    * @param mayRepeat an earlier copy of the outcome may have taken effect
+   * @param refers whether the lease's dispatcher has yet to have its say
    */
-  public record Source(LongPredicate holds, boolean mayRepeat) {}
+  public record Source(LongPredicate holds, boolean mayRepeat, boolean refers) {
+    private static final Source DISOWNED = new Source(_ -> false, true, false);
+
+    public static Source dispatcher(LongPredicate holds) {
+      return new Source(holds, true, false);
+    }
+
+    static Source worker(boolean mayRepeat) {
+      return new Source(_ -> false, mayRepeat, true);
+    }
+  }
 
   private record Waiting(Outcome outcome, Source source, Consumer<Outcome.Status> done) {}
 
@@ -97,8 +111,8 @@ public final class Settlement {
               : Outcome.Status.STALE;
     } else if (job.hash() != key.hash() || job.state() == State.REMEMBERED) {
       result = Outcome.Status.STALE;
-    } else if (!completes && isUndecided(job, next)) {
-      result = Outcome.Status.UNKNOWN;
+    } else if (!completes && refer(job, next)) {
+      return;
     } else if (!completes) {
       result =
           change(job, next.outcome(), next.source()) ? Outcome.Status.OK : Outcome.Status.STALE;
@@ -112,18 +126,32 @@ public final class Settlement {
     proposals.afterCommit(() -> next.done().accept(result));
   }
 
-  /**
-   * The sender could not reach a dispatcher that may still have the lease and record it later, so
-   * calling it stale now could be contradicted.
-   */
-  private boolean isUndecided(JobRef job, Waiting next) {
-    LeaseToken lease = next.outcome().lease();
-    Status status = job.statusOrInitial();
-    return next.source().mayRepeat()
-        && !next.source().holds().test(job.sequence())
-        && status.state() == State.WAITING
-        && status.attempts() < lease.attempt()
-        && leader.relay().mayBeHeldBy(job.sequence(), lease.dispatcher());
+  /** False if the shard can judge the outcome by itself. */
+  private boolean refer(JobRef job, Waiting next) {
+    Outcome outcome = next.outcome();
+    if (!next.source().refers() || !mayBeOpen(outcome.lease(), job.statusOrInitial())) {
+      return false;
+    }
+    String error = shortened(outcome.error());
+    return leader
+        .relay()
+        .refer(
+            job,
+            new Outcome(outcome.lease(), outcome.action(), error, outcome.millis()),
+            ruling -> {
+              if (ruling == Outcome.Status.ELSEWHERE) {
+                settle(outcome, Source.DISOWNED, next.done());
+              } else {
+                next.done().accept(ruling);
+              }
+            });
+  }
+
+  /** The lease is recorded, or the log does not yet show its attempt. */
+  private static boolean mayBeOpen(LeaseToken lease, Status status) {
+    return status.state() == State.LEASED
+        ? status.leaseId() == lease.leaseId()
+        : status.state() == State.WAITING && status.attempts() < lease.attempt();
   }
 
   private void completeAndRemember(Waiting next, JobRef job, @Nullable Job loaded) {
@@ -147,15 +175,14 @@ public final class Settlement {
     if (sameLease && !recorded) {
       return source.mayRepeat() && isFailure(outcome.action());
     }
-    boolean current =
-        source.holds().test(job.sequence())
-            ? recorded || (status.state() == State.WAITING && status.attempts() < lease.attempt())
-            : recorded && status.atMillis() > now && outcome.action() != Outcome.Action.EXPIRE;
-    if (!current) {
+    boolean held = source.holds().test(job.sequence());
+    if (!held && recorded && status.atMillis() <= now) {
+      // Otherwise a later leader with a slower clock could honour the lease after all.
+      expire(job);
       return false;
     }
-    if (!source.holds().test(job.sequence())) {
-      proposals.afterCommit(() -> leader.relay().revoke(job.sequence()));
+    if (held ? !mayBeOpen(lease, status) : !recorded || outcome.action() == Outcome.Action.EXPIRE) {
+      return false;
     }
     long millis = Math.min(outcome.millis(), Limits.DELAY_MILLIS_MAX);
     int attempt = recorded ? status.attempts() : lease.attempt();
@@ -180,7 +207,7 @@ public final class Settlement {
         }
       }
       case EXPIRE -> {
-        // A worker that lost its dispatcher may have extended the lease here.
+        // The recorded end binds, even if the dispatcher's clock is ahead.
         if (!recorded || status.atMillis() <= now + EXPIRY_SLACK_MILLIS) {
           fail(job, attempt, 0, "the lease expired", Outcome.BY_POLICY, false);
         }
@@ -188,6 +215,10 @@ public final class Settlement {
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");
     }
     return true;
+  }
+
+  private static String shortened(String error) {
+    return error.substring(0, Math.min(error.length(), Limits.ERROR_CHARS_MAX));
   }
 
   private static boolean isFailure(Outcome.Action action) {
@@ -198,10 +229,7 @@ public final class Settlement {
       JobRef job, int attempt, long leaseId, String error, long waitMillis, boolean permanent) {
     List<Long> retryMillis = leader.policies().retryMillis(job.name());
     long now = leader.clock.wallMillis();
-    String kept =
-        error.length() > Limits.ERROR_CHARS_MAX
-            ? error.substring(0, Limits.ERROR_CHARS_MAX)
-            : error;
+    String kept = shortened(error);
     leader.counters.of(job.name()).failed++;
     if (permanent || attempt > retryMillis.size()) {
       proposals.setStatus(job.with(new Status(State.DEAD, attempt, now, leaseId, kept)));

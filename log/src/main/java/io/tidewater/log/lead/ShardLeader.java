@@ -13,17 +13,20 @@ import io.tidewater.log.store.Tally;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,16 +42,16 @@ public final class ShardLeader {
   public interface Listener extends StoreListener {
     boolean isDispatched(long sequence);
 
-    /** Also true while that node has yet to tell a new leader what it holds. */
-    boolean mayBeHeldBy(long sequence, int node);
+    /**
+     * Passes a worker's outcome to the dispatcher that granted its lease, for a {@link
+     * RelayMessage.Ruling}. False if that dispatcher does not hold the job.
+     */
+    boolean refer(JobRef job, Outcome outcome, Consumer<Outcome.Status> done);
 
     /**
      * When the oldest job that waits in the log fell due; 0 if there is none or it is not known.
      */
     long oldestDueAtMillis(TypeName name);
-
-    /** A client changed the job's lease here, so its dispatcher must forget it. */
-    void revoke(long sequence);
 
     /** Asks dispatchers to return the jobs that they have not started. */
     void recallBuffered();
@@ -160,12 +163,18 @@ public final class ShardLeader {
 
   private void settle(Call call, ShardRequest.Settle request) {
     List<Outcome> outcomes = request.outcomes();
+    String problem =
+        outcomes.stream().map(Limits::check).filter(Objects::nonNull).findFirst().orElse(null);
+    if (problem != null) {
+      call.reply(new Refusal.Rejected(call.id(), "invalid", problem));
+      return;
+    }
     if (outcomes.isEmpty()) {
       call.reply(new WorkerReply.Settled(call.id(), List.of()));
     }
     Outcome.Status[] results = new Outcome.Status[outcomes.size()];
     int[] unanswered = {outcomes.size()};
-    Settlement.Source client = new Settlement.Source(_ -> false, request.resent());
+    Settlement.Source client = Settlement.Source.worker(request.resent());
     for (int i = 0; i < results.length; i++) {
       int at = i;
       settlement.settle(

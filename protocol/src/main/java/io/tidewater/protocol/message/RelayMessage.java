@@ -98,6 +98,22 @@ public sealed interface RelayMessage extends Message {
       List<Pull> pulls)
       implements ToRelay {}
 
+  /**
+   * An outcome that a worker took to the shard, for a job that this dispatcher holds. It is not
+   * numbered, and is ignored outside its round.
+   */
+  @Tag(106)
+  record Referral(int shard, String queue, long round, long id, Outcome outcome)
+      implements ToDispatcher {}
+
+  /**
+   * The referred outcome is durable ({@code OK}), or the dispatcher has no trace of its lease and
+   * so will never report on it ({@code ELSEWHERE}), or it must be asked again ({@code UNKNOWN}).
+   */
+  @Tag(107)
+  record Ruling(int shard, String queue, long round, long id, Outcome.Status status)
+      implements ToRelay {}
+
   record Held(long sequence, String type) {}
 
   /** {@code attempts} have been charged; {@code dueAtMillis} is when it last fell due. */

@@ -9,11 +9,13 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Tag;
 import io.tidewater.transport.Handshake;
+import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -75,8 +77,15 @@ class RecordFormatTest {
     Files.write(Path.of("target/records.txt"), declarations);
     assertThat(declarations)
         .as("the format has changed; see docs/formats.md")
-        .containsExactlyElementsOf(
-            Files.readAllLines(Path.of("src/test/resources/formats/records-1.txt")));
+        .containsExactlyInAnyOrderElementsOf(pinned("records-1.txt", "messages-added.txt"));
+  }
+
+  private static List<String> pinned(String... files) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (String file : files) {
+      lines.addAll(Files.readAllLines(Path.of("src/test/resources/formats", file)));
+    }
+    return lines;
   }
 
   @Test

@@ -30,6 +30,9 @@ final class NetworkFaults {
         cut("partition, clients included", this::partition),
         cut("one-way partition", this::oneWay),
         cut("partial partition", () -> wires.cut(stage.anyNode().id(), stage.anyNode().id())),
+        cut(
+            "client cut from a node",
+            () -> wires.cut(stage.anyOf(clients).id(), stage.anyNode().id())),
         new Fault("lossy network", this::lossy),
         new Fault("connections broken", () -> onConnections(Connection::sever)),
         new Fault(

@@ -38,6 +38,7 @@ public final class RelayAudit {
 
   private final History history;
   private final Terms terms;
+  private final StaleAudit stale;
   private final Map<ReportName, Reported> reports = new HashMap<>();
   private final Map<JobKey, List<Confirmed>> confirmations = new HashMap<>();
 
@@ -47,6 +48,7 @@ public final class RelayAudit {
   public RelayAudit(History history, Terms terms) {
     this.history = history;
     this.terms = terms;
+    stale = new StaleAudit(history);
   }
 
   /** Sees a message between nodes as it is sent. */
@@ -77,10 +79,15 @@ public final class RelayAudit {
 
   /** An outcome is on its way to a shard, and may shorten its lease from now on. */
   void asked(Outcome outcome) {
+    stale.asked(outcome);
     long lengthNanos = outcome.action() == Action.EXTEND ? outcome.millis() * History.MILLI : 0;
     if (outcome.action() != Action.COMPLETE) {
       leaseEnds.merge(outcome.lease(), history.now() + lengthNanos, Math::min);
     }
+  }
+
+  void refused(Outcome outcome) {
+    stale.refused(outcome);
   }
 
   void confirmed(int node, int shard, Outcome outcome, long reportedAt) {
@@ -88,6 +95,7 @@ public final class RelayAudit {
   }
 
   private void confirmed(Reign reign, Outcome outcome, long reportedAt) {
+    stale.confirmed(outcome, reportedAt);
     confirmations
         .computeIfAbsent(outcome.lease().key(), _ -> new ArrayList<>(2))
         .add(new Confirmed(outcome, reportedAt, history.now(), reign));

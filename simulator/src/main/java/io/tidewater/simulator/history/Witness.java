@@ -124,6 +124,9 @@ public final class Witness {
             : ((WorkerRequest.Report) heard.request).outcomes();
     for (int i = 0; i < outcomes.size(); i++) {
       Outcome outcome = outcomes.get(i);
+      if (results.get(i) == Outcome.Status.STALE) {
+        relays.refused(outcome);
+      }
       if (results.get(i) != Outcome.Status.OK) {
         continue;
       }

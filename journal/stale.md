@@ -1,0 +1,31 @@
+# Who may call a lease stale
+
+## The problem
+
+A lease is recorded in the log only after a second. A worker that could not reach its dispatcher took its `extend` to the shard, which
+saw no such lease and said `stale`. The dispatcher then recorded the lease and honoured the next `extend`. The worker had been told to
+give up a job that nobody else would get until the lease ran out. A chaos run on a starved machine showed it.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Answer `unknown` if the request is a resend (0.1.0) | A worker that never connected has sent nothing, so it was still told `stale` |
+| The request says that its dispatcher was unreachable | Released clients do not say so, and a wrong answer would depend on a client's honesty |
+| Answer `unknown` whenever the token's dispatcher holds the job | After a release the job returns to the same dispatcher, so the old token would be `unknown` for as long as the job waits there |
+| Make `stale` true: take the job from the dispatcher | The shard cannot tell the old token from the new one, so a late outcome would kill a healthy lease |
+| Record every lease | A log write a job |
+| **Pass the outcome to the dispatcher** | Built |
+
+A lease now has one judge at a time. While a dispatcher holds the job, or has yet to tell a new leader what it holds, the shard refers
+every outcome but a completion to it. The shard judges only when the dispatcher has no trace of the lease or is written off in the log.
+Both are final. The worker gets `ok` instead of a wait, its slot is freed, and the shard no longer revokes leases behind a dispatcher's back.
+
+Writing the rule down showed a second case. A recorded lease past its end was called stale by reading the clock, and a leader with a slower
+clock would have honoured it. The refusal now commits the expiry.
+
+## Cost
+
+One round trip between nodes, only for outcomes that took the detour. Referrals are two new messages and not fields of `Feed` and
+`Demand`, so that a cluster can be upgraded one node at a time. A 0.1.0 dispatcher closes the connection on a referral; the round reopens,
+and the worker is told `unknown` and asks again.

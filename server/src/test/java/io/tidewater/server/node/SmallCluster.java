@@ -1,0 +1,127 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Simulated nodes, and a client that sends them single messages. */
+final class SmallCluster {
+  static final String QUEUE = "a";
+
+  final World world;
+  final List<Host<Running>> hosts = new ArrayList<>();
+  private long lastSerial;
+
+  SmallCluster(long seed) {
+    world = new World(seed);
+    world.network().useCodec(Node.codec());
+    IntStream.rangeClosed(1, 3).forEach(this::start);
+    assertThat(ask(1, new ControlRequest.Init(1, 3, 3))).isInstanceOf(ControlReply.Done.class);
+    awaitReady();
+  }
+
+  void start(int id) {
+    hosts.add(world.addHost(id, Running::on));
+    hosts.getLast().start();
+  }
+
+  Host<Running> host(int id) {
+    return hosts.get(id - 1);
+  }
+
+  Node node(int id) {
+    return host(id).program().node();
+  }
+
+  void awaitReady() {
+    world.await(
+        "all are ready",
+        () -> hosts.stream().allMatch(host -> host.program().node().ready()),
+        5_000);
+  }
+
+  Message ask(int node, Request request) {
+    List<Message> replies = new ArrayList<>();
+    host(node).connect(replies::add).send(request);
+    world.await("node " + node + " replies", () -> !replies.isEmpty(), 10_000);
+    return replies.getFirst();
+  }
+
+  EnqueueResult.Status enqueue(String id) {
+    long[] serials = {++lastSerial};
+    var job = new NewJob(id, QUEUE, "a", 0, 0, Map.of(), new byte[100]);
+    return askShard(
+            JobKey.hashOf(id),
+            shard -> new ShardRequest.Enqueue(1, shard, 77, lastSerial, serials, List.of(job)),
+            ShardReply.Enqueued.class)
+        .results()
+        .getFirst()
+        .status();
+  }
+
+  /** Polls the queue's first dispatcher that is up. */
+  List<LeaseToken> lease(long leaseMillis) {
+    int dispatcher =
+        anyNode().topology().dispatchersOf(QUEUE, 1).stream()
+            .filter(id -> host(id).isUp())
+            .findFirst()
+            .orElseThrow();
+    var poll = new WorkerRequest.Poll(1, QUEUE, List.of(), 1, 3_000, leaseMillis);
+    return ((WorkerReply.Deliveries) ask(dispatcher, poll))
+        .jobs().stream().map(WorkerReply.Delivery::lease).toList();
+  }
+
+  Outcome.Status tellDispatcher(Outcome outcome) {
+    var report = new WorkerRequest.Report(1, List.of(outcome));
+    return ((WorkerReply.Settled) ask(outcome.lease().dispatcher(), report)).results().getFirst();
+  }
+
+  /** As a worker does that has never reached the lease's dispatcher. */
+  Outcome.Status tellShard(Outcome outcome) {
+    return askShard(
+            outcome.lease().key().hash(),
+            shard -> new ShardRequest.Settle(1, shard, false, List.of(outcome)),
+            WorkerReply.Settled.class)
+        .results()
+        .getFirst();
+  }
+
+  /** Tries each replica of the shard in turn. */
+  private <R> R askShard(long hash, IntFunction<Request> request, Class<R> answer) {
+    for (int tries = 0; tries < 100; tries++) {
+      ClusterMap.Shard shard = Objects.requireNonNull(anyNode().topology().shardOf(hash));
+      int node = shard.replicas().get(tries % shard.replicas().size());
+      Message reply = host(node).isUp() ? ask(node, request.apply(shard.id())) : null;
+      if (answer.isInstance(reply)) {
+        return Objects.requireNonNull(answer.cast(reply));
+      }
+      world.runFor(10L * tries);
+    }
+    throw new AssertionError("no replica answered");
+  }
+
+  private Node anyNode() {
+    return hosts.reversed().stream().filter(Host::isUp).findFirst().orElseThrow().program().node();
+  }
+}

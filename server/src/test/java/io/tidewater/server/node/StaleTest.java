@@ -1,0 +1,70 @@
+package io.tidewater.server.node;
+
+import static io.tidewater.protocol.Outcome.Action.EXTEND;
+import static io.tidewater.protocol.Outcome.Action.FAIL;
+import static io.tidewater.protocol.Outcome.Action.RELEASE;
+import static io.tidewater.protocol.Outcome.Status.OK;
+import static io.tidewater.protocol.Outcome.Status.STALE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.RelayMessage;
+import org.junit.jupiter.api.Test;
+
+/** What a shard tells a worker that cannot reach its dispatcher. */
+class StaleTest {
+  private final SmallCluster cluster = new SmallCluster(1);
+
+  private LeaseToken leaseOne(long leaseMillis) {
+    cluster.enqueue("job");
+    return cluster.lease(leaseMillis).getFirst();
+  }
+
+  @Test
+  void aLeaseThatIsNotYetRecordedCanBeExtended() {
+    LeaseToken lease = leaseOne(2_000);
+    assertThat(cluster.tellShard(new Outcome(lease, EXTEND, "", 60_000))).isEqualTo(OK);
+    assertThat(cluster.lease(2_000)).isEmpty();
+    assertThat(cluster.tellDispatcher(Outcome.of(lease, EXTEND))).isEqualTo(OK);
+  }
+
+  @Test
+  void aLeaseThatIsNotYetRecordedCanFail() {
+    LeaseToken lease = leaseOne(60_000);
+    assertThat(cluster.tellShard(new Outcome(lease, FAIL, "it broke", 0))).isEqualTo(OK);
+    assertThat(cluster.lease(60_000).getFirst().attempt()).isEqualTo(2);
+  }
+
+  @Test
+  void aReleasedLeaseIsStaleAndLeavesTheNextOneAlone() {
+    LeaseToken first = leaseOne(60_000);
+    assertThat(cluster.tellShard(Outcome.of(first, RELEASE))).isEqualTo(OK);
+    LeaseToken second = cluster.lease(60_000).getFirst();
+    assertThat(cluster.tellShard(Outcome.of(first, FAIL))).isEqualTo(STALE);
+    assertThat(cluster.tellDispatcher(Outcome.of(second, EXTEND))).isEqualTo(OK);
+  }
+
+  @Test
+  void anUnrecordedLeaseIsStaleOnceItsDispatcherIsWrittenOff() {
+    LeaseToken lease = leaseOne(60_000);
+    cluster.host(lease.dispatcher()).crash();
+    assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(STALE);
+  }
+
+  @Test
+  void aLeaseThatEndedStaysStaleWhenClocksGoBack() {
+    LeaseToken lease = leaseOne(60_000);
+    cluster.world.runFor(1_500);
+    cluster.host(lease.dispatcher()).crash();
+    cluster.world.runFor(2_000);
+    assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(OK);
+    // With no dispatcher to feed, the relay does not look for leases that have ended.
+    cluster.world.network().tap((_, _, message) -> !(message instanceof RelayMessage));
+    cluster.world.runFor(2_000);
+    cluster.hosts.forEach(host -> host.jumpWallClock(100_000));
+    assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(STALE);
+    cluster.hosts.forEach(host -> host.jumpWallClock(-100_000));
+    assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(STALE);
+  }
+}
