@@ -28,7 +28,13 @@ never change.
   deleting has to wait.
 - A disk rolled back to the moment when its node was the only voter has nobody to poll. Such a replica now listens for a second
   and waits for the voters that its map names. Asking without waiting was not enough ([simulator.md](simulator.md), seed 135036).
-  The hole stays open only for the control group, between `init` and the first join.
+- That left the control group, whose map names no peer between `init` and the first join. A founder on a disk from then led alone.
+  It could acknowledge changes that were later discarded, and a map of its own could outnumber the real one under the same cluster ID.
+  Its disk cannot tell that case from a power cut just after `init`, but with three or five copies waiting is free: no shard opens until
+  the control group has grown. So it now needs what `init` needed, a word from every seed, and from every member too, that they know
+  no later map. With nobody to ask it waits for an operator. `init` is answered, and nodes are let in, only once the first map is on disk,
+  so a disk with a log and no map is dropped unread. A cluster of one copy is exempt: a lone node must serve after a reboot, and
+  nothing can tell it that its only disk is old.
 
 ## Identity
 

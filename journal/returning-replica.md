@@ -63,6 +63,6 @@ commits without some nodes and then leaves them alone with one that forgot, took
 ## What it does not cover
 
 - A disk from when its node was the group's only voter names nobody to poll. Such a replica waits for the voters in its cluster map. If
-  that map is as old and names none, it listens for a second, and then serves its old state.
+  that map is as old, the founder asks its seeds ([founding.md](founding.md)). Only a cluster of one copy serves its old state.
 - Two of three disks lost at once. A complete poll goes on with the best log that is left.
 - Memory restored from a snapshot of the machine, which brings the boot file back with it.

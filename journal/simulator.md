@@ -61,8 +61,6 @@ open long after its host was back. Asking why led to TCP keep-alive on real clie
 - Seed 132207 at commit e2c8822 offers a job after 2.1 s with no fault. Its dispatcher has 64 KB, and seven shards and three queues use up the
   part kept for sessions and types, so a waiting type goes unnoted until a new round. Starting that round after 0.5 s instead of 2 s
   still gave 1.6 s, and was dropped. The seed is not among the tests. Promise 5 names the condition.
-- The fix for 135036 needs a map that lists the peers. The control group's founder has none between `init` and the first join, so a
-  disk from that moment still relies on a peer answering within a second.
 
 ## Planted bugs
 

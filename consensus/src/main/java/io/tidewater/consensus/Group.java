@@ -1,6 +1,7 @@
 package io.tidewater.consensus;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One replica of one Raft group, as its {@link Machine} and the control plane use it. */
 public interface Group {
@@ -47,6 +48,12 @@ public interface Group {
    * and hands over to the preferred leader once that one is steadily caught up. 0 prefers none.
    */
   void aimFor(List<Integer> voters, int preferredLeader);
+
+  /**
+   * A replica that returns as the only voter has no peer to ask whether its disk is old. While it
+   * is given a reason here, it waits instead of trusting that disk.
+   */
+  void doubtIfAlone(@Nullable String reason);
 
   /** Empty when the replica is caught up and has a leader; else for whom it waits and why. */
   String trouble();

@@ -348,6 +348,11 @@ final class Replica implements Group {
   }
 
   @Override
+  public void doubtIfAlone(@Nullable String reason) {
+    returning.doubtIfAlone(reason);
+  }
+
+  @Override
   public String trouble() {
     if (leadership != null) {
       return servingTerm() != 0 ? "" : "elected, and waiting for a majority to take its log";

@@ -1,6 +1,7 @@
 package io.tidewater.consensus;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,6 +30,7 @@ final class Returning {
   private final Store store;
   private final TreeMap<Integer, Signal.Answer> answers = new TreeMap<>();
   private final SortedSet<Integer> callers = new TreeSet<>();
+  private @Nullable String doubt;
   private boolean polling;
   private long nonce;
   private long sinceMillis;
@@ -104,6 +106,10 @@ final class Returning {
     }
   }
 
+  void doubtIfAlone(@Nullable String reason) {
+    doubt = reason;
+  }
+
   void acceptRisk() {
     if (!isSettled() || isBelowFloor()) {
       LOG.warn("Group {} goes on at an operator's risk: {}", store.group, trouble());
@@ -139,7 +145,10 @@ final class Returning {
     if (!awaited().isEmpty()) {
       return why + "; waiting for nodes " + awaited() + " to answer, or for a leader to readmit it";
     }
-    return why + (isIntact() ? "; listening for peers" : "; it has no peer to get them from");
+    if (!isIntact()) {
+      return why + "; it has no peer to get them from";
+    }
+    return why + "; " + Objects.requireNonNullElse(doubt, "listening for peers");
   }
 
   private void ask(int node) {
@@ -154,7 +163,8 @@ final class Returning {
       return;
     }
     boolean alone = named.size() == 1 && named.contains(host.self);
-    if (alone && (!isIntact() || host.now() - sinceMillis < SOLE_VOTER_LISTEN_MILLIS)) {
+    if (alone
+        && (!isIntact() || doubt != null || host.now() - sinceMillis < SOLE_VOTER_LISTEN_MILLIS)) {
       return;
     }
     // A learner's log may be the longest, but nothing is committed for being there alone.

@@ -35,6 +35,7 @@ public final class Control implements Component {
   private final Replicas replicas;
   private final Heartbeats heartbeats;
   private final Founding founding;
+  private final Witnesses witnesses;
   private final Forwarder forwarder;
   private final MapWatchers watchers;
   private final StatsTree statsTree;
@@ -62,6 +63,7 @@ public final class Control implements Component {
     replicas = new Replicas(platform, consensus, tiers, cache, boot);
     heartbeats = new Heartbeats(platform, book, cache, replicas, tiers, self, boot);
     founding = new Founding(platform, book, cache, replicas, self, uninvited::add);
+    witnesses = new Witnesses(platform, book, cache, self.address(), boot);
     forwarder = new Forwarder(platform, cache, heartbeats);
     watchers = new MapWatchers(platform, cache, replicas);
     statsTree = new StatsTree(platform, tiers);
@@ -105,7 +107,10 @@ public final class Control implements Component {
     ControlMachine control = replicas.control();
     Controller leading = controller();
     switch (message) {
-      case Heartbeat heartbeat -> answer(from, heartbeat, leading);
+      case Heartbeat heartbeat -> {
+        witnesses.receive(heartbeat);
+        answer(from, heartbeat, leading);
+      }
       case Update update -> {
         // A founder that has yet to apply its first entry must not join another cluster.
         boolean mayJoin = control == null || control.group().leader() == from;
@@ -119,7 +124,10 @@ public final class Control implements Component {
         }
       }
       case ControlMessage.Probe probe -> founding.receive(probe);
-      case ControlMessage.Probed probed -> founding.receive(probed);
+      case ControlMessage.Probed probed -> {
+        founding.receive(probed);
+        witnesses.receive(probed);
+      }
       case ControlMessage.Forward forward -> {
         if (leading != null) {
           leading.receive(from, forward);
@@ -177,6 +185,7 @@ public final class Control implements Component {
     ControlMachine control = replicas.control();
     if (control != null) {
       control.tick();
+      witnesses.tick(control);
       discardIfRolledBack(control);
     }
     founding.tick();
@@ -184,7 +193,7 @@ public final class Control implements Component {
     if (leading != null) {
       leading.tick();
     }
-    if (cache.version() > 0 && !uninvited.isEmpty()) {
+    if (cache.isKept() && !uninvited.isEmpty()) {
       uninvited.forEach(node -> platform.network().send(node, invitation(leading)));
       uninvited.clear();
     }
@@ -210,6 +219,7 @@ public final class Control implements Component {
     if (control == null
         || control.leadingTerm() == 0
         || control.map().version() == 0
+        || !cache.isKept()
         || control.map().version() < cache.version()) {
       controller = null;
     } else if (controller == null || controller.term() != control.leadingTerm()) {
@@ -278,7 +288,7 @@ public final class Control implements Component {
     } else if (heartbeat.boot() != boot) {
       book.learn(sender.id(), sender.address());
       int route = book.routeTo(sender.id(), sender.address());
-      if (cache.version() == 0) {
+      if (!cache.isKept()) {
         uninvited.add(route);
       } else {
         platform

@@ -129,15 +129,14 @@ final class Founding {
   void tick() {
     ControlMachine control = replicas.control();
     if (attempt == null) {
-      if (control != null
-          && control.leadingTerm() != 0
-          && cache.version() == 0
-          && book.clusterId() == 0) {
+      if (control != null && cache.isBlank() && book.clusterId() == 0) {
         // An earlier life stopped halfway through an init that nobody else has heard of.
         replicas.remove(ClusterMap.CONTROL_GROUP);
       }
     } else if (cache.version() > 0) {
-      finish(attempt);
+      if (cache.isKept()) {
+        finish(attempt);
+      }
     } else if (!attempt.silentSeeds.isEmpty()) {
       probe(attempt);
     } else if (control == null) {

@@ -71,6 +71,16 @@ final class MapCache {
     return chainBroken ? map() : durable;
   }
 
+  /** A founder tells nobody of its cluster until this holds, so a disk without a map hides none. */
+  boolean isKept() {
+    return openable().version() > 0;
+  }
+
+  /** No map was ever written here, not even one that is damaged now. */
+  boolean isBlank() {
+    return !chainBroken && version() == 0;
+  }
+
   ClusterMap durable() {
     return durable;
   }

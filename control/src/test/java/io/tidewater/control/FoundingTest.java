@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ControlRequest.Init;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
+import io.tidewater.world.Drive;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -114,6 +117,51 @@ class FoundingTest {
     }
     cluster.awaitSteady();
     assertThat(cluster.map().shards()).hasSize(3);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aFounderOnAnyEarlyDiskLeadsNobodyWhileItsPeersAreSilent(long seed) {
+    TestCluster cluster = new TestCluster(seed);
+    int[] seeds = seed % 2 == 0 ? new int[] {1} : new int[] {1, 2, 3};
+    IntStream.rangeClosed(1, 3).forEach(machine -> cluster.start(machine, seeds));
+    cluster.send(1, id -> new Init(id, 3, 3));
+    List<Drive.Snapshot> early = new ArrayList<>();
+    while (cluster.node(1).map().controlNodes().size() < 3) {
+      cluster.world.runFor(1);
+      early.add(cluster.machine(1).drive().snapshot());
+    }
+    cluster.awaitSteady();
+    cluster.machine(2).pause();
+    cluster.machine(3).pause();
+    for (Drive.Snapshot disk : early) {
+      cluster.machine(1).powerLoss();
+      cluster.machine(1).drive().rollBackTo(disk);
+      cluster.machine(1).start();
+      assertThat(cluster.world.runUntil(cluster.node(1)::leadsControl, 1_500)).isFalse();
+    }
+    cluster.machine(1).powerLoss();
+    cluster.machine(1).drive().rollBackTo(early.get(cluster.world.random().nextInt(early.size())));
+    cluster.machine(1).start();
+    cluster.machine(2).resume();
+    cluster.machine(3).resume();
+    cluster.awaitSteady();
+    assertThat(cluster.map().controlNodes()).hasSize(3);
+  }
+
+  @Test
+  void aFounderThatLostPowerWithNobodyToAskGoesOnAtAnOperatorsWord() {
+    TestCluster cluster = new TestCluster(1);
+    cluster.start(1, 1);
+    cluster.ask(1, id -> new Init(id, 3, 3));
+    cluster.machine(1).powerLoss();
+    cluster.machine(1).start();
+    cluster.start(2, 1);
+    cluster.start(3, 1);
+    cluster.world.runFor(5_000);
+    assertThat(cluster.map().members()).hasSize(1);
+    cluster.ask(1, id -> new ControlRequest.AcceptRisk(id, ClusterMap.CONTROL_GROUP));
+    cluster.awaitSteady();
   }
 
   private static TestCluster unfounded(long seed) {
