@@ -46,6 +46,7 @@ One could lose saved jobs, two gave a wrong answer, and most left a node or a sh
 | 119309 | A node whose log stayed full | Consensus ignored a late installation, and so never heard of its checkpoint |
 | 5750 | A cluster stuck after one flipped bit | A node with a damaged map waited for a control group that was waiting for it |
 | 42315 | A node that never rejoined | With its identity damaged too, it took itself for a founder |
+| 132207 | An offer after 2.1 s with no fault | Sessions and idle types had used up a 64 KB dispatcher's records, so a waiting type went unnoted until a new round. Starting that round sooner alone still gave 1.6 s. Types with work now evict those without, and have room that sessions cannot take |
 | 5564 | Disk never freed | A replica removed on a full disk waited for a retry that nothing ran |
 
 Most fixes change a seed's path, so its passing afterwards proves little; the evidence is that the symptom did not come back in later
@@ -55,12 +56,6 @@ Seed 364 failed a second time, on a later commit, for the cause of 33623. Readin
 The checks were wrong four times: look-ups do not show remembered IDs; a node's figures can pair a new term with its old role for
 one batch; a handover is no election; and an empty node may refuse to start on a full disk. The model once kept a dead connection
 open long after its host was back. Asking why led to TCP keep-alive on real client connections.
-
-## Still open
-
-- Seed 132207 at commit e2c8822 offers a job after 2.1 s with no fault. Its dispatcher has 64 KB, and seven shards and three queues use up the
-  part kept for sessions and types, so a waiting type goes unnoted until a new round. Starting that round after 0.5 s instead of 2 s
-  still gave 1.6 s, and was dropped. The seed is not among the tests. Promise 5 names the condition.
 
 ## Planted bugs
 

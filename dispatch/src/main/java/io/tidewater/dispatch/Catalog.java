@@ -20,6 +20,9 @@ final class Catalog {
   /** Bridges the gap between one poll and the next. */
   private static final long POOL_LINGER = 5 * Nanos.SECOND;
 
+  /** It looks at every type, and one feed may name thousands. */
+  private static final long MAKE_WAY_EVERY = 10 * Nanos.MILLI;
+
   private static final int TYPE_BYTES = 320 + Claim.BYTES;
 
   /** Nothing runs until the policies are known. */
@@ -30,6 +33,7 @@ final class Catalog {
   private final Map<String, JobQueue> queues = new LinkedHashMap<>();
   private @Nullable Topology topology;
   private long claimsMade;
+  private long madeWayAt = Nanos.NEVER;
 
   Catalog(Memory memory) {
     this.memory = memory;
@@ -59,7 +63,7 @@ final class Catalog {
   }
 
   /** Null if memory is short, in which case the session will have to be told again. */
-  @Nullable JobType type(Session session, String name) {
+  @Nullable JobType type(Session session, String name, long now) {
     JobQueue queue = session.queue;
     JobType type = queue.types.get(name);
     int bytes = TYPE_BYTES + 2 * name.length() + session.index / 64 * 16;
@@ -68,8 +72,12 @@ final class Catalog {
     }
     PolicyInForce policy = policyOf(queue.name, name);
     boolean served = !policy.paused() && queue.isHandled(name);
-    if ((!served && memory.isShortOfRecords())
-        || !tryRecord(bytes - (type == null ? 0 : type.recordBytes))) {
+    int moreBytes = bytes - (type == null ? 0 : type.recordBytes);
+    if (served && moreBytes > memory.typeRoomBytes()) {
+      makeWay(type, now);
+    }
+    boolean fits = served ? moreBytes <= memory.typeRoomBytes() : !memory.isShortOfRecords();
+    if (!fits || !memory.tryTake(Use.RECORDS, moreBytes)) {
       session.missedTypes = true;
       session.missedWork |= served;
       return null;
@@ -84,6 +92,27 @@ final class Catalog {
     }
     type.recordBytes = bytes;
     return type;
+  }
+
+  /** Forgets the types that have nothing to run, for the sake of one that has. */
+  private void makeWay(@Nullable JobType kept, long now) {
+    if (now - madeWayAt < MAKE_WAY_EVERY) {
+      return;
+    }
+    madeWayAt = now;
+    for (JobQueue queue : queues.values()) {
+      for (JobType type : List.copyOf(queue.types.values())) {
+        if (!type.isServed() && !type.backlog.isEmpty()) {
+          for (Session session : queue.sessions.values()) {
+            type.backlog.forget(session);
+            session.missedTypes = true;
+          }
+        }
+        if (type.isIdle() && !type.equals(kept)) {
+          forget(type);
+        }
+      }
+    }
   }
 
   /** Null if memory is short. */

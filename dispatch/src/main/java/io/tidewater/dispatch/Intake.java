@@ -119,7 +119,7 @@ final class Intake {
     session.creditBytes -= bytes;
     memory.free(Use.CREDIT, bytes);
     memory.take(Use.BUFFER, bytes);
-    JobType type = catalog.type(session, relayed.job().type());
+    JobType type = catalog.type(session, relayed.job().type(), now);
     BufferedJob job = buffer(session, type, relayed, bytes, false, now, now);
     if (job != null) {
       fresh.add(job);
@@ -195,7 +195,7 @@ final class Intake {
     if (session.recalled || session.openPulls.containsKey(waiting.type())) {
       return;
     }
-    JobType type = catalog.type(session, waiting.type());
+    JobType type = catalog.type(session, waiting.type(), now);
     if (type != null) {
       type.backlog.waitsAt(session, waiting.oldestDueAtMillis());
       type.activeAt = now;

@@ -58,6 +58,11 @@ final class Memory {
     return limitBytes / 2 - bytesOf(Use.RECORDS);
   }
 
+  /** Types that have work get a little more, so that sessions and workers never crowd them out. */
+  long typeRoomBytes() {
+    return recordRoomBytes() + limitBytes / 16;
+  }
+
   /** Whether records that only inform, such as those of idle types, should make way. */
   boolean isShortOfRecords() {
     return bytesOf(Use.RECORDS) > limitBytes * 3 / 8;

@@ -32,6 +32,9 @@ final class Sessions {
   /** A round lasts at least this long before it is ended only to tidy up. */
   private static final long ROUND_MIN = 2 * Nanos.SECOND;
 
+  /** Ending one that holds no job makes no job travel twice. */
+  private static final long EMPTY_ROUND_MIN = 250 * Nanos.MILLI;
+
   private final Network network;
   private final Memory memory;
   private final Catalog catalog;
@@ -128,7 +131,8 @@ final class Sessions {
   }
 
   private void tend(Session session, long now) {
-    if (now - session.openedAt > ROUND_MIN && (session.missedWork || credit.isHoarding(session))) {
+    long roundMin = session.missedWork && session.jobs.isEmpty() ? EMPTY_ROUND_MIN : ROUND_MIN;
+    if (now - session.openedAt > roundMin && (session.missedWork || credit.isHoarding(session))) {
       endRound(session, now);
     } else if (now - session.spokeAt >= HEARTBEAT || credit.isLow(session)) {
       session.speak();

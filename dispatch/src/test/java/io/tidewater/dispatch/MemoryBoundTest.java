@@ -63,6 +63,19 @@ class MemoryBoundTest {
     assertThat(jobs).allMatch(job -> job.finished && job.starts == 1);
   }
 
+  @ParameterizedTest(name = "{0} shards")
+  @ValueSource(ints = {3, 29})
+  void aNewTypeIsOfferedAtOnceThoughSessionsAndIdleTypesFillTheRecords(int shards) {
+    var rig = new Rig(1, 64_000, 1, shards);
+    new FakeWorker(rig, List.of(), 4, false, FakeWorker.sleeping(rig, 1));
+    rig.runMillis(10);
+    for (int i = 0; i < 200; i++) {
+      FakeJob job = rig.shards.getFirst().enqueue("type" + i, 100, 0);
+      rig.runMillis(10);
+      assertThat(job.finished).as("job %d has finished", i).isTrue();
+    }
+  }
+
   @Test
   void longLeasesCanFillMostOfTheMemoryPastAJobThatNoLongerFits() {
     var rig = new Rig(1, SMALLEST, 1, 3);
