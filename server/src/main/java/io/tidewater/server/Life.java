@@ -16,18 +16,19 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.server.net.Clients;
 import io.tidewater.server.net.Doorman;
-import io.tidewater.server.net.Endpoint;
 import io.tidewater.server.net.NetLimits;
 import io.tidewater.server.net.Peers;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
 import io.tidewater.server.runtime.NodeLoop;
 import io.tidewater.server.runtime.Pools;
+import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Security;
 import io.tidewater.server.security.Tls;
 import io.tidewater.server.storage.DataDirectory;
 import io.tidewater.server.storage.RocksIndex;
 import io.tidewater.transport.Addresses;
+import io.tidewater.transport.Pace;
 import io.tidewater.transport.Settings;
 import io.tidewater.transport.Transport;
 import java.io.IOException;
@@ -40,12 +41,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One life of a node: from opening its index and ports until its state machines stop. */
-final class Life implements Component, Endpoint, AutoCloseable {
+final class Life implements Component, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Life.class);
   private static final long HANDOVER_MILLIS_MAX = 3_000;
   private static final long CHORE_TICKS = 2_000 / TICK_MILLIS;
 
-  private final NodeLoop loop = new NodeLoop();
+  /** With fewer cores a second thread would only add wake-ups. */
+  private static final int CORES_FOR_TWO_THREADS = 4;
+
+  private final Pace pace = new Pace();
+  private final NodeLoop loop = new NodeLoop(pace);
+  private final boolean twoThreads =
+      Runtime.getRuntime().availableProcessors() >= CORES_FOR_TWO_THREADS;
+  private final NodeLoop dispatchLoop = twoThreads ? new NodeLoop(pace) : loop;
+  private final Component dispatching = new Dispatching();
 
   private final Clock clock;
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
@@ -78,12 +87,18 @@ final class Life implements Component, Endpoint, AutoCloseable {
     Tls tls = security.tls();
     try {
       // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
-      Transport transport = open(new Transport(Math.clamp(cores / 2, 1, 4), loop.pace()));
+      int ioThreads = Math.clamp(cores / 3, 1, 4);
+      Transport transport = open(new Transport(ioThreads, pace));
+      // A drain runs as fast as its sockets can go, and must not hold up enqueues or consensus.
+      Transport workerTransport = twoThreads ? open(new Transport(ioThreads, pace)) : transport;
+      Strand log = new Strand(loop, () -> node().logSide());
+      Strand dispatch = new Strand(dispatchLoop, () -> node().dispatchSide());
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());
       peers =
-          new Peers(loop, this, transport, dialling, book, clock, security.clusterSecret(), limits);
+          new Peers(
+              log, dispatch, transport, dialling, book, clock, security.clusterSecret(), limits);
 
-      clients = new Clients(loop, this, limits);
+      clients = new Clients(log, dispatch, workerTransport, limits);
       var doorman = new Doorman(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
       open(transport.listen(Addresses.parse(config.listen()), listening, doorman));
@@ -164,7 +179,14 @@ final class Life implements Component, Endpoint, AutoCloseable {
 
   /** Runs the state machines on the calling thread until they have stopped, or one throws. */
   void run() {
+    if (twoThreads) {
+      open(dispatchLoop.runBeside(loop, "dispatch", dispatching));
+    }
     loop.run(this);
+  }
+
+  private Node node() {
+    return node;
   }
 
   /** Hands leaderships and queues to other nodes, and then ends {@link #run}. Thread-safe. */
@@ -182,30 +204,21 @@ final class Life implements Component, Endpoint, AutoCloseable {
   }
 
   @Override
-  public void receive(int from, Message message) {
-    node.receive(from, message);
-  }
-
-  @Override
-  public void receive(Link client, Message message) {
-    node.receive(client, message);
-  }
-
-  @Override
-  public void closed(Link client) {
-    node.closed(client);
-  }
-
-  @Override
   public void flush() {
-    node.flush();
+    node.logSide().flush();
+    if (!twoThreads) {
+      dispatching.flush();
+    }
   }
 
   @Override
   public void tick() {
     peers.tick();
-    clients.tick();
-    node.tick();
+    clients.tickLogSide();
+    node.logSide().tick();
+    if (!twoThreads) {
+      dispatching.tick();
+    }
     ready = node.ready();
     if (stopByMillis != Long.MAX_VALUE
         && (node.mayStop() || clock.monotonicMillis() > stopByMillis)) {
@@ -218,6 +231,19 @@ final class Life implements Component, Endpoint, AutoCloseable {
           node.topology().map().copies() > 1
               && node.stats(false).replicas().stream().allMatch(replica -> replica.leader() != 0);
       pools.run(Background.Pool.MAINTENANCE, () -> doChores(othersHaveCopies), this::choresDone);
+    }
+  }
+
+  private final class Dispatching implements Component {
+    @Override
+    public void tick() {
+      clients.tickDispatchSide();
+      node.dispatchSide().tick();
+    }
+
+    @Override
+    public void flush() {
+      node.dispatchSide().flush();
     }
   }
 

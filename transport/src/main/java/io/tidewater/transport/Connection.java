@@ -27,7 +27,7 @@ public final class Connection implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int HANDSHAKE_BYTES_MAX = 8 << 10;
 
-  private final EventLoop loop;
+  private final Home home;
   private final Settings settings;
   private final Opening opening;
   private final Outbound outbound;
@@ -44,15 +44,13 @@ public final class Connection implements Link {
   private volatile Handshake.@Nullable Welcome welcome;
 
   Connection(EventLoop loop, Settings settings, Opening opening, @Nullable Receiver receiver) {
-    this.loop = loop;
+    home = new Home(loop);
     this.settings = settings;
     this.opening = opening;
     this.receiver = receiver;
     frameBytesMax = settings.frameBytesMax();
-    outbound =
-        new Outbound(
-            settings.codec(), gone -> Objects.requireNonNull(this.receiver).released(gone));
-    pulse = new Pulse(this, loop, settings);
+    outbound = new Outbound(settings.codec());
+    pulse = new Pulse(this, home, settings);
   }
 
   @Override
@@ -61,7 +59,7 @@ public final class Connection implements Link {
     scheduleWrite();
   }
 
-  /** {@code gone} runs by way of {@link Receiver#released}. */
+  /** {@code gone} runs on an I/O thread. */
   @Override
   public void send(Message message, Runnable gone) {
     outbound.add(message, gone);
@@ -90,7 +88,7 @@ public final class Connection implements Link {
   public void setReading(boolean reading) {
     if (this.reading != reading) {
       this.reading = reading;
-      if (loop.inEventLoop()) {
+      if (home.isCurrent()) {
         applyReading();
       } else {
         onLoop(this::applyReading);
@@ -143,6 +141,15 @@ public final class Connection implements Link {
     if (ended) {
       attached.close();
     }
+  }
+
+  void moveTo(EventLoop loop) {
+    onLoop(() -> {
+      if (open) {
+        home.move(
+            Objects.requireNonNull(channel), loop, cause -> end(TransportException.of(cause)));
+      }
+    });
   }
 
   void connected() {
@@ -270,7 +277,7 @@ public final class Connection implements Link {
 
   private void onLoop(Runnable task) {
     try {
-      loop.execute(task);
+      home.execute(task);
     } catch (RejectedExecutionException e) {
       // The transport has shut down, which closed this connection.
       writeScheduled.set(false);

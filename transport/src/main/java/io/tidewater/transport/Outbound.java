@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /** Encodes what any thread has sent, on the I/O thread, and writes each batch at once. */
 final class Outbound {
@@ -23,12 +22,11 @@ final class Outbound {
   private final Queue<Message> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong unsentBytes = new AtomicLong();
   private final Codec<Message> codec;
-  private final Consumer<List<Runnable>> released;
+
   private int expectedBytes = BUFFER_BYTES_MIN;
 
-  Outbound(Codec<Message> codec, Consumer<List<Runnable>> released) {
+  Outbound(Codec<Message> codec) {
     this.codec = codec;
-    this.released = released;
   }
 
   void add(Message message) {
@@ -67,7 +65,7 @@ final class Outbound {
         callbacks.add(tracked.gone());
       }
     }
-    release(callbacks);
+    callbacks.forEach(Runnable::run);
   }
 
   private void writeBuffer(Channel channel, int initialBytes) {
@@ -86,7 +84,7 @@ final class Outbound {
       }
     } catch (RuntimeException | OutOfMemoryError e) {
       out.release();
-      release(callbacks);
+      callbacks.forEach(Runnable::run);
       throw e;
     }
     int bytes = out.readableBytes();
@@ -96,13 +94,7 @@ final class Outbound {
         .write(out)
         .addListener(written -> {
           unsentBytes.addAndGet(-bytes);
-          release(callbacks);
+          callbacks.forEach(Runnable::run);
         });
-  }
-
-  private void release(List<Runnable> callbacks) {
-    if (!callbacks.isEmpty()) {
-      released.accept(callbacks);
-    }
   }
 }

@@ -18,8 +18,7 @@ public final class Pace {
   private long sampleStartNanos = System.nanoTime();
   private long sampleEvents;
 
-  /** Only one thread may count. Any may follow the pace that results. */
-  public void count(int events, long nowNanos) {
+  public synchronized void count(int events, long nowNanos) {
     sampleEvents += events;
     long elapsed = nowNanos - sampleStartNanos;
     if (elapsed >= SAMPLE_NANOS) {

@@ -1,8 +1,6 @@
 package io.tidewater.transport;
 
-import io.netty.channel.EventLoop;
 import io.tidewater.transport.TransportException.Kind;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Notices a silent peer without pings. A side that has read something, or has stopped reading,
@@ -20,7 +18,7 @@ final class Pulse {
   private static final int NOT_COUNTING = -1;
 
   private final Connection connection;
-  private final EventLoop loop;
+  private final Home home;
   private final Settings settings;
   private boolean armed;
   private boolean owesBeat;
@@ -30,9 +28,9 @@ final class Pulse {
   private int frameTicks = NOT_COUNTING;
   private int handshakeTicks;
 
-  Pulse(Connection connection, EventLoop loop, Settings settings) {
+  Pulse(Connection connection, Home home, Settings settings) {
     this.connection = connection;
-    this.loop = loop;
+    this.home = home;
     this.settings = settings;
   }
 
@@ -66,12 +64,11 @@ final class Pulse {
     arm();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A tick that is no longer wanted does nothing.
   void arm() {
-    if (!armed && !loop.isShuttingDown()) {
+    if (!armed) {
       armed = true;
       long nanos = TICK_MILLIS * 1_000_000 - Math.floorMod(System.nanoTime(), GRID_NANOS);
-      loop.schedule(this::tick, nanos, TimeUnit.NANOSECONDS);
+      home.schedule(this::tick, nanos);
     }
   }
 

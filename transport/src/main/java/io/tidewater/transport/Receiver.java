@@ -23,14 +23,6 @@ public interface Receiver {
    */
   default void incomplete(Connection connection, int frameBytes, long tag) {}
 
-  /** The last call other than {@link #released}; it also reports a dial that failed. */
+  /** The last call; it also reports a dial that failed. */
   void closed(Connection connection, TransportException cause);
-
-  /**
-   * The callbacks of {@link Connection#send(Message, Runnable)} whose messages hold no more memory.
-   * Override it to run them on the thread that sent.
-   */
-  default void released(List<Runnable> callbacks) {
-    callbacks.forEach(Runnable::run);
-  }
 }

@@ -131,6 +131,11 @@ public final class Transport implements AutoCloseable {
     return connection;
   }
 
+  /** Moves an open connection to one of this transport's threads. */
+  public void adopt(Connection connection) {
+    connection.moveTo(group.next());
+  }
+
   /** Blocks until the socket is bound. Port 0 picks a free one. */
   public Port listen(InetSocketAddress address, Settings settings, Acceptor acceptor)
       throws IOException {

@@ -16,26 +16,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Tidewater's public client. Clients share I/O threads, but no connection and no batch. */
+/**
+ * Tidewater's public client. Clients share I/O threads, but no connection and no batch. Producers
+ * have threads of their own, as they would have machines.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Receipts never fail, and a stop is not awaited.
 final class TidewaterBroker implements Broker {
 
-  private final Tidewater.Builder clients;
+  private final Tidewater.Builder producers;
+  private final Tidewater.Builder workers;
 
   TidewaterBroker(Endpoint endpoint, int threads) {
-    clients = endpoint.client().transport(new Transport(threads));
+    producers = endpoint.client().transport(new Transport(Math.ceilDiv(threads, 2)));
+    workers = endpoint.client().transport(new Transport(threads));
   }
 
   @Override
   public Broker.Producer connectProducer(String queue) {
-    Tidewater client = clients.build();
+    Tidewater client = producers.build();
     return new Sender(client, queue, client.connected());
   }
 
   @Override
   public Broker.Worker connectWorker(
       String queue, List<String> types, int slots, Consumer<Delivery> handler) {
-    Tidewater client = clients.build();
+    Tidewater client = workers.build();
     // Handlers start and confirmations arrive on the client's one thread.
     Map<Attempt, Running> unconfirmed = new HashMap<>();
     var worker =

@@ -11,6 +11,7 @@ import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import java.util.ArrayDeque;
@@ -21,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client as the state-machine thread sees it, with an account of what it is still owed. */
+/** One client as one side of the node sees it, with an account of what it is still owed. */
 final class ClientLink implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(ClientLink.class);
   private static final long UNSENT_BYTES_MAX = 2 << 20;
   private static final int UNANSWERED_MAX = 50_000;
   private static final int LARGE_REPLIES_MAX = 4;
   private static final int WAITING_REQUESTS_MAX = 1_000;
-  private static final int CONFIRMATION_TICKS = 3;
+  private static final int CONFIRMATION_TICKS = 5;
 
   /** How long a client may read nothing, and how long a closed one's requests stay charged. */
   private static final long PATIENCE_TICKS = 10_000 / Component.TICK_MILLIS;
@@ -36,7 +37,8 @@ final class ClientLink implements Link {
   private static final long NOT_OPEN = -1;
   private static final long LARGE_REPLY = -2;
 
-  private final Clients clients;
+  private final Desk desk;
+  private final ByteBudget enqueues;
   private final Connection connection;
   private final ReadGate gate;
   private final @Nullable Guard guard;
@@ -53,12 +55,24 @@ final class ClientLink implements Link {
   private long unsentBytesSeen;
   private int stalledTicks;
 
-  ClientLink(Clients clients, Connection connection, ReadGate gate, Guard.@Nullable Pass pass) {
-    this.clients = clients;
+  ClientLink(
+      Desk desk,
+      ByteBudget enqueues,
+      Connection connection,
+      ReadGate gate,
+      Guard.@Nullable Pass pass) {
+    this.desk = desk;
+    this.enqueues = enqueues;
     this.connection = connection;
     this.gate = gate;
     this.guard =
-        pass == null ? null : new Guard(pass, this, clients.endpoint()::receive, clients.loop());
+        pass == null
+            ? null
+            : new Guard(
+                pass,
+                this,
+                (link, message) -> desk.strand.side().receive(link, message),
+                desk.strand.loop());
   }
 
   /** About the heap that an enqueue takes until it is answered; zero for any other message. */
@@ -77,11 +91,6 @@ final class ClientLink implements Link {
     return bytes;
   }
 
-  /** Unlike the rest, this runs on the I/O thread, so that the count of clients does not lag. */
-  void opened() {
-    clients.add(this);
-  }
-
   void receive(Message message) {
     if (!(message instanceof Request request)) {
       deliver(message);
@@ -94,7 +103,7 @@ final class ClientLink implements Link {
     if (!backedUp && isBackedUp()) {
       backedUp = true;
       gate.setBackedUp(true);
-      clients.watch(this);
+      desk.watch(this);
     }
   }
 
@@ -108,12 +117,12 @@ final class ClientLink implements Link {
   }
 
   private void startWaiting() {
-    while (!waiting.isEmpty() && largeReplies < LARGE_REPLIES_MAX && clients.tryStartLargeReply()) {
+    while (!waiting.isEmpty() && largeReplies < LARGE_REPLIES_MAX && desk.tryStartLargeReply()) {
       largeReplies++;
       start(waiting.remove(), LARGE_REPLY);
     }
     if (!waiting.isEmpty() || largeReplies > 0) {
-      clients.watch(this);
+      desk.watch(this);
     }
   }
 
@@ -132,7 +141,7 @@ final class ClientLink implements Link {
   private void deliver(Message message) {
     subscribed |= message instanceof WorkerRequest.Subscribe;
     if (guard == null) {
-      clients.endpoint().receive(this, message);
+      desk.strand.side().receive(this, message);
     } else {
       guard.receive(message);
     }
@@ -142,15 +151,15 @@ final class ClientLink implements Link {
   public void send(Message message) {
     long charge = answer(message);
     if (charge == LARGE_REPLY) {
-      connection.send(message, this::largeReplyGone);
+      sendThen(message, this::largeReplyGone);
     } else if (subscribed
         && message instanceof WorkerReply.Settled
-        && clients.loop().pace().isBusy()) {
+        && desk.strand.loop().pace().isBusy()) {
       // A worker's slots do not wait for this, so several can share one system call.
       connection.sendLater(message);
       if (ticksToFlush == 0) {
         ticksToFlush = CONFIRMATION_TICKS;
-        clients.watch(this);
+        desk.watch(this);
       }
     } else {
       connection.send(message);
@@ -160,8 +169,14 @@ final class ClientLink implements Link {
 
   @Override
   public void send(Message message, Runnable gone) {
-    connection.send(message, gone);
+    sendThen(message, gone);
     release(answer(message));
+  }
+
+  private void sendThen(Message message, Runnable gone) {
+    ticksToFlush = 0;
+    Strand strand = desk.strand;
+    connection.send(message, () -> strand.loop().execute(true, () -> strand.side().run(gone)));
   }
 
   private long answer(Message message) {
@@ -176,9 +191,9 @@ final class ClientLink implements Link {
   private void release(long charge) {
     if (charge == LARGE_REPLY) {
       largeReplies--;
-      clients.endLargeReply();
+      desk.endLargeReply();
     } else if (charge > 0) {
-      clients.enqueues().release(charge);
+      enqueues.release(charge);
     }
   }
 
@@ -191,9 +206,9 @@ final class ClientLink implements Link {
     ended = true;
     stalledTicks = 0;
     waiting.clear();
-    clients.remove(this);
-    clients.watch(this);
-    clients.endpoint().closed(guard == null ? this : guard);
+
+    desk.watch(this);
+    desk.strand.side().closed(guard == null ? this : guard);
   }
 
   boolean closeIfStalledFor(long ticks) {

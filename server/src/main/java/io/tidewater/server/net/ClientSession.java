@@ -2,14 +2,17 @@ package io.tidewater.server.net;
 
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.protocol.wire.Tag;
+import io.tidewater.server.node.DispatchSide;
 import io.tidewater.server.runtime.NodeLoop;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,38 +23,56 @@ final class ClientSession implements Receiver {
   private static final long ENQUEUE_TAG =
       Objects.requireNonNull(ShardRequest.Enqueue.class.getAnnotation(Tag.class)).value();
 
-  private final NodeLoop loop;
+  private final Clients clients;
   private final ReadGate gate;
-  private final ClientLink link;
+  private final Function<Desk, ClientLink> links;
+  private final ClientLink logLink;
 
-  /** It only ever turns on, so a worker's messages keep their order. */
-  private boolean isWorker;
+  /** Made at the first worker's request. */
+  private @Nullable ClientLink dispatchLink;
 
-  ClientSession(NodeLoop loop, ReadGate gate, ClientLink link) {
-    this.loop = loop;
+  ClientSession(Clients clients, ReadGate gate, Function<Desk, ClientLink> links) {
+    this.clients = clients;
     this.gate = gate;
-    this.link = link;
+    this.links = links;
+    logLink = links.apply(clients.logDesk);
   }
 
   @Override
   public void opened(Connection connection) {
-    link.opened();
+    clients.add(logLink);
   }
 
   @Override
   public void received(Connection connection, List<Message> messages, int bytes) {
     long enqueueBytes = 0;
+    int forDispatch = 0;
     for (Message message : messages) {
-      isWorker |= message instanceof WorkerRequest;
+      forDispatch += DispatchSide.takesFromClient(message) ? 1 : 0;
       enqueueBytes += ClientLink.chargeOf(message);
     }
+    if (forDispatch > 0 && dispatchLink == null) {
+      dispatchLink = links.apply(clients.dispatchDesk);
+      clients.moveToWorkerThreads(connection);
+    }
     gate.arrived(bytes, enqueueBytes);
-    loop.execute(
-        isWorker,
-        () -> {
-          messages.forEach(link::receive);
-          gate.handled(bytes);
-        });
+    if (forDispatch == messages.size()) {
+      ClientLink link = Objects.requireNonNull(dispatchLink);
+      dispatchLoop()
+          .execute(
+              true,
+              () -> {
+                messages.forEach(link::receive);
+                gate.handled(bytes);
+              });
+    } else {
+      inTurn(
+          link -> receive(link, messages, true),
+          () -> {
+            receive(logLink, messages, false);
+            gate.handled(bytes);
+          });
+    }
   }
 
   @Override
@@ -62,14 +83,43 @@ final class ClientSession implements Receiver {
   }
 
   @Override
-  public void released(List<Runnable> callbacks) {
-    loop.execute(true, () -> callbacks.forEach(Runnable::run));
-  }
-
-  @Override
   public void closed(Connection connection, TransportException cause) {
     LOG.debug("The client at {} has gone: {}", connection.remoteAddress(), cause.getMessage());
     gate.close();
-    loop.execute(isWorker, link::closed);
+    inTurn(
+        ClientLink::closed,
+        () -> {
+          clients.remove(logLink);
+          logLink.closed();
+        });
+  }
+
+  /** A worker takes the reply to a later request as proof that its subscription has been read. */
+  private void inTurn(Consumer<ClientLink> onDispatchSide, Runnable onLogSide) {
+    ClientLink link = dispatchLink;
+    NodeLoop logLoop = clients.logDesk.strand.loop();
+    if (link == null) {
+      logLoop.execute(onLogSide);
+    } else {
+      dispatchLoop()
+          .execute(
+              true,
+              () -> {
+                onDispatchSide.accept(link);
+                logLoop.execute(true, onLogSide);
+              });
+    }
+  }
+
+  private static void receive(ClientLink link, List<Message> messages, boolean isDispatchSide) {
+    for (Message message : messages) {
+      if (DispatchSide.takesFromClient(message) == isDispatchSide) {
+        link.receive(message);
+      }
+    }
+  }
+
+  private NodeLoop dispatchLoop() {
+    return clients.dispatchDesk.strand.loop();
   }
 }

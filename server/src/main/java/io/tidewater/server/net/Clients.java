@@ -2,41 +2,41 @@ package io.tidewater.server.net;
 
 import io.tidewater.platform.Component;
 import io.tidewater.protocol.access.Tokens;
-import io.tidewater.server.runtime.NodeLoop;
+import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
-import java.util.LinkedHashSet;
-import java.util.List;
+import io.tidewater.transport.Transport;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A node's clients and what they share. All but {@link #accept} is for the state-machine thread.
- */
+/** A node's clients and what they share. */
 public final class Clients {
   private static final int FRAME_BYTES_MAX = 4 << 20;
   private static final long STALL_TICKS_AT_FIRST = 3_000 / Component.TICK_MILLIS;
   private static final long STALL_TICKS_AT_LEAST = 100 / Component.TICK_MILLIS;
 
-  private final NodeLoop loop;
-  private final Endpoint endpoint;
+  final Desk logDesk;
+  final Desk dispatchDesk;
+  private final Transport workerTransport;
   private final NetLimits limits;
   private final ByteBudget enqueues;
   private final ByteBudget partialFrames;
   private final Set<ClientLink> open = ConcurrentHashMap.newKeySet();
-  private final Set<ClientLink> watched = new LinkedHashSet<>();
-  private int largeRepliesFree;
+
   private long stallTicksMax = STALL_TICKS_AT_FIRST;
 
-  public Clients(NodeLoop loop, Endpoint endpoint, NetLimits limits) {
-    this.loop = loop;
-    this.endpoint = endpoint;
+  /**
+   * A connection moves to the threads of {@code workerTransport} once it shows itself a worker's.
+   */
+  public Clients(Strand log, Strand dispatch, Transport workerTransport, NetLimits limits) {
+    logDesk = new Desk(log, limits.largeReplies());
+    dispatchDesk = new Desk(dispatch, 0);
+    this.workerTransport = workerTransport;
     this.limits = limits;
     enqueues = new ByteBudget(limits.unansweredEnqueueBytes());
     partialFrames = new ByteBudget(limits.partialFrameBytes());
-    largeRepliesFree = limits.largeReplies();
   }
 
   /** Called on the connection's I/O thread. Without a pass the client may do everything. */
@@ -45,16 +45,17 @@ public final class Clients {
     int readBytes = limits.readBytesAmong(count());
     connection.limitReads(readBytes);
     ReadGate gate = new ReadGate(connection::setReading, readBytes, enqueues, partialFrames);
-    return new ClientSession(loop, gate, new ClientLink(this, connection, gate, pass));
+    return new ClientSession(
+        this, gate, desk -> new ClientLink(desk, enqueues, connection, gate, pass));
   }
 
-  public void tick() {
+  public void tickLogSide() {
     closeStalledSenders();
-    if (!watched.isEmpty()) {
-      List<ClientLink> links = List.copyOf(watched);
-      watched.clear();
-      links.stream().filter(ClientLink::tick).forEach(watched::add);
-    }
+    logDesk.tick();
+  }
+
+  public void tickDispatchSide() {
+    dispatchDesk.tick();
   }
 
   /**
@@ -85,16 +86,8 @@ public final class Clients {
     return open.size();
   }
 
-  NodeLoop loop() {
-    return loop;
-  }
-
-  Endpoint endpoint() {
-    return endpoint;
-  }
-
-  ByteBudget enqueues() {
-    return enqueues;
+  void moveToWorkerThreads(Connection connection) {
+    workerTransport.adopt(connection);
   }
 
   void add(ClientLink link) {
@@ -103,21 +96,5 @@ public final class Clients {
 
   void remove(ClientLink link) {
     open.remove(link);
-  }
-
-  void watch(ClientLink link) {
-    watched.add(link);
-  }
-
-  boolean tryStartLargeReply() {
-    if (largeRepliesFree == 0) {
-      return false;
-    }
-    largeRepliesFree--;
-    return true;
-  }
-
-  void endLargeReply() {
-    largeRepliesFree++;
   }
 }

@@ -7,7 +7,7 @@ import io.tidewater.transport.TransportException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The connection that carries one class of traffic to one node. For the state-machine thread. */
+/** The connection that carries one class of traffic to one node. Guarded by its {@link Peers}. */
 final class PeerChannel {
   private static final long REDIAL_MILLIS_MIN = 10;
   private static final long REDIAL_MILLIS_MAX = 500;

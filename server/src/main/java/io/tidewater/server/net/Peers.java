@@ -4,7 +4,8 @@ import io.tidewater.control.AddressBook;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.Message;
-import io.tidewater.server.runtime.NodeLoop;
+import io.tidewater.server.node.DispatchSide;
+import io.tidewater.server.runtime.Strand;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Handshake;
 import io.tidewater.transport.Receiver;
@@ -16,6 +17,7 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Network} on real connections: one for each node and class of traffic, dialled when
- * first needed. All but {@link #accept} is for the state-machine thread.
+ * first needed. Thread-safe.
  */
 public final class Peers implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
@@ -34,8 +36,8 @@ public final class Peers implements Network {
 
   private static final int TICKS_PER_SWEEP = 10;
 
-  private final NodeLoop loop;
-  private final Endpoint endpoint;
+  private final Strand log;
+  private final Strand dispatch;
   private final Transport transport;
   private final Settings settings;
   private final AddressBook book;
@@ -49,16 +51,16 @@ public final class Peers implements Network {
 
   /** {@code secret} is what proves this node to its peers where access is by token. */
   public Peers(
-      NodeLoop loop,
-      Endpoint endpoint,
+      Strand log,
+      Strand dispatch,
       Transport transport,
       Settings settings,
       AddressBook book,
       Clock clock,
       String secret,
       NetLimits limits) {
-    this.loop = loop;
-    this.endpoint = endpoint;
+    this.log = log;
+    this.dispatch = dispatch;
     this.transport = transport;
     this.settings = settings;
     this.book = book;
@@ -70,18 +72,32 @@ public final class Peers implements Network {
   @Override
   public void send(int node, Message message) {
     if (node == book.self()) {
-      loop.execute(() -> endpoint.receive(node, message));
+      deliver(node, message, () -> {});
     } else {
-      peers
-          .computeIfAbsent(node, (int id) -> new Peer(id))
-          .channel(message.traffic())
-          .send(message, nowMillis);
+      sendToPeer(node, message);
     }
+  }
+
+  private synchronized void sendToPeer(int node, Message message) {
+    peers
+        .computeIfAbsent(node, (int id) -> new Peer(id))
+        .channel(message.traffic())
+        .send(message, nowMillis);
+  }
+
+  private void deliver(int from, Message message, Runnable handled) {
+    Strand strand = DispatchSide.takesFromPeer(message) ? dispatch : log;
+    strand
+        .loop()
+        .execute(() -> {
+          strand.side().receive(from, message);
+          handled.run();
+        });
   }
 
   /** Asking keeps the dialling going, since nobody may send to a node that seems broken. */
   @Override
-  public boolean isBroken(int node) {
+  public synchronized boolean isBroken(int node) {
     Peer peer = peers.get(node);
     if (peer == null || peer.trouble == null) {
       return false;
@@ -90,7 +106,7 @@ public final class Peers implements Network {
     return true;
   }
 
-  public void tick() {
+  public synchronized void tick() {
     nowMillis = clock.monotonicMillis();
     if (++ticks % TICKS_PER_SWEEP == 0) {
       unsentBytes = 0;
@@ -107,19 +123,22 @@ public final class Peers implements Network {
 
   /** Called on the I/O thread of a connection that a peer has dialled. */
   Receiver accept(int from) {
-    loop.execute(() -> heardFrom(from));
+    onLoop(() -> heardFrom(from));
     return new Receiver() {
       private long unhandledBytes;
 
       @Override
       public void received(Connection connection, List<Message> messages, int bytes) {
         account(connection, bytes);
-        loop.execute(() -> {
-          for (Message message : messages) {
-            endpoint.receive(from, message);
-          }
-          account(connection, -bytes);
-        });
+
+        AtomicInteger unhandled = new AtomicInteger(messages.size());
+        Runnable handled =
+            () -> {
+              if (unhandled.decrementAndGet() == 0) {
+                account(connection, -bytes);
+              }
+            };
+        messages.forEach(message -> deliver(from, message, handled));
       }
 
       private synchronized void account(Connection connection, int bytes) {
@@ -168,8 +187,14 @@ public final class Peers implements Network {
     return nowMillis;
   }
 
+  /** Runs it later, under this object's lock, so that an I/O thread never waits for that. */
   void onLoop(Runnable event) {
-    loop.execute(event);
+    log.loop()
+        .execute(() -> {
+          synchronized (this) {
+            event.run();
+          }
+        });
   }
 
   /** Another node, and why it cannot be reached if it cannot. */

@@ -15,7 +15,7 @@ final class ReadGate {
   private final ByteBudget partialFrames;
   private final Runnable retry = this::decide;
   private boolean carriesEnqueues;
-  private boolean backedUp;
+  private int sidesBackedUp;
   private boolean closed;
   private long unhandledBytes;
   private int frameBytes;
@@ -70,9 +70,9 @@ final class ReadGate {
     }
   }
 
-  /** Whether the client has left too many replies unread, or has too many requests open. */
+  /** A side's view has changed: the client leaves too many replies unread, or requests open. */
   synchronized void setBackedUp(boolean backedUp) {
-    this.backedUp = backedUp;
+    sidesBackedUp += backedUp ? 1 : -1;
     decide();
   }
 
@@ -108,7 +108,7 @@ final class ReadGate {
     if (reservedBytes > 0) {
       return true;
     }
-    if (backedUp
+    if (sidesBackedUp > 0
         || unhandledBytes > UNHANDLED_BYTES_MAX
         || (carriesEnqueues && !enqueues.takeOrWait(0, retry))
         || (frameBytes > 0 && !partialFrames.takeOrWait(frameBytes, retry))) {

@@ -7,29 +7,22 @@ import io.tidewater.control.AddressBook;
 import io.tidewater.control.Control;
 import io.tidewater.control.ControlMessage;
 import io.tidewater.control.Tiers;
-import io.tidewater.dispatch.Dispatcher;
 import io.tidewater.log.LogTier;
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.platform.Component;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
-import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.DispatchMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.message.WorkerReply;
-import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.relay.RelayTier;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One life of one node: its state machines, and which message goes to which. Deterministic. */
-public final class Node implements Component {
+public final class Node implements Side {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final List<Class<? extends Message>> FAMILIES =
       Stream.concat(
@@ -58,7 +51,8 @@ public final class Node implements Component {
   private final Consensus consensus;
   private final LogTier log;
   private final RelayTier relays;
-  private final Dispatcher dispatcher;
+  private final DispatchSide dispatcher;
+  private final Side logSide = new LogSide();
   private final Control control;
   private boolean stopping;
 
@@ -75,7 +69,7 @@ public final class Node implements Component {
             settings.diskQuotaBytes(),
             settings.logMemoryBytes(),
             relays::attach);
-    dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
+    dispatcher = new DispatchSide(platform, settings);
     var member =
         new ClusterMap.Member(
             self,
@@ -107,54 +101,40 @@ public final class Node implements Component {
     return CODEC;
   }
 
+  /** The half that takes all but what {@link DispatchSide} does, for a thread of its own. */
+  public Side logSide() {
+    return logSide;
+  }
+
+  public Side dispatchSide() {
+    return dispatcher;
+  }
+
+  @Override
   public void receive(int from, Message message) {
-    switch (message) {
-      case ConsensusMessage each -> consensus.receive(from, each);
-      case RelayMessage.ToDispatcher each -> dispatcher.receive(from, each);
-      case RelayMessage.ToRelay each -> relays.receive(from, each);
-      case DispatchMessage each -> dispatcher.receive(from, each);
-      case LogMessage each -> log.receive(from, each);
-      case ControlMessage each -> control.receive(from, each);
-      default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
-    }
+    (DispatchSide.takesFromPeer(message) ? dispatcher : logSide).receive(from, message);
   }
 
+  @Override
   public void receive(Link client, Message message) {
-    switch (message) {
-      case ShardRequest request -> log.receive(client, request);
-      case WorkerRequest request when settings.dispatch() -> dispatcher.receive(client, request);
-      case WorkerRequest request -> turnAway(client, request);
-      case ControlRequest request -> control.receive(client, request);
-      default -> {
-        LOG.debug("A client sent a {}, which is no request", nameOf(message));
-        client.close();
-      }
-    }
+    (DispatchSide.takesFromClient(message) ? dispatcher : logSide).receive(client, message);
   }
 
+  @Override
   public void closed(Link client) {
     dispatcher.closed(client);
-    control.closed(client);
+    logSide.closed(client);
   }
 
   @Override
   public void tick() {
-    consensus.tick();
-    log.tick();
-    control.tick();
-    relays.tick();
+    logSide.tick();
     dispatcher.tick();
   }
 
   @Override
   public void flush() {
-    log.flush();
-    control.flush();
-    consensus.flush();
-    // A commit has just let the next entry go.
-    log.flush();
-    consensus.flush();
-    relays.flush();
+    logSide.flush();
     dispatcher.flush();
   }
 
@@ -203,25 +183,57 @@ public final class Node implements Component {
         .anyMatch(member -> member.id() != self && member.dispatch() && member.takesWork());
   }
 
-  /** The worker's map is out of date, as this node has no dispatch role. */
-  private void turnAway(Link worker, WorkerRequest request) {
-    long version = topology().map().version();
-    switch (request) {
-      case WorkerRequest.Subscribe subscribe ->
-          worker.send(new Refusal.Redirect(subscribe.subscription(), 0, version));
-      case WorkerRequest.Poll poll ->
-          worker.send(new Refusal.Redirect(poll.requestId(), 0, version));
-      case WorkerRequest.Report report ->
-          worker.send(
-              new WorkerReply.Settled(
-                  report.requestId(),
-                  Collections.nCopies(report.outcomes().size(), Outcome.Status.ELSEWHERE)));
-      case WorkerRequest.EndPoll _ -> {}
-    }
-  }
-
   private static String nameOf(Message message) {
     return message.getClass().getSimpleName();
+  }
+
+  private final class LogSide implements Side {
+    @Override
+    public void receive(int from, Message message) {
+      switch (message) {
+        case ConsensusMessage each -> consensus.receive(from, each);
+        case RelayMessage.ToRelay each -> relays.receive(from, each);
+        case LogMessage each -> log.receive(from, each);
+        case ControlMessage each -> control.receive(from, each);
+        default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
+      }
+    }
+
+    @Override
+    public void receive(Link client, Message message) {
+      switch (message) {
+        case ShardRequest request -> log.receive(client, request);
+        case ControlRequest request -> control.receive(client, request);
+        default -> {
+          LOG.debug("A client sent a {}, which is no request", nameOf(message));
+          client.close();
+        }
+      }
+    }
+
+    @Override
+    public void closed(Link client) {
+      control.closed(client);
+    }
+
+    @Override
+    public void tick() {
+      consensus.tick();
+      log.tick();
+      control.tick();
+      relays.tick();
+    }
+
+    @Override
+    public void flush() {
+      log.flush();
+      control.flush();
+      consensus.flush();
+      // A commit has just let the next entry go.
+      log.flush();
+      consensus.flush();
+      relays.flush();
+    }
   }
 
   private final class LocalTiers implements Tiers {

@@ -9,19 +9,24 @@ import java.util.concurrent.locks.LockSupport;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/** The one thread that runs a node's state machines, and the inbox through which all reach it. */
+/** A thread that runs state machines, and the inbox through which all reach it. */
 public final class NodeLoop implements Executor {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Component.TICK_MILLIS);
   private static final int EVENTS_PER_ROUND_MAX = 4_096;
   private static final long DRAINING_NANOS_MIN = 400_000;
   private static final long DRAINING_NANOS_MAX = 3_000_000;
 
-  private final Pace pace = new Pace();
+  private final Pace pace;
   private final MpscUnboundedArrayQueue<Runnable> inbox = new MpscUnboundedArrayQueue<>(4_096);
   private final MpscUnboundedArrayQueue<Runnable> draining = new MpscUnboundedArrayQueue<>(4_096);
   private final AtomicBoolean asleep = new AtomicBoolean();
   private volatile @Nullable Thread thread;
   private volatile boolean stopped;
+
+  /** All of a node's threads keep one pace. */
+  public NodeLoop(Pace pace) {
+    this.pace = pace;
+  }
 
   private void wake() {
     if (asleep.get() && asleep.compareAndSet(true, false)) {
@@ -34,7 +39,6 @@ public final class NodeLoop implements Executor {
     execute(false, event);
   }
 
-  /** Set by this loop's load, for the threads that serve it too. */
   public Pace pace() {
     return pace;
   }
@@ -83,6 +87,23 @@ public final class NodeLoop implements Executor {
       pace.awaitNextRound(startNanos);
       sleepUntil(nextTickNanos);
     }
+  }
+
+  /** Like {@link #run} on a new thread, whose failure is thrown from the other loop. */
+  public AutoCloseable runBeside(NodeLoop other, String name, Component node) {
+    Thread started =
+        Thread.ofPlatform()
+            .daemon()
+            .name(name)
+            .uncaughtExceptionHandler((_, failure) ->
+                other.execute(() -> {
+                  throw new IllegalStateException("the " + name + " thread failed", failure);
+                }))
+            .start(() -> run(node));
+    return () -> {
+      stop();
+      started.join();
+    };
   }
 
   private int takeDrainingTurn(long endNanos) {

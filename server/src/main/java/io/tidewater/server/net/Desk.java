@@ -1,0 +1,42 @@
+package io.tidewater.server.net;
+
+import io.tidewater.server.runtime.Strand;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What the client links of one strand share. For that strand's thread. */
+final class Desk {
+  final Strand strand;
+  private final Set<ClientLink> watched = new LinkedHashSet<>();
+  private int largeRepliesFree;
+
+  Desk(Strand strand, int largeReplies) {
+    this.strand = strand;
+    largeRepliesFree = largeReplies;
+  }
+
+  void tick() {
+    if (!watched.isEmpty()) {
+      List<ClientLink> links = List.copyOf(watched);
+      watched.clear();
+      links.stream().filter(ClientLink::tick).forEach(watched::add);
+    }
+  }
+
+  void watch(ClientLink link) {
+    watched.add(link);
+  }
+
+  boolean tryStartLargeReply() {
+    if (largeRepliesFree == 0) {
+      return false;
+    }
+    largeRepliesFree--;
+    return true;
+  }
+
+  void endLargeReply() {
+    largeRepliesFree++;
+  }
+}

@@ -1,0 +1,117 @@
+package io.tidewater.server.node;
+
+import io.tidewater.dispatch.Dispatcher;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.DispatchMessage;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The half of a node that serves workers. It may have a thread of its own, since jobs reach it only
+ * as messages. The lock is for the other half's rare calls.
+ */
+public final class DispatchSide implements Side {
+  private final Dispatcher dispatcher;
+  private final boolean takesWorkers;
+  private long mapVersion;
+
+  DispatchSide(Platform platform, NodeSettings settings) {
+    dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
+    takesWorkers = settings.dispatch();
+  }
+
+  /** Whether a peer's message is for this side. */
+  public static boolean takesFromPeer(Message message) {
+    return message instanceof RelayMessage.ToDispatcher || message instanceof DispatchMessage;
+  }
+
+  /** Whether a client's message is for this side. */
+  public static boolean takesFromClient(Message message) {
+    return message instanceof WorkerRequest;
+  }
+
+  @Override
+  public synchronized void receive(int from, Message message) {
+    if (message instanceof DispatchMessage fromDispatcher) {
+      dispatcher.receive(from, fromDispatcher);
+    } else {
+      dispatcher.receive(from, (RelayMessage.ToDispatcher) message);
+    }
+  }
+
+  @Override
+  public synchronized void receive(Link worker, Message message) {
+    if (takesWorkers) {
+      dispatcher.receive(worker, (WorkerRequest) message);
+    } else {
+      turnAway(worker, (WorkerRequest) message);
+    }
+  }
+
+  @Override
+  public synchronized void closed(Link worker) {
+    dispatcher.closed(worker);
+  }
+
+  @Override
+  public synchronized void tick() {
+    dispatcher.tick();
+  }
+
+  @Override
+  public synchronized void flush() {
+    dispatcher.flush();
+  }
+
+  @Override
+  public synchronized void run(Runnable callback) {
+    callback.run();
+  }
+
+  synchronized void topologyChanged(Topology topology) {
+    mapVersion = topology.map().version();
+    dispatcher.topologyChanged(topology);
+  }
+
+  synchronized long usedBytes() {
+    return dispatcher.usedBytes();
+  }
+
+  synchronized boolean holdsJobs() {
+    return dispatcher.holdsJobs();
+  }
+
+  synchronized List<NodeStats.DispatchType> typeStats() {
+    return dispatcher.typeStats();
+  }
+
+  synchronized Map<String, Long> jobsPerSecond() {
+    return dispatcher.jobsPerSecond();
+  }
+
+  /** The worker's map is out of date, as this node has no dispatch role. */
+  private void turnAway(Link worker, WorkerRequest request) {
+    switch (request) {
+      case WorkerRequest.Subscribe subscribe ->
+          worker.send(new Refusal.Redirect(subscribe.subscription(), 0, mapVersion));
+      case WorkerRequest.Poll poll ->
+          worker.send(new Refusal.Redirect(poll.requestId(), 0, mapVersion));
+      case WorkerRequest.Report report ->
+          worker.send(
+              new WorkerReply.Settled(
+                  report.requestId(),
+                  Collections.nCopies(report.outcomes().size(), Outcome.Status.ELSEWHERE)));
+      case WorkerRequest.EndPoll _ -> {}
+    }
+  }
+}
