@@ -16,10 +16,8 @@ import org.slf4j.LoggerFactory;
 final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
 
-  /** A subscription takes this many jobs in a row, and then another has its turn. */
-  private static final int TURN_JOBS = 64;
-
-  private static final long STUCK_AFTER = Nanos.SECOND;
+  
+private static final long STUCK_AFTER = Nanos.SECOND;
 
   private final Memory memory;
   private final Agenda agenda;
@@ -37,7 +35,8 @@ final class Outbox {
     if (taker.outbox == null) {
       taker.outbox = new ArrayList<>(4);
       filled.add(taker);
-    }
+taker.jobsInTurn = taker.jobsInTurn < Taker.TURN_JOBS ? taker.jobsInTurn : 0; }
+taker.jobsInTurn++;
     List<Delivery> jobs = taker.outbox;
     jobs.add(
         new Delivery(
@@ -52,7 +51,7 @@ final class Outbox {
     worker.unsentBytes += bytes;
     if (worker.isClogged()) {
       worker.takers.values().forEach(Taker::refresh);
-    } else if (jobs.size() % TURN_JOBS == 0 && !taker.pool.key.polled()) {
+    } else if (jobs.size() % Taker.TURN_JOBS == 0 && !taker.pool.key.polled()) {
       taker.requeue();
     } else {
       taker.refresh();

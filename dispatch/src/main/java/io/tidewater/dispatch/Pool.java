@@ -39,7 +39,7 @@ final class Pool {
 
   private final Set<String> types;
 
-  /** Takers with free slots, longest unserved first. */
+  /** Takers with free slots, longest unserved first, but for those in mid-turn. */
   private final SequencedSet<Taker> ready = new LinkedHashSet<>();
 
   /** Likewise, for those whose worker may have frozen. */
@@ -89,7 +89,9 @@ final class Pool {
     (isDoubtful ? doubtful : ready).add(taker);
   }
 
-  void unlist(Taker taker) {
+  void listFirst(Taker taker) { ready.addFirst(taker); }
+
+void unlist(Taker taker) {
     if (!ready.remove(taker)) {
       doubtful.remove(taker);
     }

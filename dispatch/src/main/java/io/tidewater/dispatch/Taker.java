@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 final class Taker {
   static final int BYTES = 208;
 
+/** A subscription takes this many jobs in a row, and then another has its turn. */
+static final int TURN_JOBS = 64;
+
+/** From this rate a turn is too brief for anyone to see the load as uneven. */
+private static final long BRISK_STARTS_PER_SECOND = 5_000;
+
   final Worker worker;
   final long id;
   final Pool pool;
@@ -35,6 +41,8 @@ final class Taker {
   @Nullable List<Delivery> outbox;
 
   int outboxBytes;
+
+int jobsInTurn;
   private int offeredSlots;
 
   Taker(Worker worker, long id, Pool pool, long serial, long now) {
@@ -45,7 +53,7 @@ final class Taker {
     this.serial = serial;
   }
 
-  /** Tells the pool of a change in its free slots. It keeps its place in line. */
+  /** Tells the pool of a change in its free slots. It loses no place in line. */
   void refresh() {
     int free = ended || !worker.takesJobs() ? 0 : Math.max(0, slots - busy);
     if (free > 0 && offeredSlots == 0) {
@@ -53,9 +61,13 @@ final class Taker {
     } else if (free == 0 && offeredSlots > 0) {
       pool.unlist(this);
     }
-    pool.freeSlots += free - offeredSlots;
-    offeredSlots = free;
-  }
+    if (free > offeredSlots && 4 * free >= 3 * slots && keepsItsTurn()) { pool.listFirst(this); }
+pool.freeSlots += free - offeredSlots; offeredSlots = free; }
+
+/** Refilling a worker that has just emptied lets its confirmations share the delivery's write. */
+private boolean keepsItsTurn() {
+return jobsInTurn > 0 && jobsInTurn < TURN_JOBS && pool.queue.startsPerSecond >= BRISK_STARTS_PER_SECOND && !worker.isDoubtful();
+}
 
   /** Likewise, but goes to the back. */
   void requeue() {
