@@ -16,8 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Outbox {
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
 
-  
-private static final long STUCK_AFTER = Nanos.SECOND;
+  private static final long STUCK_AFTER = Nanos.SECOND;
 
   private final Memory memory;
   private final Agenda agenda;
@@ -35,8 +34,9 @@ private static final long STUCK_AFTER = Nanos.SECOND;
     if (taker.outbox == null) {
       taker.outbox = new ArrayList<>(4);
       filled.add(taker);
-taker.jobsInTurn = taker.jobsInTurn < Taker.TURN_JOBS ? taker.jobsInTurn : 0; }
-taker.jobsInTurn++;
+      taker.jobsInTurn = taker.jobsInTurn < Taker.TURN_JOBS ? taker.jobsInTurn : 0;
+    }
+    taker.jobsInTurn++;
     List<Delivery> jobs = taker.outbox;
     jobs.add(
         new Delivery(

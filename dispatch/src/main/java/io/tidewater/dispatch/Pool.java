@@ -89,9 +89,11 @@ final class Pool {
     (isDoubtful ? doubtful : ready).add(taker);
   }
 
-  void listFirst(Taker taker) { ready.addFirst(taker); }
+  void listFirst(Taker taker) {
+    ready.addFirst(taker);
+  }
 
-void unlist(Taker taker) {
+  void unlist(Taker taker) {
     if (!ready.remove(taker)) {
       doubtful.remove(taker);
     }

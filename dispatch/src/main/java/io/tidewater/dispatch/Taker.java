@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 final class Taker {
   static final int BYTES = 208;
 
-/** A subscription takes this many jobs in a row, and then another has its turn. */
-static final int TURN_JOBS = 64;
+  /** A subscription takes this many jobs in a row, and then another has its turn. */
+  static final int TURN_JOBS = 64;
 
-/** From this rate a turn is too brief for anyone to see the load as uneven. */
-private static final long BRISK_STARTS_PER_SECOND = 5_000;
+  /** From this rate a turn is too brief for anyone to see the load as uneven. */
+  private static final long BRISK_STARTS_PER_SECOND = 5_000;
 
   final Worker worker;
   final long id;
@@ -42,7 +42,7 @@ private static final long BRISK_STARTS_PER_SECOND = 5_000;
 
   int outboxBytes;
 
-int jobsInTurn;
+  int jobsInTurn;
   private int offeredSlots;
 
   Taker(Worker worker, long id, Pool pool, long serial, long now) {
@@ -61,13 +61,20 @@ int jobsInTurn;
     } else if (free == 0 && offeredSlots > 0) {
       pool.unlist(this);
     }
-    if (free > offeredSlots && 4 * free >= 3 * slots && keepsItsTurn()) { pool.listFirst(this); }
-pool.freeSlots += free - offeredSlots; offeredSlots = free; }
+    if (free > offeredSlots && 4 * free >= 3 * slots && keepsItsTurn()) {
+      pool.listFirst(this);
+    }
+    pool.freeSlots += free - offeredSlots;
+    offeredSlots = free;
+  }
 
-/** Refilling a worker that has just emptied lets its confirmations share the delivery's write. */
-private boolean keepsItsTurn() {
-return jobsInTurn > 0 && jobsInTurn < TURN_JOBS && pool.queue.startsPerSecond >= BRISK_STARTS_PER_SECOND && !worker.isDoubtful();
-}
+  /** Refilling a worker that has just emptied lets its confirmations share the delivery's write. */
+  private boolean keepsItsTurn() {
+    return jobsInTurn > 0
+        && jobsInTurn < TURN_JOBS
+        && pool.queue.startsPerSecond >= BRISK_STARTS_PER_SECOND
+        && !worker.isDoubtful();
+  }
 
   /** Likewise, but goes to the back. */
   void requeue() {
