@@ -5,13 +5,20 @@ import io.tidewater.protocol.message.DispatchMessage.Hunger;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Brings workers to jobs where a queue has several dispatchers. One whose jobs wait tells the
- * others, and they send it workers that they can spare. Nothing is said while all keep up.
+ * others. Nothing is said while all keep up.
+ *
+ * <p>Every shard has the same mix of jobs, so a dispatcher in need is owed as many workers for each
+ * shard as the others have, however busy they are. Beyond that it gets those that are idle. For a
+ * type with no worker at all it also gets one that has had its turn.
  */
 final class Balancer {
   private static final long TELL_EVERY = 50 * Nanos.MILLI;
@@ -23,6 +30,9 @@ final class Balancer {
 
   /** A worker that is needed in two places divides its time in turns of this length. */
   private static final long TURN = 400 * Nanos.MILLI;
+
+  /** Slots that were short this recently are not spare, though they may be free. */
+  private static final long SATED_AFTER = Nanos.SECOND;
 
   /** A peer's hunger, kept for the polls that arrive before it is told again. */
   private record Want(int node, long until) {}
@@ -62,45 +72,61 @@ final class Balancer {
     if (queue == null || !queue.peers.nodes().contains(from)) {
       return;
     }
-    int slots = Math.ceilDiv(hunger.slots(), Math.max(1, queue.peers.nodes().size() - 1));
     for (Pool pool : queue.pools.values()) {
-      boolean stranded = hunger.stranded().stream().anyMatch(pool::handles);
-      if (!stranded && hunger.types().stream().noneMatch(pool::handles)) {
-        continue;
-      }
-      if (pool.key.polled()) {
+      String type =
+          Stream.concat(hunger.stranded().stream(), hunger.types().stream())
+              .filter(pool::handles)
+              .findFirst()
+              .orElse(null);
+      if (type != null && pool.key.polled()) {
         pollsWanted.put(pool, new Want(from, now + 2 * TELL_EVERY));
-      } else if (queue.peers.wide()) {
-        moveWorkers(pool, from, slots, stranded, now);
+      } else if (type != null && queue.peers.wide()) {
+        moveWorkers(pool, type, from, hunger, now);
       }
     }
   }
 
   private void tell(JobQueue queue, long now) {
-    List<JobType> hungry = new ArrayList<>();
+    Map<Integer, List<String>> bySupply = new TreeMap<>();
+    List<String> stranded = new ArrayList<>();
+    int shards = shardsOf(queue);
     for (JobType type : queue.types.values()) {
       if (isHungry(type, now)) {
-        hungry.add(type);
+        queue.hungryAt = now;
+        int supply = supplyOf(type.claims.stream().map(claim -> claim.pool), shards);
+        (type.hasTakers() ? bySupply.computeIfAbsent(supply, _ -> new ArrayList<>()) : stranded)
+            .add(type.name);
       }
     }
-    if (hungry.isEmpty()) {
-      return;
+    if (!stranded.isEmpty()) {
+      tellPeers(queue, new Hunger(queue.name, List.of(), nextPartOf(stranded), 0));
     }
-    List<String> types = new ArrayList<>();
-    List<String> stranded = new ArrayList<>();
-    int slots = 0;
-    int part = timesTold % Math.ceilDiv(hungry.size(), TYPES_TOLD_MAX);
-    int from = part * TYPES_TOLD_MAX;
-    for (JobType type : hungry.subList(from, Math.min(from + TYPES_TOLD_MAX, hungry.size()))) {
-      (type.hasTakers() ? types : stranded).add(type.name);
-      slots += Math.max(1, type.buffered);
-    }
-    var hunger = new Hunger(queue.name, types, stranded, slots);
+    bySupply.forEach((supply, types) ->
+        tellPeers(queue, new Hunger(queue.name, nextPartOf(types), List.of(), supply)));
+  }
+
+  private List<String> nextPartOf(List<String> types) {
+    int from = timesTold % Math.ceilDiv(types.size(), TYPES_TOLD_MAX) * TYPES_TOLD_MAX;
+    return List.copyOf(types.subList(from, Math.min(from + TYPES_TOLD_MAX, types.size())));
+  }
+
+  private void tellPeers(JobQueue queue, Hunger hunger) {
     for (int node : queue.peers.nodes()) {
       if (node != self) {
         network.send(node, hunger);
       }
     }
+  }
+
+  private static int supplyOf(Stream<Pool> pools, int shards) {
+    long workers =
+        pools.filter(pool -> !pool.key.polled()).mapToLong(pool -> pool.takers.size()).sum();
+    return (int) Math.min(Integer.MAX_VALUE, workers * Hunger.SHARDS / shards);
+  }
+
+  private static int shardsOf(JobQueue queue) {
+    return (int)
+        Math.max(1, queue.sessions.values().stream().filter(session -> session.inRound).count());
   }
 
   private static boolean isHungry(JobType type, long now) {
@@ -123,11 +149,12 @@ final class Balancer {
     }
   }
 
-  /** Idle workers go. For a type that has no worker at all, so does one that has had its turn. */
-  private void moveWorkers(Pool pool, int node, int slots, boolean stranded, long now) {
-    boolean idle = pool.lanes.isEmpty() && pool.queue.openPulls == 0;
-    List<Taker> movers =
-        idle ? pool.freeTakers(Math.min(slots, (pool.freeSlots + 3) / 4)) : List.of();
+  private void moveWorkers(Pool pool, String type, int node, Hunger hunger, long now) {
+    boolean stranded = hunger.stranded().contains(type);
+    List<Taker> movers = beyondShare(pool, type, hunger.supply());
+    if (movers.isEmpty() && (stranded || now - pool.queue.hungryAt > SATED_AFTER)) {
+      movers = idleIn(pool, hunger.supply());
+    }
     long stayMin = STAY_MIN;
     if (movers.isEmpty() && stranded && !pool.takers.isEmpty()) {
       movers = List.of(pool.takers.getFirst());
@@ -138,5 +165,30 @@ final class Balancer {
         workers.dismiss(taker, new WorkerReply.Move(taker.id, node), now);
       }
     }
+  }
+
+  /** A step towards the peer's supply, small enough that all its peers can take it at once. */
+  private static List<Taker> beyondShare(Pool pool, String type, int theirs) {
+    int shards = shardsOf(pool.queue);
+    long mine = supplyOf(pool.queue.pools.values().stream().filter(p -> p.handles(type)), shards);
+    if (mine <= theirs + theirs / 16L) {
+      return List.of();
+    }
+    int steps = Math.max(3, pool.queue.peers.nodes().size());
+    long count = pool.takers.size() * (mine - theirs) / mine / steps;
+    // Those with the fewest jobs to finish are of use soonest.
+    return pool.takers.stream()
+        .sorted(Comparator.comparingInt(taker -> taker.busy))
+        .limit(count)
+        .toList();
+  }
+
+  /** A quarter of what the pool can spare, and no more than doubles what the peer has. */
+  private static List<Taker> idleIn(Pool pool, int theirs) {
+    if (!pool.lanes.isEmpty() || pool.queue.openPulls > 0) {
+      return List.of();
+    }
+    List<Taker> idle = pool.freeTakers(Math.ceilDiv(pool.freeSlots - pool.running / 2, 4));
+    return idle.subList(0, Math.min(idle.size(), 1 + theirs / Hunger.SHARDS));
   }
 }

@@ -42,9 +42,11 @@ final class Claim {
   /** It may wrap; only differences are used. */
   private long startTimesSum;
 
-  // What it was like while the pool had slots for all. Both means decay alike.
+  // What it was like while the pool had slots for all. All four decay alike.
   private double usualRunning;
   private double usualFinishesPerNano;
+  private double usualRunSquaresPerNano;
+  private double usualWeight;
   private long calmFor;
   private long changedAt = Nanos.NEVER;
 
@@ -90,7 +92,8 @@ final class Claim {
 
   /** The mean number of slots that it held. */
   double usualRunning() {
-    return usualRunning;
+    // The mean starts from zero, and would take a minute to get near the truth.
+    return hasPast() ? usualRunning / usualWeight : usualRunning;
   }
 
   boolean hasPast() {
@@ -114,7 +117,7 @@ final class Claim {
   }
 
   void finished(long startedAt, long now, boolean calm, long shortFor) {
-    learn(1, now, calm);
+    learn(now - startedAt + 1.0, now, calm);
     running--;
     startTimesSum -= startedAt;
     finished = Math.min(finished + 1, 1 << 30);
@@ -127,17 +130,25 @@ final class Claim {
     virtualTime += lastRun / type.policy.weight();
   }
 
+  /** The {@link #runTime} that is more than chance. */
   double slowRun() {
-    return 4 * usualRunning / usualFinishesPerNano + 50 * Nanos.MILLI;
+    double usualRun = usualRunning / usualFinishesPerNano;
+    // Where a few jobs are much longer than the rest, those that run are mostly the long ones.
+    double usualAge = usualRunSquaresPerNano / 2 / usualRunning;
+    return Math.min(Math.max(4 * usualRun, 3 * (usualRun + usualAge)), 10 * usualRun)
+        + 50 * Nanos.MILLI;
   }
 
-  private void learn(int finishes, long now, boolean calm) {
+  /** {@code run} is the length of the job that has just ended; zero if one has started. */
+  private void learn(double run, long now, boolean calm) {
     if (calm && changedAt != Nanos.NEVER) {
       long elapsed = now - changedAt;
       // A slowdown becomes the usual only if it lasts for minutes without causing a shortage.
       double span = elapsed + (hasSlowed(now) ? 16 * USUAL_SPAN : USUAL_SPAN);
       usualRunning += (running - usualRunning) * elapsed / span;
-      usualFinishesPerNano += (finishes - usualFinishesPerNano * elapsed) / span;
+      usualFinishesPerNano += ((run > 0 ? 1 : 0) - usualFinishesPerNano * elapsed) / span;
+      usualRunSquaresPerNano += (run * run - usualRunSquaresPerNano * elapsed) / span;
+      usualWeight += (1 - usualWeight) * elapsed / span;
       calmFor += elapsed;
     }
     changedAt = now;

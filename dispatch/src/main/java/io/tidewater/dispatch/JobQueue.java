@@ -28,6 +28,9 @@ final class JobQueue {
   /** The number of the request for permits that is unanswered; 0 if there is none. */
   long permitsAwaited;
 
+  /** When it last asked its peers for workers. */
+  long hungryAt = Nanos.NEVER;
+
   int openPulls;
   long starts;
   long startsPerSecond;

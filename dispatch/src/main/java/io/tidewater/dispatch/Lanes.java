@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class Lanes {
   private static final long REVIEW_EVERY = 50 * Nanos.MILLI;
   private static final long PROMPT_WAIT_MAX = 25 * Nanos.MILLI;
+
+  /** A dispatcher that takes over a backlog has nothing else by which to know the healthy types. */
+  private static final int KEEPING_UP_SHARES = 8;
+
+  private static final long KEEPING_UP_WAIT_MAX = Nanos.SECOND;
   private static final List<Lane> IN_ORDER = List.of(Lane.values());
 
   private final Pool pool;
@@ -41,7 +46,8 @@ final class Lanes {
       // It owes one job at most, since what it used while there was plenty cost nobody anything.
       double oneJob = claim.meanRun() / claim.type.policy.weight();
       claim.virtualTime = Math.clamp(claim.virtualTime, virtualTime, virtualTime + oneJob);
-      claim.rank = claim.running / claim.type.policy.weight();
+      boolean keepsUp = claim.type.waitedFor(now) < KEEPING_UP_WAIT_MAX;
+      claim.rank = claim.running / claim.type.policy.weight() / (keepsUp ? KEEPING_UP_SHARES : 1);
       claim.tieRank = claim.virtualTime;
     } else if (lane == Lane.RETRIAL) {
       // A job that is running will soon tell about its type, at no further cost.

@@ -15,6 +15,7 @@ import io.tidewater.protocol.message.RelayMessage.Reopen;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import io.tidewater.protocol.message.RelayMessage.Verdict;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -26,12 +27,13 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.NullUnmarked;
 
 /** A shard and its relay, reduced to what {@link RelayMessage} promises and what it costs. */
+@NullUnmarked
 final class FakeShard {
   private static final long COMMIT = 2 * Nanos.MILLI;
   private static final long READ = Nanos.MILLI;
-  private static final long READ_PER_JOB = 10_000;
 
   private static final class Line {
     final PriorityQueue<FakeJob> jobs =
@@ -59,6 +61,7 @@ final class FakeShard {
   private final Rig.Node node;
   private final Map<String, Line> lines = new LinkedHashMap<>();
   private final LongArrayList dropped = new LongArrayList();
+  private final ArrayDeque<Relayed> uncovered = new ArrayDeque<>();
   private List<Verdict> verdicts = new ArrayList<>();
   private List<Relayed> fresh = new ArrayList<>();
   private List<Pulled> pulled = new ArrayList<>();
@@ -68,9 +71,18 @@ final class FakeShard {
   private boolean feedDue;
   private long number;
   private long creditBytes;
+  private long creditBytesPeak;
+  private long uncoveredBytes;
+  private long uncoveredMovedAt;
   private long lastSequence;
 
+  /** The shard's place in the map. It outlasts a move, for which a new fake takes over. */
+  private int spread;
+
+  private FakeShard heir;
+
   FakeShard(Rig rig, int id, Rig.Node node) {
+    this.spread = id;
     this.rig = rig;
     this.id = id;
     this.node = node;
@@ -79,6 +91,9 @@ final class FakeShard {
   }
 
   FakeJob enqueue(String type, int payloadBytes, long delayNanos) {
+    if (heir != null) {
+      return heir.enqueue(type, payloadBytes, delayNanos);
+    }
     var job = new FakeJob(type, payloadBytes, rig.now + delayNanos);
     job.key = new JobKey(id, ++lastSequence);
     unfinished.put(lastSequence, job);
@@ -86,15 +101,35 @@ final class FakeShard {
     Relayed relayed = job.relayed();
     if (delayNanos > 0) {
       rig.after(delayNanos, () -> leave(job));
-    } else if (open && !line.held && relayed.job().weightBytes() <= creditBytes) {
-      creditBytes -= relayed.job().weightBytes();
+    } else if (open && !line.held && hasCreditSoonFor(relayed.job().weightBytes())) {
       job.dispatched = true;
-      fresh.add(relayed);
-      feedSoon();
+      uncoveredMovedAt = uncovered.isEmpty() ? rig.now : uncoveredMovedAt;
+      uncovered.add(relayed);
+      uncoveredBytes += relayed.job().weightBytes();
+      spendCredit();
     } else {
       leave(job);
     }
     return job;
+  }
+
+  void followMap() {
+    // While workers may still be at the old dispatcher, they get time to find the new one.
+    boolean standsBy = rig.topology.dispatchersOf(Rig.QUEUE, spread).indexOf(node.id) == 1;
+    rig.after(standsBy ? 2 * Nanos.SECOND : 0, this::handOver);
+  }
+
+  private void handOver() {
+    if (heir == null && rig.nodeFor(spread) != node) {
+      heir = new FakeShard(rig, rig.shards.size() + 1, rig.nodeFor(spread));
+      heir.spread = spread;
+      rig.shards.add(heir);
+      recall = true;
+      for (Line line : lines.values()) {
+        line.jobs.forEach(this::leave);
+        line.jobs.clear();
+      }
+    }
   }
 
   void cancel(FakeJob job) {
@@ -122,8 +157,26 @@ final class FakeShard {
     }
   }
 
+  private boolean hasCreditSoonFor(int bytes) {
+    return (uncovered.isEmpty() && bytes <= creditBytes)
+        || (bytes <= creditBytesPeak / 16 && uncoveredBytes + bytes <= 2 * creditBytesPeak);
+  }
+
+  private void spendCredit() {
+    while (!uncovered.isEmpty() && uncovered.element().job().weightBytes() <= creditBytes) {
+      fresh.add(uncovered.remove());
+      creditBytes -= fresh.getLast().job().weightBytes();
+      uncoveredBytes -= fresh.getLast().job().weightBytes();
+      uncoveredMovedAt = rig.now;
+      feedSoon();
+    }
+  }
+
   private void heartbeat() {
-    if (open) {
+    if (heir != null && unfinished.values().stream().noneMatch(job -> job.dispatched)) {
+      send(new RelayMessage.Close(id, Rig.QUEUE, rounds));
+      cut = true;
+    } else if (open) {
       feedSoon();
     } else {
       openRound();
@@ -134,6 +187,9 @@ final class FakeShard {
     open = true;
     number = 0;
     creditBytes = 0;
+    creditBytesPeak = 0;
+    uncovered.clear();
+    uncoveredBytes = 0;
     verdicts.clear();
     fresh.clear();
     pulled.clear();
@@ -158,6 +214,14 @@ final class FakeShard {
   private void serve(Demand demand) {
     int round = rounds;
     creditBytes += demand.creditBytes();
+    creditBytesPeak = Math.max(creditBytesPeak, creditBytes);
+    spendCredit();
+    if (!uncovered.isEmpty() && rig.now - uncoveredMovedAt > 100 * Nanos.MILLI) {
+      creditBytesPeak = creditBytes;
+      uncovered.forEach(job -> leave(unfinished.get(job.key().sequence())));
+      uncovered.clear();
+      uncoveredBytes = 0;
+    }
     demand.holds().forEach(type -> lineOf(type).held = true);
     for (long sequence : demand.returned()) {
       returnedJobs++;
@@ -169,7 +233,8 @@ final class FakeShard {
     for (Pull pull : demand.pulls()) {
       int reader = readersFreeAt[0] <= readersFreeAt[1] ? 0 : 1;
       int jobs = Math.min(pull.jobsMax(), lineOf(pull.type()).jobs.size());
-      readersFreeAt[reader] = Math.max(readersFreeAt[reader], rig.now) + READ + jobs * READ_PER_JOB;
+      readersFreeAt[reader] =
+          Math.max(readersFreeAt[reader], rig.now) + READ + jobs * rig.readNanosPerJob;
       rig.after(readersFreeAt[reader] - rig.now, () -> answer(pull, round));
     }
   }
@@ -221,7 +286,7 @@ final class FakeShard {
       }
     }
     boolean more = !line.jobs.isEmpty();
-    line.held = more;
+    line.held &= more;
     line.announced = more;
     pulls++;
     pulledJobs += jobs.size();
@@ -232,6 +297,13 @@ final class FakeShard {
 
   private void leave(FakeJob job) {
     job.dispatched = false;
+    if (heir != null) {
+      unfinished.remove(job.key.sequence());
+      job.key = new JobKey(heir.id, ++heir.lastSequence);
+      heir.unfinished.put(heir.lastSequence, job);
+      heir.leave(job);
+      return;
+    }
     Line line = lineOf(job.type);
     line.jobs.add(job);
     announce(job.type, line);

@@ -31,6 +31,7 @@ final class FakeWorker {
   private final List<LeaseToken> leases = new ArrayList<>();
   private int home;
   private long lastId;
+  private long lastAsk;
 
   FakeWorker(Rig rig, List<String> types, int slots, boolean polls, Handler handler) {
     this.rig = rig;
@@ -47,17 +48,27 @@ final class FakeWorker {
   }
 
   private int anyNode() {
-    return 1 + rig.random.nextInt(rig.nodes.size());
+    return rig.nodes.size() == 1 ? 1 + rig.random.nextInt(1) : rig.nodeFor(rig.random.nextInt()).id;
+  }
+
+  /** As the client does when the queue's dispatchers change. */
+  void followMap() {
+    int node = anyNode();
+    if (!polls && node != home) {
+      linkTo(home).request(new WorkerRequest.Subscribe(lastAsk, Rig.QUEUE, types, 0, 0, List.of()));
+      ask(node);
+    }
   }
 
   private void ask(int node) {
     home = node;
+    lastAsk = ++lastId;
     linkTo(node)
         .request(
             polls
-                ? new WorkerRequest.Poll(++lastId, Rig.QUEUE, types, slots, 20_000, 3_600_000)
+                ? new WorkerRequest.Poll(lastAsk, Rig.QUEUE, types, slots, 20_000, 3_600_000)
                 : new WorkerRequest.Subscribe(
-                    ++lastId, Rig.QUEUE, types, slots, 3_600_000, List.copyOf(leases)));
+                    lastAsk, Rig.QUEUE, types, slots, 3_600_000, List.copyOf(leases)));
   }
 
   private void receive(Message message) {
@@ -68,7 +79,11 @@ final class FakeWorker {
           ask(anyNode());
         }
       }
-      case WorkerReply.Move move -> ask(move.node());
+      case WorkerReply.Move move -> {
+        if (move.requestId() == lastAsk) {
+          ask(move.node());
+        }
+      }
       case Refusal.Redirect redirect -> ask(redirect.leader());
       case WorkerReply.Settled _ -> {}
       default -> throw new AssertionError("the worker was sent " + message);

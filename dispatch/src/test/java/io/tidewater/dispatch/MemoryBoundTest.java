@@ -116,7 +116,9 @@ class MemoryBoundTest {
         var lease = worker.leases.get(rig.random.nextInt(worker.leases.size()));
         var action = actions[rig.random.nextInt(actions.length - 1)];
         worker.report(new Outcome(lease, action, "e".repeat(step), 900));
-        worker.leases.removeIf(held -> held.equals(lease) && rig.random.nextBoolean());
+        // A lease that is dropped unfinished fills its slot for good, so that is left for the end.
+        boolean mayDrop = action != Outcome.Action.EXTEND || step > 2_000;
+        worker.leases.removeIf(held -> mayDrop && held.equals(lease) && rig.random.nextBoolean());
       }
       switch (rig.random.nextInt(200)) {
         case 0 -> shard.cut = true;

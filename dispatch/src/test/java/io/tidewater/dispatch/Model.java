@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.NullUnmarked;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.NullUnmarked;
 /** Runs a {@link Workload} on a {@link Rig} and judges it. Its main runs them by name. */
 @NullUnmarked
 final class Model {
-  private static final int SHARDS = 12;
   private static final int DRAIN_SECONDS = 10;
 
   record Result(Condition condition, double value, boolean ok) {}
@@ -72,19 +72,38 @@ final class Model {
   private final Map<String, Downstream> downstreams = new HashMap<>();
   private final Map<String, int[]> running = new HashMap<>();
   private final Map<String, double[]> meanRunningBySecond = new HashMap<>();
+  private final List<FakeWorker> workers = new ArrayList<>();
   private final long[] backlogBySecond;
   private long delayed;
+  private long commitsAt;
 
   Model(Workload workload, long seed) {
     this.workload = workload;
     Workload.Fleet fleet = workload.fleet();
-    rig = new Rig(seed, workload.memoryBytes(), fleet.dispatchers(), SHARDS);
+    double[] widths = fleet.dispatchers().pairs();
+    int nodes =
+        (int)
+            IntStream.range(0, widths.length / 2)
+                .mapToDouble(i -> widths[2 * i + 1])
+                .max()
+                .orElseThrow();
+    rig = new Rig(seed, workload.memoryBytes(), nodes, (int) widths[1], fleet.shards());
     rig.pollGapNanos = 15 * Nanos.MILLI;
     backlogBySecond = new long[workload.seconds() + DRAIN_SECONDS + 1];
     workload.downstreams().forEach((name, steps) -> downstreams.put(name, new Downstream(steps)));
     workload.groups().forEach(this::produce);
     for (int i = 0; i < fleet.workers(); i++) {
-      new FakeWorker(rig, List.of(), fleet.slots(), fleet.polls(), this::handle);
+      workers.add(new FakeWorker(rig, List.of(), fleet.slots(), fleet.polls(), this::handle));
+    }
+    for (int i = 2; i < widths.length; i += 2) {
+      int width = (int) widths[i + 1];
+      rig.after((long) (widths[i] * Nanos.SECOND), () -> setWidth(width));
+    }
+    rig.readNanosPerJob = fleet.strain().readNanosPerJob();
+    if (fleet.strain().pauseMillisMax() > 0) {
+      // What a shard could not commit meanwhile comes all at once. Waits count from then.
+      pauseNowAndThen(millis -> commitsAt = rig.now + millis * Nanos.MILLI);
+      rig.nodes.forEach(node -> pauseNowAndThen(millis -> node.pauseMillis(millis / 4)));
     }
     rig.every(100 * Nanos.MILLI, this::sample);
   }
@@ -111,6 +130,22 @@ final class Model {
   List<Result> run() {
     rig.runMillis(1_000L * (workload.seconds() + DRAIN_SECONDS));
     return workload.conditions().stream().map(this::judge).toList();
+  }
+
+  private void setWidth(int width) {
+    rig.setWidth(width);
+    workers.forEach(worker -> rig.after(rig.random.nextLong(50 * Nanos.MILLI), worker::followMap));
+  }
+
+  private void pauseNowAndThen(LongConsumer pauseMillis) {
+    rig.after(
+        rig.random.nextLong(Nanos.SECOND, 3 * Nanos.SECOND),
+        () -> {
+          // Most pauses are short.
+          double share = Math.pow(rig.random.nextDouble(), 4);
+          pauseMillis.accept((long) (share * workload.fleet().strain().pauseMillisMax()));
+          pauseNowAndThen(pauseMillis);
+        });
   }
 
   private double seconds() {
@@ -145,11 +180,11 @@ final class Model {
     String type = names[-1 - Arrays.binarySearch(cumulative, draw)];
     boolean delays = rig.random.nextDouble() < group.delayShare;
     long delay = delays ? rig.random.nextLong(Nanos.SECOND, 8 * Nanos.SECOND) : 0;
-    FakeShard shard = rig.shards.get(rig.random.nextInt(SHARDS));
+    FakeShard shard = rig.shards.get(rig.random.nextInt(workload.fleet().shards()));
     int step = (group.payloadBytesMax - group.payloadBytesMin) / 24;
     int payloadBytes = group.payloadBytesMin + step * rig.random.nextInt(25);
     rig.after(
-        Math.floorMod(-rig.now, group.beatNanos),
+        Math.max(commitsAt - rig.now, Math.floorMod(-rig.now, group.beatNanos)),
         () -> types.get(type).jobs.add(shard.enqueue(type, payloadBytes, delay)));
     if (delays) {
       delayed++;

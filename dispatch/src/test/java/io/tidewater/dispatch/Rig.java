@@ -49,16 +49,23 @@ final class Rig implements Clock {
   /** An HTTP worker waits for the answer to its report before it polls again. */
   long pollGapNanos = 4 * Nanos.MILLI;
 
+  /** On each of a shard's two readers. */
+  long readNanosPerJob = 10_000;
+
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<TypeName, Policy> policies = new LinkedHashMap<>();
-  private final int width;
+  private int width;
   private long eventsMade;
 
   Rig(long seed, long memoryBytes, int width, int shardCount) {
+    this(seed, memoryBytes, width, width, shardCount);
+  }
+
+  Rig(long seed, long memoryBytes, int nodeCount, int width, int shardCount) {
     this.random = new SplittableRandom(seed);
     this.memoryBytes = memoryBytes;
     this.width = width;
-    for (int id = 1; id <= width; id++) {
+    for (int id = 1; id <= nodeCount; id++) {
       nodes.add(new Node(id));
     }
     publishTopology();
@@ -82,7 +89,14 @@ final class Rig implements Clock {
   }
 
   Node nodeFor(int spread) {
-    return node(width == 1 ? 1 : topology.dispatchersOf(QUEUE, spread).getFirst());
+    return node(topology.dispatchersOf(QUEUE, spread).getFirst());
+  }
+
+  /** Shards that now belong elsewhere recall their jobs, and feed their new dispatchers. */
+  void setWidth(int newWidth) {
+    width = newWidth;
+    publishTopology();
+    List.copyOf(shards).forEach(FakeShard::followMap);
   }
 
   void setPolicy(String type, Policy policy) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.NullUnmarked;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +149,24 @@ class SharingTest {
     slotMillis.clear();
     rig.runMillis(3_000);
     assertThat(slotMillis.get("100")).isGreaterThan(360 * 3_000L * 8 / 10);
+  }
+
+  @Test
+  void aDispatcherThatGaveItsWorkersToABacklogGetsItsShareBack() {
+    start(3);
+    addWorkers(90);
+    for (int i = 0; i < 50_000; i++) {
+      rig.shards.getFirst().enqueue("100", 100, 0);
+    }
+    rig.runMillis(2_000);
+    for (int i = 0; i < 5_000; i++) {
+      rig.shards.get(1).enqueue("101", 100, 0);
+    }
+    rig.runMillis(500);
+    slotMillis.clear();
+    rig.runMillis(2_000);
+    assertThat(slotMillis.get("101")).isGreaterThan(360 * 2_000L * 4 / 10);
+    assertThat(slotMillis.get("100")).isGreaterThan(360 * 2_000L * 4 / 10);
   }
 
   private void start(int dispatchers) {

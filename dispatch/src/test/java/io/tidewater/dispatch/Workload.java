@@ -93,7 +93,23 @@ record Workload(
     }
   }
 
-  record Fleet(int workers, int slots, boolean polls, int dispatchers) {
+  /** How far the servers are from ideal. Each stands still about every other second. */
+  record Strain(int pauseMillisMax, long readNanosPerJob) {
+    static final Strain NONE = new Strain(0, 10_000);
+  }
+
+  /** The workers, and the cluster that feeds them. {@code dispatchers} is the queue's width. */
+  record Fleet(
+      int workers, int slots, boolean polls, Steps dispatchers, int shards, Strain strain) {
+    Fleet(int workers, int slots, boolean polls, int dispatchers) {
+      this(workers, slots, polls, Steps.of(dispatchers), 12, Strain.NONE);
+    }
+
+    /** Three nodes with a shard each, so that two dispatchers get unequal shares. */
+    Fleet onThreeNodes(Steps width, Strain newStrain) {
+      return new Fleet(workers, slots, polls, width, 3, newStrain);
+    }
+
     Fleet(int workers, int slots) {
       this(workers, slots, false, 1);
     }

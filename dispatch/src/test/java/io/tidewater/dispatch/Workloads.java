@@ -7,7 +7,9 @@ import io.tidewater.dispatch.Workload.Group;
 import io.tidewater.dispatch.Workload.Lognormal;
 import io.tidewater.dispatch.Workload.SlotShare;
 import io.tidewater.dispatch.Workload.Steps;
+import io.tidewater.dispatch.Workload.Strain;
 import io.tidewater.dispatch.Workload.Wait;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +55,36 @@ final class Workloads {
             new DownstreamUse("all", 142, 170, 0.9),
             new BacklogBound(215, 230, 10_000 * k),
             new Wait(all, 215, 230, 99, false, 100)));
+  }
+
+  /**
+   * The first incident of brownout.json, shortened, on three nodes that pause and read slowly. The
+   * queue may get more dispatchers on the way, as it does when it is busiest.
+   */
+  static Workload strained(double k, int pauseMillisMax, double... widths) {
+    Workload brownout = brownout(k);
+    Set<String> healthy = Set.of("push", "previews", "other");
+    var strain = new Strain(pauseMillisMax, (long) (100_000 / k));
+    return new Workload(
+        "strained-%s-%d-%s"
+            .formatted(k, pauseMillisMax, Arrays.toString(widths).replaceAll("\\.0|[^0-9.,]", "")),
+        50,
+        (long) (NODE_MEMORY * k),
+        brownout.groups(),
+        Map.of(
+            "db",
+            new Steps(0, 27_000, 15, 2_700, 30, 27_000).times(k),
+            "all",
+            Steps.of(90_000 * k)),
+        brownout.fleet().onThreeNodes(new Steps(widths), strain),
+        List.of(
+            new Wait(healthy, 15, 30, 99, false, 100),
+            new Wait(healthy, 30, 50, 99, false, 100),
+            new Wait(healthy, 15, 50, 99, true, 1_000),
+            new Wait(Set.of("audit"), 15, 30, 90, false, 10_000),
+            new DownstreamUse("db", 17, 30, 0.9),
+            new DownstreamUse("db", 33, 38, 0.85),
+            new BacklogBound(48, 50, 10_000 * k + 45 * k * pauseMillisMax)));
   }
 
   /** The database falls to the given share of what is asked of it, for the given seconds. */
@@ -251,6 +283,7 @@ final class Workloads {
         loneBacklog(),
         pollers(1),
         pollers(10),
+        strained(0.2, 0, 0, 2, 31, 3),
         coldStart().with("cold-start-wide", new Fleet(250, 8, false, 3)),
         coldStart().withMemory("cold-start-8MB", 8_000_000));
   }
@@ -261,6 +294,15 @@ final class Workloads {
         brownout(0.1),
         brownout(1),
         brownout(1).with("brownout-wide", new Fleet(3_000, 4, false, 3)),
+        strained(1, 0, 0, 1),
+        strained(1, 300, 0, 1),
+        strained(1, 0, 0, 1, 33, 2),
+        strained(1, 300, 0, 1, 33, 2),
+        strained(1, 300, 0, 1, 20, 3),
+        strained(1, 300, 0, 1, 31, 2, 34, 3),
+        strained(1, 300, 0, 2, 31, 3),
+        strained(1, 300, 0, 2),
+        strained(1, 300, 0, 3),
         brownout(3));
   }
 }

@@ -59,6 +59,7 @@ final class Puller {
   private final long round;
   private final List<JobRef> chosen = new ArrayList<>();
   private int nextBytes;
+  private boolean more;
 
   private Puller(Lane lane, Pull pull, @Nullable Session session) {
     this.lane = lane;
@@ -186,11 +187,11 @@ final class Puller {
   private void finish() {
     if (session != null) {
       boolean wanted = isWanted();
-      boolean more = wanted && lane.nextDueAtMillis() <= relay.platform.clock().wallMillis();
+      more = wanted && lane.nextDueAtMillis() <= relay.platform.clock().wallMillis();
       if (wanted) {
         // Fresh jobs flow again from now, not from after the read, or a busy lane would never
-        // empty.
-        lane.held = more;
+        // empty. Nor does a pull stop them: only the dispatcher knows whether they could start.
+        lane.held &= more;
       }
       relay.leader.reads().load(chosen, loaded -> reply(Objects.requireNonNull(session), loaded));
     }
@@ -218,6 +219,6 @@ final class Puller {
         relay.takeBack(to, ref.sequence(), false);
       }
     }
-    lane.queue.pulled(to, pull.type(), jobs, jobs.isEmpty() ? nextBytes : 0);
+    lane.queue.pulled(to, pull.type(), jobs, more, jobs.isEmpty() ? nextBytes : 0);
   }
 }

@@ -90,11 +90,15 @@ final class QueueRelay {
   /**
    * Queues the answer to a pull, which also settles whether the dispatcher knows of waiting jobs.
    */
-  void pulled(Session session, String type, List<RelayMessage.Relayed> jobs, int nextBytes) {
+  void pulled(
+      Session session,
+      String type,
+      List<RelayMessage.Relayed> jobs,
+      boolean leftSome,
+      int nextBytes) {
     Lane lane = lane(type);
-    boolean more = feeds(session) && (lane.held || nextBytes > 0);
+    boolean more = feeds(session) && (leftSome || lane.held || nextBytes > 0);
     if (feeds(session)) {
-      lane.held = more;
       lane.announced = more;
     }
     session.pulled(new RelayMessage.Pulled(type, jobs, more, nextBytes, oldestDue(lane)));

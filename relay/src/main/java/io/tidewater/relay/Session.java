@@ -45,13 +45,13 @@ final class Session {
   private final Settlement.Source source;
   private final Outbox outbox = new Outbox();
   private final Referrals referrals = new Referrals();
+  private final Credit credit;
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
   private boolean busy;
   private long round;
   private long sent;
   private long received;
-  private long creditBytes;
   private long sentAtMillis;
   private long heardAtMillis;
 
@@ -59,6 +59,7 @@ final class Session {
     this.queue = queue;
     this.holder = holder;
     relay = queue.relay;
+    credit = new Credit(relay, outbox);
     hasUnknownJobs = inherited;
     source = Settlement.Source.dispatcher(sequence -> held(sequence) != null);
     startRound();
@@ -70,7 +71,7 @@ final class Session {
     round = relay.nextRound();
     sent = 0;
     received = 0;
-    creditBytes = 0;
+    credit.revoke();
     outbox.clear();
     long started = round;
     relay.leader.afterCommit(() -> {
@@ -151,7 +152,7 @@ final class Session {
   private void accept(Demand demand) {
     received++;
     heardAtMillis = now();
-    creditBytes += demand.creditBytes();
+    credit.grant(demand.creditBytes());
     demand.holds().forEach(type -> queue.hold(this, type));
     for (long sequence : demand.returned()) {
       relay.takeBack(this, sequence, false);
@@ -214,12 +215,11 @@ final class Session {
 
   boolean tryPush(JobRef ref, Job job) {
     int bytes = job.weightBytes();
-    if (bytes > creditBytes) {
+    if (!credit.hasRoomFor(bytes)) {
       return false;
     }
-    creditBytes -= bytes;
-    relay.dispatch(this, ref.sequence(), ref.name().type(), ref);
-    outbox.fresh.add(new RelayMessage.Relayed(ref.key(), 0, ref.atMillis(), job));
+    Dispatched out = relay.dispatch(this, ref.sequence(), ref.name().type(), ref);
+    credit.spend(out, new RelayMessage.Relayed(ref.key(), 0, ref.atMillis(), job), bytes);
     relay.wantsFlush(this);
     return true;
   }
@@ -238,7 +238,7 @@ final class Session {
     jobs--;
     busy = true;
     if (tellDispatcher && phase == Phase.OPEN) {
-      creditBytes += outbox.drop(sequence);
+      credit.refund(outbox.drop(sequence));
       relay.wantsFlush(this);
     }
   }

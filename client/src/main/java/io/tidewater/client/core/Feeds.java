@@ -93,6 +93,10 @@ final class Feeds {
         feed.resize(0);
       }
     }
+    if (cluster.topology().widthOf(demand.queue()) > 1) {
+      // The worker has left the dispatchers of any other jobs that it runs, however long they take.
+      wanted.forEach(peer -> ration(peer.id));
+    }
     rationed.keySet().removeIf(node -> owner.busyUnknownTo(node) == 0);
     for (Peer peer : wanted) {
       int slots =
@@ -205,7 +209,6 @@ final class Feeds {
       feeds.remove(this);
       if (reply instanceof WorkerReply.Move move) {
         referral = move.node();
-        ration(referral);
         reconcile();
       } else if (reply instanceof Refusal.Rejected rejected
           && rejected.code().equals(MEMORY_FULL)) {

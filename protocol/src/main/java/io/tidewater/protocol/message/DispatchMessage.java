@@ -12,11 +12,14 @@ public sealed interface DispatchMessage extends Message {
    *
    * @param types those that its own workers are too few for
    * @param stranded those that none of its workers handles
-   * @param slots about how many more it could fill
+   * @param supply the workers that it has for each of the types, per {@link #SHARDS} shards that
+   *     feed it
    */
   @Tag(180)
-  record Hunger(String queue, List<String> types, List<String> stranded, int slots)
-      implements DispatchMessage {}
+  record Hunger(String queue, List<String> types, List<String> stranded, int supply)
+      implements DispatchMessage {
+    public static final int SHARDS = 1_000;
+  }
 
   /** To the queue's issuer of permits. The sender has given up all its earlier ones. */
   @Tag(181)

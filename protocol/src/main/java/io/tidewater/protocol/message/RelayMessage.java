@@ -127,7 +127,7 @@ public sealed interface RelayMessage extends Message {
   /**
    * The oldest waiting jobs that fit the pull; possibly none.
    *
-   * @param more if true the type is held and still waiting; if false it is neither
+   * @param more if true jobs of the type still wait; if false none do, and any hold is over
    * @param nextBytes the weight of the next job where the pull was too small for it; else 0
    */
   record Pulled(

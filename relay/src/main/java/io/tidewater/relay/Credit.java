@@ -1,0 +1,108 @@
+package io.tidewater.relay;
+
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * A session's credit, and the fresh jobs that wait in line for more of it.
+ *
+ * <p>After a pause on either side, more is committed at once than the credit covers, and more
+ * credit is one round trip away. Left in their lanes, those jobs would have to be pulled type by
+ * type, behind the reads of any real backlog.
+ */
+final class Credit {
+  /** The line holds at most this many times the most credit that the session has had. */
+  private static final int LINE_FACTOR = 2;
+
+  /** A dispatcher that is heard from, and lets the line stand this long, has no room. */
+  private static final long STANDS_MILLIS_MAX = 100;
+
+  private record Uncovered(Dispatched out, Relayed job, int bytes) {}
+
+  private final Relay relay;
+  private final Outbox outbox;
+  private final ArrayDeque<Uncovered> line = new ArrayDeque<>();
+  private long bytes;
+  private long peakBytes;
+  private long lineBytes;
+  private long movedAtMillis;
+
+  Credit(Relay relay, Outbox outbox) {
+    this.relay = relay;
+    this.outbox = outbox;
+  }
+
+  /** Whether a fresh job of this weight can be sent, now or soon. */
+  boolean hasRoomFor(int jobBytes) {
+    // That a larger one is not covered does not mean that the dispatcher sees its credit as low.
+    boolean small = jobBytes <= peakBytes / 16;
+    return covers(jobBytes) || (small && lineBytes + jobBytes <= LINE_FACTOR * peakBytes);
+  }
+
+  void spend(Dispatched out, Relayed job, int jobBytes) {
+    if (covers(jobBytes)) {
+      bytes -= jobBytes;
+      outbox.fresh.add(job);
+    } else {
+      movedAtMillis = line.isEmpty() ? now() : movedAtMillis;
+      line.add(new Uncovered(out, job, jobBytes));
+      lineBytes += jobBytes;
+    }
+  }
+
+  void refund(int jobBytes) {
+    bytes += jobBytes;
+  }
+
+  /** Follows every word from the dispatcher, also one that grants nothing. */
+  void grant(long moreBytes) {
+    bytes += moreBytes;
+    peakBytes = Math.max(peakBytes, bytes);
+    while (!line.isEmpty() && line.element().bytes() <= bytes) {
+      Uncovered next = line.remove();
+      lineBytes -= next.bytes();
+      movedAtMillis = now();
+      if (isStillOut(next)) {
+        bytes -= next.bytes();
+        outbox.fresh.add(next.job());
+        relay.wantsFlush(next.out().session);
+      }
+    }
+    if (!line.isEmpty() && now() - movedAtMillis > STANDS_MILLIS_MAX) {
+      peakBytes = bytes;
+      for (Uncovered job : emptyLine()) {
+        if (isStillOut(job)) {
+          relay.takeBack(job.out().session, job.job().key().sequence(), false);
+        }
+      }
+    }
+  }
+
+  /** The round is over. Its successor's opening shows that the jobs in line never arrived. */
+  void revoke() {
+    bytes = 0;
+    peakBytes = 0;
+    emptyLine();
+  }
+
+  private boolean covers(int jobBytes) {
+    return line.isEmpty() && jobBytes <= bytes;
+  }
+
+  /** It may have been cancelled meanwhile, or even taken back and pulled. */
+  private boolean isStillOut(Uncovered job) {
+    return job.out().equals(relay.dispatched.get(job.job().key().sequence()));
+  }
+
+  private List<Uncovered> emptyLine() {
+    List<Uncovered> jobs = List.copyOf(line);
+    line.clear();
+    lineBytes = 0;
+    return jobs;
+  }
+
+  private long now() {
+    return relay.platform.clock().monotonicMillis();
+  }
+}

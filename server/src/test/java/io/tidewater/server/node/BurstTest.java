@@ -1,0 +1,91 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** More jobs are committed at once than a dispatcher has given credit for, which is 325 KB. */
+class BurstTest {
+  private final SmallCluster cluster = new SmallCluster(1);
+  private final Topology topology = cluster.node(1).topology();
+  private final int dispatcher = topology.dispatchersOf(SmallCluster.QUEUE, 0).getFirst();
+  private final List<String> delivered = new ArrayList<>();
+  private final List<String> pulled = new ArrayList<>();
+  private int sent;
+
+  @BeforeEach
+  void startWorker() {
+    cluster
+        .host(dispatcher)
+        .connect(message -> {
+          var deliveries = (WorkerReply.Deliveries) message;
+          deliveries.jobs().forEach(job -> delivered.add(job.job().id()));
+        })
+        .send(new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 1_000, 0, List.of()));
+    cluster.world.runFor(2_000);
+    enqueue(1);
+    cluster.world.runFor(500);
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> {
+          if (message instanceof RelayMessage.Feed feed) {
+            feed.pulled().forEach(p -> p.jobs().forEach(job -> pulled.add(job.job().id())));
+          }
+          return true;
+        });
+  }
+
+  @Test
+  void aBurstWaitsForCreditAndIsNotReadBackFromTheLog() {
+    enqueue(80);
+    cluster.world.runFor(100);
+    assertThat(delivered).hasSize(81).doesNotHaveDuplicates();
+    assertThat(pulled).isEmpty();
+  }
+
+  @Test
+  void whatABurstLeavesInTheLogDoesNotHoldUpLaterJobs() {
+    enqueue(400);
+    cluster.world.await("some are pulled", () -> !pulled.isEmpty(), 1_000);
+    String later = enqueue(1).getFirst().id();
+    cluster.world.runFor(1_000);
+    assertThat(delivered).hasSize(402).doesNotHaveDuplicates();
+    assertThat(pulled).doesNotContain(later);
+  }
+
+  /** Jobs of 10 KB, in one request to a shard that another node than the dispatcher leads. */
+  private List<NewJob> enqueue(int count) {
+    var shard =
+        topology.map().shards().stream()
+            .filter(candidate -> candidate.replicas().getFirst() != dispatcher)
+            .findFirst()
+            .orElseThrow();
+    List<NewJob> jobs = new ArrayList<>();
+    while (jobs.size() < count) {
+      String id = "job" + ++sent;
+      if (Objects.equals(topology.shardOf(JobKey.hashOf(id)), shard)) {
+        jobs.add(new NewJob(id, SmallCluster.QUEUE, "a", 0, 0, Map.of(), new byte[10_000]));
+      }
+    }
+    long[] serials = LongStream.range(sent - count + 1, sent + 1).toArray();
+    cluster
+        .host(shard.replicas().getFirst())
+        .connect(_ -> {})
+        .send(new ShardRequest.Enqueue(sent, shard.id(), 77, serials[0], serials, jobs));
+    return jobs;
+  }
+}
