@@ -27,6 +27,9 @@ record ClusterChecks(History history, Verdict verdict) {
   /** Enqueue is promised to resume "within seconds". */
   private static final long RESUME = 5 * Faults.SECOND;
 
+  /** A serving node tries for 15 s before it answers 503. */
+  private static final long GATEWAY_GAVE_UP = 14 * Faults.SECOND;
+
   void run() {
     for (Breach breach : history.all(Breach.class)) {
       verdict.expect(breach.promise(), false, breach.text(), () -> List.of(breach));
@@ -46,8 +49,11 @@ record ClusterChecks(History history, Verdict verdict) {
     checkRefusals();
     history.all(Outage.class).forEach(this::checkSilence);
     for (Send send : history.sends.values()) {
-      if (send.via() == Via.JAVA) {
-        boolean answered = send.answer() != Answer.UNKNOWN;
+      if (!send.message().startsWith(Send.NO_REPLY)) {
+        // A node that is stopping or has just started may turn an HTTP caller away sooner.
+        boolean answered =
+            send.answer() != Answer.UNKNOWN
+                || (send.via() != Via.JAVA && send.end() - send.start() < GATEWAY_GAVE_UP);
         verdict.expect(
             AVAILABLE,
             answered || mayHaveLostMajority(send),

@@ -13,9 +13,16 @@ final class Faults {
   /** Clients may take this long to find a node that is ready again. */
   private static final long SETTLE = SECOND;
 
-  final List<Fault> all;
+  /** A lease is promised to be recorded after a second, and to be safe half a second later. */
+  static final long RECORDED_AFTER = 3 * SECOND / 2;
 
-  Faults(List<Fault> recorded) {
+  private static final long ANY_JUMP = 86_400 * SECOND;
+
+  final List<Fault> all;
+  private final long skew;
+
+  Faults(List<Fault> recorded, long skewMicros) {
+    skew = skewMicros;
     boolean timed =
         recorded.stream()
             .anyMatch(fault -> !List.of(Fault.UNTIMED, Fault.STALL).contains(fault.kind()));
@@ -34,6 +41,13 @@ final class Faults {
 
   boolean isCalm(long start, long end) {
     return during(start, end).isEmpty();
+  }
+
+  /** How far a node's clock may have been from the clients'. */
+  long skew(long start, long end) {
+    return during(start, end).stream().anyMatch(fault -> fault.kind().equals(Fault.CLOCK_JUMP))
+        ? ANY_JUMP
+        : skew;
   }
 
   long firstCalmSecond(long from) {

@@ -4,11 +4,13 @@ import io.tidewater.chaos.history.Event;
 import io.tidewater.chaos.history.Event.Cancel;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Deletion;
 import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Event.LookUp;
 import io.tidewater.chaos.history.Event.Redrive;
 import io.tidewater.chaos.history.Event.Report;
+import io.tidewater.chaos.history.Event.SeenLeased;
 import io.tidewater.chaos.history.Event.Send;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,10 +52,10 @@ final class History {
   final Faults faults;
   private final Map<Class<?>, List<Event>> byClass = new HashMap<>();
 
-  History(List<Event> events) {
+  History(List<Event> events, long skewMicros) {
     events.forEach(
         event -> byClass.computeIfAbsent(event.getClass(), type -> new ArrayList<>()).add(event));
-    faults = new Faults(all(Fault.class));
+    faults = new Faults(all(Fault.class), skewMicros);
     for (Send send : all(Send.class)) {
       sends.put(send.send(), send);
       id(send.id()).sends.add(send);
@@ -82,6 +84,12 @@ final class History {
     }
     for (DeadLetter dead : all(DeadLetter.class)) {
       seen(dead.job(), dead.time()).ifPresent(job -> job.deaths.add(dead));
+    }
+    for (SeenLeased leased : all(SeenLeased.class)) {
+      seen(leased.job(), leased.end()).ifPresent(job -> job.seenLeased.add(leased));
+    }
+    for (Deletion deletion : all(Deletion.class)) {
+      seen(deletion.job(), deletion.time()).ifPresent(job -> job.deletions.add(deletion));
     }
     all(Redrive.class).forEach(redrive -> id(redrive.job().id()).redrives.add(redrive));
   }

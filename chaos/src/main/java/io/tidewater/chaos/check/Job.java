@@ -4,8 +4,10 @@ import io.tidewater.chaos.history.Event;
 import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Cancel;
 import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Deletion;
 import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Report;
+import io.tidewater.chaos.history.Event.SeenLeased;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Status;
 import java.util.ArrayList;
@@ -44,6 +46,8 @@ final class Job {
 
   final List<Cancel> cancels = new ArrayList<>();
   final List<DeadLetter> deaths = new ArrayList<>();
+  final List<SeenLeased> seenLeased = new ArrayList<>();
+  final List<Deletion> deletions = new ArrayList<>();
   long firstSeen = NEVER;
 
   Job(String key, Send send) {
@@ -101,7 +105,9 @@ final class Job {
       events.add(run.delivery());
       events.addAll(run.reports());
     }
+    events.addAll(seenLeased);
     events.addAll(deaths);
+    events.addAll(deletions);
     return events;
   }
 

@@ -7,6 +7,7 @@ import static io.tidewater.chaos.history.Promise.STAYS_FINISHED;
 import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
 
 import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.Deletion;
 import io.tidewater.chaos.history.Event.Drained;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Status;
@@ -67,11 +68,14 @@ record JobChecks(History history, Verdict verdict) {
     long removedBy = job.removedBy();
     expectKept(
         id,
-        removedBy != Job.NEVER || job.isDeadAtEnd() || redriven,
+        removedBy != Job.NEVER || job.isDeadAtEnd() || redriven || !job.deletions.isEmpty(),
         "a job was neither completed, cancelled nor left as a dead letter");
     if (redriven) {
       verdict.expect(
           STAYS_FINISHED, !job.isDeadAtEnd(), "a redriven job is still a dead letter too", id);
+    }
+    if (job.deletions.stream().anyMatch(Deletion::answered)) {
+      verdict.expect(STAYS_FINISHED, !job.isDeadAtEnd(), "a deleted dead letter is back", id);
     }
     long finishedBy = job.finishedBy();
     if (finishedBy != Job.NEVER) {

@@ -4,6 +4,7 @@ import io.tidewater.chaos.history.Event;
 import io.tidewater.chaos.history.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,11 +29,13 @@ public final class Verdict {
 
   /** {@code skew} is how far the nodes' clocks may be from the clients'. */
   public static Verdict of(List<Event> events, Duration skew) {
-    History history = new History(events);
+    History history = new History(events, skew.toNanos() / 1_000);
     Verdict verdict = new Verdict(history);
     new JobChecks(history, verdict).run();
     new DedupCheck(history, verdict).run();
-    new LeaseChecks(history, verdict, skew.toNanos() / 1_000).run();
+    new LeaseChecks(history, verdict).run();
+    new RerunChecks(history, verdict).run();
+    new PolicyChecks(history, verdict).run();
     new ClusterChecks(history, verdict).run();
     return verdict;
   }
@@ -60,6 +63,14 @@ public final class Verdict {
                   label(promise),
                   cases.getOrDefault(promise, 0L),
                   violations.getOrDefault(promise, 0L)));
+    }
+    List<String> untested =
+        Arrays.stream(Promise.values())
+            .filter(promise -> !cases.containsKey(promise))
+            .map(Verdict::label)
+            .toList();
+    if (!untested.isEmpty()) {
+      text.append("%nNOT TESTED, for lack of a case: %s%n".formatted(String.join(", ", untested)));
     }
     return text.append(
             "%n%s: %d sends, %d jobs, %d deliveries%n"

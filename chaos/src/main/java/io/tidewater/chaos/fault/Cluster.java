@@ -2,6 +2,7 @@ package io.tidewater.chaos.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.ClusterMap;
@@ -19,11 +20,12 @@ public final class Cluster implements AutoCloseable {
   /** The least of which payloads are promised half. */
   public static final long QUOTA_BYTES = 500L << 20;
 
+  private static final long MEMORY_BYTES = 1L << 30;
   private static final List<String> SERVER =
       List.of(
           "server",
           "--memory",
-          "1GB",
+          "" + MEMORY_BYTES,
           "--dispatch-memory",
           "8MB",
           "--disk-quota",
@@ -105,7 +107,9 @@ public final class Cluster implements AutoCloseable {
   Node newMember() throws IOException {
     int id = everyNode.size() + 1;
     int port = freePort();
-    Node node = new Node(id, port, freePort(), network.front(id, port), directory, history);
+    int front = freePort();
+    network.front(id, front, port);
+    Node node = new Node(id, port, freePort(), front, directory, history);
     members.add(node);
     everyNode.add(node);
     return node;
@@ -122,6 +126,16 @@ public final class Cluster implements AutoCloseable {
       client.admin().setDuty(node.id, ClusterMap.Duty.REMOVING);
     }
     members.remove(node);
+  }
+
+  void checkMemory() {
+    for (Node node : members) {
+      long bytes = node.residentBytes();
+      if (bytes > MEMORY_BYTES) {
+        history.breach(
+            Promise.BOUNDS, "node " + node.id + " held " + bytes + " bytes, over its --memory");
+      }
+    }
   }
 
   /** A node that has crashed is recorded and started again, so that the run can go on. */

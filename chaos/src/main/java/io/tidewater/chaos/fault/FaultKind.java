@@ -13,12 +13,15 @@ public enum FaultKind {
   ISOLATE,
   ONE_WAY,
   ONE_LINK,
+  REFUSE,
+  DAMAGE,
   WIPE,
   OLD_DISK,
   OLD_MAJORITY,
   KILL_ALL,
   FLURRY,
   QUOTA,
+  RESIZE,
   REPLACE;
 
   public static FaultKind parse(String label) {

@@ -1,13 +1,16 @@
 package io.tidewater.chaos.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A proxy at each node's advertised address. A cut link holds its bytes and closes nothing, as a
@@ -21,25 +24,40 @@ final class Network implements AutoCloseable {
     boolean blocks(int from, int to);
   }
 
-  private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
+  private record Front(int port, int nodePort, Set<Socket> clients) {}
+
+  private final Map<Integer, Front> fronts = new ConcurrentHashMap<>();
+  private final Map<Integer, ServerSocket> listeners = new ConcurrentHashMap<>();
   private volatile Cut cut = (from, to) -> false;
   private volatile boolean heldNodes;
 
-  /** Returns the port that leads to the node's own. */
-  int front(int node, int port) throws IOException {
-    ServerSocket listener = new ServerSocket(0, 1_024, InetAddress.getLoopbackAddress());
-    listeners.add(listener);
+  void front(int node, int port, int nodePort) throws IOException {
+    fronts.put(node, new Front(port, nodePort, ConcurrentHashMap.newKeySet()));
+    listen(node);
+  }
+
+  /** Ends clients' connections to the node, and refuses new ones until {@link #listen}. */
+  void turnClientsAway(int node) throws IOException {
+    requireNonNull(listeners.remove(node)).close();
+    for (Socket client : requireNonNull(fronts.get(node)).clients()) {
+      client.close();
+    }
+  }
+
+  void listen(int node) throws IOException {
+    Front front = requireNonNull(fronts.get(node));
+    ServerSocket listener = new ServerSocket(front.port(), 1_024, InetAddress.getLoopbackAddress());
+    listeners.put(node, listener);
     Thread.startVirtualThread(() -> {
       try {
         while (true) {
           Socket caller = listener.accept();
-          Thread.startVirtualThread(() -> connect(caller, node, port));
+          Thread.startVirtualThread(() -> connect(caller, node, front));
         }
       } catch (IOException e) {
-        // The network was closed.
+        // The listener was closed.
       }
     });
-    return listener.getLocalPort();
   }
 
   void cut(Cut links) {
@@ -59,14 +77,14 @@ final class Network implements AutoCloseable {
   @Override
   public void close() throws IOException {
     heal();
-    for (ServerSocket listener : listeners) {
+    for (ServerSocket listener : listeners.values()) {
       listener.close();
     }
   }
 
-  private void connect(Socket caller, int node, int port) {
+  private void connect(Socket caller, int node, Front front) {
     try (caller;
-        Socket callee = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        Socket callee = new Socket(InetAddress.getLoopbackAddress(), front.nodePort())) {
       caller.setTcpNoDelay(true);
       callee.setTcpNoDelay(true);
       InputStream in = caller.getInputStream();
@@ -76,6 +94,9 @@ final class Network implements AutoCloseable {
       }
       byte[] hello = in.readNBytes(ByteBuffer.wrap(header).getInt(2));
       int dialler = diallerOf(ByteBuffer.wrap(hello));
+      if (dialler == CLIENT) {
+        front.clients().add(caller);
+      }
       awaitOpen(dialler, node);
       callee.getOutputStream().write(header);
       callee.getOutputStream().write(hello);
@@ -83,6 +104,8 @@ final class Network implements AutoCloseable {
       pump(callee, caller, node, dialler);
     } catch (IOException | InterruptedException e) {
       // The node is down, and the caller sees its connection close.
+    } finally {
+      front.clients().remove(caller);
     }
   }
 

@@ -4,12 +4,14 @@ import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.load.Web;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,18 @@ final class Node {
   OptionalLong pid() {
     Process running = process;
     return running == null ? OptionalLong.empty() : OptionalLong.of(running.pid());
+  }
+
+  /** Without page cache. */
+  long residentBytes() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/" + pid().orElse(0) + "/status"))) {
+      return lines
+          .filter(line -> line.startsWith("RssAnon:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .sum();
+    } catch (IOException e) {
+      return 0; // It has just exited, which is recorded elsewhere.
+    }
   }
 
   boolean isReady() {
@@ -130,6 +144,30 @@ final class Node {
       }
     } finally {
       signal("CONT");
+    }
+  }
+
+  /**
+   * Flips a bit in up to eight places of each spill file, and maybe of the log's or the index's.
+   */
+  void damage(long seed) throws IOException {
+    Random random = new Random(seed);
+    List<Path> folders =
+        List.of(
+            data.resolve("spill"),
+            data.resolve(List.of("spill", "wal", "index").get(random.nextInt(3))));
+    try (Stream<Path> paths = Files.walk(data)) {
+      for (Path path : paths.filter(each -> folders.contains(each.getParent())).sorted().toList()) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+          for (int flips = 1 + random.nextInt(8); flips > 0 && file.length() > 0; flips--) {
+            long position = random.nextLong(file.length());
+            file.seek(position);
+            int sound = file.read();
+            file.seek(position);
+            file.write(sound ^ (1 << random.nextInt(8)));
+          }
+        }
+      }
     }
   }
 

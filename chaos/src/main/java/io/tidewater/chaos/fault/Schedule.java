@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Injects one fault at a time, in an order and on nodes that a seed decides. */
 public final class Schedule {
@@ -39,6 +40,7 @@ public final class Schedule {
         long start = history.now();
         List<Integer> ids = inject(kind, nodes).stream().map(node -> node.id).toList();
         boolean ready = cluster.awaitReady();
+        cluster.checkMemory();
         history.add(new Event.Fault(kind.label(), ids, start, history.now()));
         progress.accept(
             "%5.0f s  %s %s, all ready after %.1f s"
@@ -81,6 +83,9 @@ public final class Schedule {
           partition(
               List.of(nodes.getFirst(), nodes.getLast()),
               (from, to) -> (from == one && to == other) || (from == other && to == one));
+      case REFUSE -> refuse(nodes);
+      case DAMAGE ->
+          bounce(nodes.subList(0, 1), Node::kill, node -> node.damage(random.nextLong()));
       case OLD_DISK -> {
         nodes.getFirst().copyDisk();
         rest(2_000, 4_000);
@@ -89,7 +94,8 @@ public final class Schedule {
       case OLD_MAJORITY -> oldMajority(nodes);
       case FLURRY -> flurry(nodes);
       case QUOTA -> quota(nodes);
-      case REPLACE -> replace(nodes);
+      case RESIZE -> replace(nodes.getFirst(), List.of());
+      case REPLACE -> replace(nodes.getFirst(), List.of(nodes.getLast()));
     };
   }
 
@@ -124,6 +130,17 @@ public final class Schedule {
           "the partition stopped no traffic between nodes, so it tested nothing");
     }
     cluster.network.heal();
+    return nodes;
+  }
+
+  /** Each node in turn cannot be dialled for less than it takes to record a lease. */
+  private List<Node> refuse(List<Node> nodes) throws IOException, InterruptedException {
+    for (Node node : nodes) {
+      cluster.network.turnClientsAway(node.id);
+      rest(400, 900);
+      cluster.network.listen(node.id);
+      rest(1_000, 1_500);
+    }
     return nodes;
   }
 
@@ -192,20 +209,19 @@ public final class Schedule {
     return nodes;
   }
 
-  /**
-   * Grows the cluster, which splits a shard, and then removes a node. A third is killed meanwhile.
-   */
-  private List<Node> replace(List<Node> nodes) throws IOException, InterruptedException {
+  /** Grows the cluster, which splits a shard, and then removes a node. */
+  private List<Node> replace(Node removed, List<Node> killedMeanwhile)
+      throws IOException, InterruptedException {
     Node added = cluster.newMember();
     cluster.start(added);
     rest(3_000, 6_000);
-    bounce(List.of(nodes.getLast()), Node::kill, node -> {});
+    bounce(killedMeanwhile, Node::kill, node -> {});
     cluster.awaitReady();
     rest(2_000, 4_000);
-    cluster.beginRemoval(nodes.getFirst());
-    nodes.getFirst().awaitExit("its removal", 120);
-    nodes.getFirst().wipe();
-    return List.of(added, nodes.getLast(), nodes.getFirst());
+    cluster.beginRemoval(removed);
+    removed.awaitExit("its removal", 120);
+    removed.wipe();
+    return Stream.concat(Stream.of(added, removed), killedMeanwhile.stream()).toList();
   }
 
   private static boolean betweenNodes(int from, int to) {

@@ -63,12 +63,27 @@ public sealed interface Event {
       long end,
       Answer answer,
       String message)
-      implements Event {}
+      implements Event {
+    /** Starts the message if the node that was asked over HTTP did not reply at all. */
+    public static final String NO_REPLY = "no reply: ";
+  }
 
-  /** For a pushed job, {@code start} is its arrival too. */
+  /** For a pushed job, {@code start} is its arrival too, and the dispatcher is not known. */
   record Delivery(
-      long delivery, Copy job, int attempt, Via via, long leaseMillis, long start, long end)
-      implements Event {}
+      long delivery,
+      Copy job,
+      int attempt,
+      Via via,
+      int dispatcher,
+      long leaseMillis,
+      long start,
+      long end)
+      implements Event {
+    public static final int UNKNOWN_DISPATCHER = 0;
+  }
+
+  /** A look-up showed the job as {@code leased}, which means that its lease is recorded. */
+  record SeenLeased(Copy job, long until, long start, long end) implements Event {}
 
   /**
    * Spans all tries of one outcome. {@code millis} is the new lease, or the wait before a retry.
@@ -84,11 +99,17 @@ public sealed interface Event {
 
   record Redrive(Copy job, boolean answered, long count, long start, long end) implements Event {}
 
+  /** The deletion of one dead letter. */
+  record Deletion(Copy job, boolean answered, long time) implements Event {}
+
   /** {@code atEnd} marks the listing made after the drain. */
   record DeadLetter(Copy job, int attempts, boolean atEnd, long time) implements Event {}
 
   /** From the confirmation of a pause to the call that lifts it. */
   record Paused(String queue, Kind kind, long start, long end) implements Event {}
+
+  /** Holds for the whole run. Zero means none. */
+  record Limit(String queue, Kind kind, int concurrency, int ratePerSecond) implements Event {}
 
   record Usage(
       int node, long dispatchBytes, long dispatchLimit, long diskBytes, long diskQuota, long time)
@@ -104,6 +125,7 @@ public sealed interface Event {
 
     public static final String GRACEFUL = "restart";
     public static final String FULL_DISK = "full-disk";
+    public static final String CLOCK_JUMP = "clock";
   }
 
   /** A span in which no majority could know every saved job, so nothing may be confirmed. */

@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** The job types of the load, each with its share of sends and its policy. */
 public enum Kind {
-  PLAIN(250),
+  PLAIN(190),
   /** Runs on queues that only Java clients use, and measures pauses. */
   PROBE(200),
   /** Shares its ID with other sends. */
@@ -15,7 +15,15 @@ public enum Kind {
   /** Fails until it is dead. Some are redriven, and then succeed. */
   POISON(30),
   DELAYED(60),
-  LONG(20),
+  LONG(35),
+  /** Its worker extends the lease in its first second, and goes on whatever it is told. */
+  EAGER(15),
+  /** Falls due in bursts, under a {@code concurrency} limit. */
+  LIMITED(10),
+  /** The same, under {@code rate_per_s}. */
+  PACED(10),
+  /** Fails once, and would then wait an hour but for {@code retry-now}. */
+  SNOOZED(10),
   /** Its first worker answers after the lease, or never. */
   LATE(20),
   CANCELLED(20),
@@ -44,6 +52,15 @@ public enum Kind {
       }
     }
     throw new IllegalArgumentException("no kind for " + belowThousand);
+  }
+
+  public static Kind ofType(String type) {
+    return valueOf(type.toUpperCase(Locale.ROOT));
+  }
+
+  /** The least wait after a failure. */
+  public long retryMillis() {
+    return this == SNOOZED ? 0 : RETRY_MILLIS;
   }
 
   public String type() {

@@ -12,13 +12,15 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Writes a history as JSON lines. Callers never wait for the disk, which would skew their times.
  */
 public final class Recorder implements AutoCloseable {
-  private static final JsonMapper JSON = new JsonMapper();
+  private static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
 
   private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final long originNanos = System.nanoTime();

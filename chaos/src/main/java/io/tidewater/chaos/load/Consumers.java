@@ -4,6 +4,7 @@ import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Report;
+import io.tidewater.chaos.history.Event.SeenLeased;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
@@ -17,7 +18,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,14 +28,15 @@ import java.util.stream.Stream;
 /** Java workers, and pollers on each interface, which treat a job as its {@link Kind} says. */
 final class Consumers {
   private static final long EXTEND_EVERY_MILLIS = 2_000;
+  private static final long EAGER_EVERY_MILLIS = 250;
+  private static final long WATCH_AFTER_MILLIS = 1_300;
   private static final long REPORT_MICROS_MAX = 90_000_000;
-
-  private record Plan(long runMillis, Action action) {}
 
   /** All that a confirmation tells of the outcome that it is for. */
   private record Said(JobKey key, int attempt, Action action) {}
 
   private final Recorder history;
+  private final Ports ports;
   private final LongPredicate isRedriven;
   private final int holdSeconds;
   private final Tasks tasks;
@@ -43,15 +44,16 @@ final class Consumers {
   private final List<Worker> workers = new ArrayList<>();
   private final Map<Said, List<Report>> unconfirmed = new ConcurrentHashMap<>();
 
-  Consumers(Recorder history, LongPredicate isRedriven, int holdSeconds) {
+  Consumers(Recorder history, Ports ports, LongPredicate isRedriven, int holdSeconds) {
     this.history = history;
+    this.ports = ports;
     this.isRedriven = isRedriven;
     this.holdSeconds = holdSeconds;
     tasks = new Tasks(history);
   }
 
-  void start(Ports ports, Queues queues) {
-    for (String queue : queues.all()) {
+  void start(Queues queues) {
+    for (String queue : queues.pushed()) {
       workers.add(
           ports
               .java(workers.size())
@@ -70,6 +72,12 @@ final class Consumers {
         tasks.repeat(port.via() == Via.JAVA ? 0 : 20, () -> poll(port, queue));
       }
     }
+    for (String queue : queues.polled()) {
+      for (Port port :
+          List.of(ports.java(queues.polled().indexOf(queue)), ports.http(), ports.sqs())) {
+        tasks.repeat(100, () -> poll(port, queue));
+      }
+    }
   }
 
   void stop() throws InterruptedException {
@@ -78,36 +86,24 @@ final class Consumers {
     unconfirmed.values().forEach(reports -> reports.forEach(history::add));
   }
 
-  private Plan plan(String type, Copy job, int attempt) {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    return switch (Kind.valueOf(type.toUpperCase(Locale.ROOT))) {
-      case REPEATED, REMEMBERED, CANCELLED -> new Plan(random.nextInt(60), Action.COMPLETE);
-      case FLAKY ->
-          new Plan(
-              0,
-              attempt > 3
-                  ? Action.COMPLETE
-                  : oneOf(Action.FAIL, Action.FAIL, Action.RELEASE, Action.COMPLETE));
-      case POISON ->
-          new Plan(
-              0,
-              isRedriven.test(job.send())
-                  ? Action.COMPLETE
-                  : oneOf(Action.FAIL, Action.FAIL, Action.FAIL, Action.FAIL_PERMANENTLY));
-      case LONG ->
-          new Plan(
-              attempt > 2 ? 0 : 2_000 + random.nextInt(1_000 * holdSeconds),
-              oneOf(Action.COMPLETE, Action.COMPLETE, Action.FAIL));
-      case LATE ->
-          attempt > 2
-              ? new Plan(0, Action.COMPLETE)
-              : new Plan(attempt == 1 ? 900 + random.nextInt(1_500) : 700, oneOf(Action.values()));
-      default -> new Plan(0, Action.COMPLETE);
-    };
-  }
-
-  private static Action oneOf(Action... actions) {
-    return actions[ThreadLocalRandom.current().nextInt(actions.length)];
+  /** Also looks a long job up while it runs, to learn whether its lease is recorded. */
+  private Plan plan(Kind kind, Copy job, int attempt) {
+    Plan plan = Plan.of(kind, attempt, isRedriven.test(job.send()), holdSeconds);
+    if (kind == Kind.LONG && plan.runMillis() > WATCH_AFTER_MILLIS) {
+      tasks.start(() -> {
+        Thread.sleep(WATCH_AFTER_MILLIS);
+        long start = history.now();
+        ports
+            .byId(ThreadLocalRandom.current())
+            .lookUp(job.id())
+            .filter(found -> found.leaseEndsMillis() > 0)
+            .ifPresent(found ->
+                history.add(
+                    new SeenLeased(
+                        found.job(), 1_000 * found.leaseEndsMillis(), start, history.now())));
+      });
+    }
+    return plan;
   }
 
   private void poll(Port port, String queue) throws IOException {
@@ -118,20 +114,29 @@ final class Consumers {
       long delivery = deliveries.incrementAndGet();
       history.add(
           new Delivery(
-              delivery, lease.job(), lease.attempt(), port.via(), lease.millis(), start, end));
+              delivery,
+              lease.job(),
+              lease.attempt(),
+              port.via(),
+              lease.dispatcher(),
+              lease.millis(),
+              start,
+              end));
       tasks.start(() -> run(port, queue, lease, delivery));
     }
   }
 
   private void run(Port port, String queue, Port.Lease lease, long delivery)
       throws InterruptedException {
-    Plan plan = plan(lease.type(), lease.job(), lease.attempt());
+    Kind kind = Kind.ofType(lease.type());
+    Plan plan = plan(kind, lease.job(), lease.attempt());
     long left = plan.runMillis();
-    for (;
-        left > EXTEND_EVERY_MILLIS && lease.millis() > EXTEND_EVERY_MILLIS;
-        left -= EXTEND_EVERY_MILLIS) {
-      Thread.sleep(EXTEND_EVERY_MILLIS);
+    long rest = kind == Kind.EAGER ? ThreadLocalRandom.current().nextInt(900) : EXTEND_EVERY_MILLIS;
+    while (left > rest && lease.millis() > EXTEND_EVERY_MILLIS) {
+      Thread.sleep(rest);
       report(port, queue, lease, delivery, Action.EXTEND);
+      left -= rest;
+      rest = kind == Kind.EAGER ? EAGER_EVERY_MILLIS : rest;
     }
     Thread.sleep(left);
     boolean inSqs = plan.action() != Action.RELEASE && plan.action() != Action.FAIL_PERMANENTLY;
@@ -146,7 +151,9 @@ final class Consumers {
   private void report(Port port, String queue, Port.Lease lease, long delivery, Action action)
       throws InterruptedException {
     long millis =
-        action == Action.EXTEND ? lease.millis() : port.via() == Via.SQS ? 0 : Kind.RETRY_MILLIS;
+        action == Action.EXTEND
+            ? lease.millis()
+            : port.via() == Via.SQS ? 0 : Kind.ofType(lease.type()).retryMillis();
     long start = history.now();
     Status status = Status.UNKNOWN;
     while (status == Status.UNKNOWN && history.now() - start < REPORT_MICROS_MAX) {
@@ -171,13 +178,22 @@ final class Consumers {
             leased.headers().getOrDefault(Payloads.HEADER, ""),
             leased.payload());
     history.add(
-        new Delivery(delivery, job, leased.attempt(), Via.WORKER, Kind.LEASE_MILLIS, now, now));
-    Plan plan = plan(leased.type(), job, leased.attempt());
+        new Delivery(
+            delivery,
+            job,
+            leased.attempt(),
+            Via.WORKER,
+            Delivery.UNKNOWN_DISPATCHER,
+            Kind.LEASE_MILLIS,
+            now,
+            now));
+    Kind kind = Kind.ofType(leased.type());
+    Plan plan = plan(kind, job, leased.attempt());
     Thread.sleep(plan.runMillis());
     Action action = plan.action() == Action.EXTEND ? Action.COMPLETE : plan.action();
     Report report =
         new Report(
-            delivery, action, Kind.RETRY_MILLIS, history.now(), Long.MAX_VALUE, Status.UNKNOWN);
+            delivery, action, kind.retryMillis(), history.now(), Long.MAX_VALUE, Status.UNKNOWN);
     unconfirmed.merge(
         new Said(leased.key(), leased.attempt(), action),
         List.of(report),

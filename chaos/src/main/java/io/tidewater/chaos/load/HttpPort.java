@@ -108,7 +108,8 @@ record HttpPort(Web web) implements Port.ById {
               new Found(
                   copy(job),
                   job.path("state").asString("").equals("dead"),
-                  job.path("attempts").asInt(0)));
+                  job.path("attempts").asInt(0),
+                  job.path("lease_ends_at_ms").asLong(0)));
       case 404 -> Optional.empty();
       default -> throw new IOException("status " + response.status());
     };

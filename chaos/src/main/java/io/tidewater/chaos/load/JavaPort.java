@@ -7,12 +7,14 @@ import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Receipt;
+import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.ShardRequest.Selection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +87,14 @@ record JavaPort(Tidewater client) implements Port.ById {
 
   static Found found(JobView view) {
     return new Found(
-        copy(view.key(), view.job()), view.state() == JobView.State.DEAD, view.attempts());
+        copy(view.key(), view.job()),
+        view.state() == JobView.State.DEAD,
+        view.attempts(),
+        view.state() == JobView.State.LEASED ? view.atMillis() : 0);
+  }
+
+  static Selection only(Copy job) {
+    return Selections.keys(List.of(JobKey.parse(job.key())));
   }
 
   static <T> T call(Supplier<T> call) throws IOException {

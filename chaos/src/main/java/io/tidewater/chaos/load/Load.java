@@ -64,19 +64,20 @@ public final class Load implements AutoCloseable {
     queues = Queues.named(queuePrefix);
     operator = new Operator(ports.java(0).client().admin(), queues, history);
     producers = new Producers(settings, ports, queues, history);
-    consumers = new Consumers(history, operator::isRedriven, settings.holdSeconds());
+    consumers = new Consumers(history, ports, operator::isRedriven, settings.holdSeconds());
     chores = new Tasks(history);
     watchers = new Tasks(history);
   }
 
   public void start() throws IOException, InterruptedException {
-    operator.setPolicies();
+    operator.setPolicies(settings.rate());
     operator.pause(Kind.PARKED);
-    consumers.start(ports, queues);
+    consumers.start(queues);
     Thread.sleep(1_000); // A policy applies within a second.
     watchers.repeat(0, this::watchForStall);
     watchers.repeat(200, history::flush);
     watchers.repeat(200, this::sampleUsage);
+    watchers.repeat(1_000, operator::wakeSnoozed);
     chores.repeat(500, () -> operator.redriveSome(chores));
     chores.repeat(
         2_000,
@@ -127,7 +128,10 @@ public final class Load implements AutoCloseable {
         }
         Thread.sleep(500);
       }
-      operator.recordDeadLetters();
+      long dead = operator.recordDeadLetters();
+      if (unfinished == 0) {
+        checkStatsAtRest(dead);
+      }
     } catch (IOException e) {
       history.breach(
           Promise.AVAILABLE, "the cluster did not answer after the faults: " + e.getMessage());
@@ -140,6 +144,24 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     ports.javas().forEach(port -> port.client().abort());
+  }
+
+  private void checkStatsAtRest(long dead) throws IOException, InterruptedException {
+    Thread.sleep(3_000); // They may lag by a second, and counts by type follow checkpoints.
+    List<JsonNode> types =
+        web.fromAnyNode("/v1/stats?types=true")
+            .path("types")
+            .valueStream()
+            .filter(type -> queues.all().contains(type.path("queue").asString()))
+            .toList();
+    long saidDead = types.stream().mapToLong(type -> type.path("dead").asLong()).sum();
+    long saidLeft = types.stream().mapToLong(type -> type.path("unfinished").asLong()).sum();
+    if (saidDead != dead || saidLeft != 0) {
+      history.breach(
+          Promise.TRUE_ANSWERS,
+          "statistics at rest said %d unfinished and %d dead, not 0 and %d"
+              .formatted(saidLeft, saidDead, dead));
+    }
   }
 
   private void watchForStall() throws InterruptedException {

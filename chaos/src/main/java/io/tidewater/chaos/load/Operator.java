@@ -2,6 +2,8 @@ package io.tidewater.chaos.load;
 
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Deletion;
+import io.tidewater.chaos.history.Event.Limit;
 import io.tidewater.chaos.history.Event.Paused;
 import io.tidewater.chaos.history.Event.Redrive;
 import io.tidewater.chaos.history.Kind;
@@ -10,7 +12,6 @@ import io.tidewater.client.Admin;
 import io.tidewater.client.PolicyEdit;
 import io.tidewater.client.Selections;
 import io.tidewater.client.TidewaterException;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Sets policies, pauses types, redrives dead letters and takes the final count. */
+/** Sets policies, pauses types, runs bulk operations and takes the final count. */
 final class Operator {
   private final Admin admin;
   private final Queues queues;
@@ -35,7 +36,8 @@ final class Operator {
     this.history = history;
   }
 
-  void setPolicies() {
+  /** The limits are about twice what sends at this rate need on average. */
+  void setPolicies(int rate) {
     for (String queue : queues.all()) {
       admin.changePolicy(queue, "*", policyOf(Kind.PLAIN));
     }
@@ -44,6 +46,13 @@ final class Operator {
       admin.changePolicy(queue, Kind.LATE.type(), policyOf(Kind.LATE));
       admin.changePolicy(
           queue, Kind.REMEMBERED.type(), new PolicyEdit().remember(Duration.ofHours(1)));
+      admin.changePolicy(queue, Kind.SNOOZED.type(), policyOf(Kind.SNOOZED));
+      int concurrency = Math.max(3, rate / 200);
+      admin.changePolicy(queue, Kind.LIMITED.type(), new PolicyEdit().concurrency(concurrency));
+      history.add(new Limit(queue, Kind.LIMITED, concurrency, 0));
+      int pace = Math.max(3, rate / 100);
+      admin.changePolicy(queue, Kind.PACED.type(), new PolicyEdit().rate(pace));
+      history.add(new Limit(queue, Kind.PACED, 0, pace));
     }
   }
 
@@ -64,23 +73,32 @@ final class Operator {
     return redriven.contains(send);
   }
 
-  /** Redrives seven in eight of the dead letters, each by its key and only once. */
+  void wakeSnoozed() throws IOException {
+    for (String queue : queues.mixed()) {
+      JavaPort.call(() -> admin.retryNow(Selections.type(queue, Kind.SNOOZED.type())).run());
+    }
+  }
+
+  /** Of eight dead letters, redrives six and deletes one, each by its key and only once. */
   void redriveSome(Tasks tasks) throws IOException {
     for (String queue : queues.mixed()) {
       for (Copy job : listDead(queue, Kind.POISON, false)) {
         if (redriven.add(job.send())) {
-          tasks.start(() -> redrive(job));
+          tasks.start(job.send() % 8 == 1 ? () -> delete(job) : () -> redrive(job));
         }
       }
     }
   }
 
-  void recordDeadLetters() throws IOException {
+  /** Returns how many there are. */
+  long recordDeadLetters() throws IOException {
+    long count = 0;
     for (String queue : queues.all()) {
       for (Kind kind : Kind.values()) {
-        listDead(queue, kind, true);
+        count += listDead(queue, kind, true).size();
       }
     }
+    return count;
   }
 
   long unfinished() throws IOException {
@@ -93,10 +111,20 @@ final class Operator {
   private void redrive(Copy job) {
     long start = history.now();
     try {
-      long count = admin.redrive(Selections.keys(List.of(JobKey.parse(job.key())))).run();
+      long count = admin.redrive(JavaPort.only(job)).run();
       history.add(new Redrive(job, true, count, start, history.now()));
     } catch (TidewaterException e) {
       history.add(new Redrive(job, false, 0, start, history.now()));
+    }
+  }
+
+  private void delete(Copy job) throws IOException {
+    boolean answered = false;
+    try {
+      JavaPort.call(() -> admin.deleteDead(JavaPort.only(job)).run());
+      answered = true;
+    } finally {
+      history.add(new Deletion(job, answered, history.now()));
     }
   }
 
@@ -126,10 +154,10 @@ final class Operator {
   }
 
   private static PolicyEdit policyOf(Kind kind) {
+    Duration wait =
+        kind == Kind.SNOOZED ? Duration.ofHours(1) : Duration.ofMillis(Kind.RETRY_MILLIS);
     return new PolicyEdit()
         .lease(Duration.ofMillis(kind.leaseMillis()))
-        .retries(
-            Collections.nCopies(kind.attemptsMax() - 1, Duration.ofMillis(Kind.RETRY_MILLIS))
-                .toArray(Duration[]::new));
+        .retries(Collections.nCopies(kind.attemptsMax() - 1, wait).toArray(Duration[]::new));
   }
 }

@@ -5,6 +5,7 @@ import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.protocol.LeaseToken;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -19,9 +20,14 @@ interface Port {
 
   record Reply(String id, Answer answer, String message) {}
 
-  record Lease(String token, Copy job, String type, int attempt, long millis) {}
+  record Lease(String token, Copy job, String type, int attempt, long millis) {
+    int dispatcher() {
+      return LeaseToken.parse(token).dispatcher();
+    }
+  }
 
-  record Found(Copy job, boolean dead, int attempts) {}
+  /** {@code leaseEndsMillis} is 0 unless the state is {@code leased}. */
+  record Found(Copy job, boolean dead, int attempts, long leaseEndsMillis) {}
 
   Via via();
 

@@ -79,6 +79,9 @@ final class Producers {
         switch (kind) {
           case DELAYED -> 1_000L * (1 + random.nextInt(settings.holdSeconds()));
           case CANCELLED -> 1_000L * random.nextInt(3);
+          case LIMITED, PACED ->
+              1_000L
+                  * (settings.holdSeconds() - planned / settings.rate() % settings.holdSeconds());
           default -> 0;
         };
     SplittableRandom own = random.split();
@@ -107,8 +110,14 @@ final class Producers {
     if (kind == Kind.PARKED && !parkedIds.isEmpty() && random.nextInt(3) == 0) {
       return parkedIds.get(random.nextInt(parkedIds.size()));
     }
-    String id =
-        (kind == Kind.PROBE ? queues.probe(planned) : queues.mixed(planned)) + ":" + planned;
+    String queue =
+        switch (kind) {
+          case PROBE -> queues.probe(planned);
+          case EAGER -> queues.polled(planned);
+          case LONG, PLAIN -> random.nextBoolean() ? queues.polled(planned) : queues.mixed(planned);
+          default -> queues.mixed(planned);
+        };
+    String id = queue + ":" + planned;
     if (kind == Kind.PARKED) {
       parkedIds.add(id);
     }
@@ -126,7 +135,10 @@ final class Producers {
   private void followUp(Send sent, SplittableRandom own) throws IOException, InterruptedException {
     if (sent.kind() == Kind.CANCELLED) {
       Thread.sleep(own.nextInt(2_000));
-      if (sent.answer().isAccepted() && cancel(ports.byId(own), sent.id())) {
+      if (sent.answer().isAccepted()
+          && (own.nextInt(3) == 0
+              ? purge(ports.java(0), sent.id())
+              : cancel(ports.byId(own), sent.id()))) {
         send(ports.java(0), sent.id(), sent.queue(), Kind.PLAIN, 0, 0);
       }
     } else if (sent.answer() == Answer.UNKNOWN) {
@@ -146,7 +158,7 @@ final class Producers {
     try {
       reply = port.enqueue(new Port.Job(id, queue, kind.type(), header, payload, delayMillis));
     } catch (IOException e) {
-      reply = new Port.Reply(id, Answer.UNKNOWN, e.toString());
+      reply = new Port.Reply(id, Answer.UNKNOWN, Send.NO_REPLY + e);
     }
     long end = history.now();
     Send sent =
@@ -177,6 +189,22 @@ final class Producers {
     found
         .filter(Port.Found::dead)
         .ifPresent(dead -> history.add(new DeadLetter(dead.job(), dead.attempts(), false, end)));
+  }
+
+  /** A purge may leave a job out of its count, so only a count of one is an answer. */
+  private boolean purge(JavaPort port, String id) throws IOException {
+    Copy job = port.lookUp(id).map(Port.Found::job).orElse(null);
+    if (job == null) {
+      return false;
+    }
+    long start = history.now();
+    boolean purged = false;
+    try {
+      purged = JavaPort.call(() -> port.client().admin().purge(JavaPort.only(job)).run()) == 1;
+    } finally {
+      history.add(new Cancel(id, purged ? job : null, purged, start, history.now()));
+    }
+    return purged;
   }
 
   private boolean cancel(Port.ById port, String id) {

@@ -39,6 +39,16 @@ public final class Web {
     }
   }
 
+  /** Asks the nodes in turn, since one may have been removed. */
+  JsonNode fromAnyNode(String path) throws IOException {
+    for (String url : urls.get()) {
+      if (isOk(url + "/readyz")) {
+        return JSON.readTree(send(HttpRequest.newBuilder(URI.create(url + path)), 20).body());
+      }
+    }
+    throw new IOException("no node is ready");
+  }
+
   Response call(String method, String path, @Nullable Object body, String... headers)
       throws IOException {
     List<String> nodes = urls.get();

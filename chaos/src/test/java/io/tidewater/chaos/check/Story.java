@@ -24,6 +24,7 @@ final class Story {
   final List<Event> events = new ArrayList<>();
   Kind kind = Kind.PLAIN;
   Via via = Via.HTTP;
+  int dispatcher = 1;
   long delayMillis;
   long unfinished;
 
@@ -73,7 +74,9 @@ final class Story {
 
   long lease(Copy job, int attempt, long time) {
     long delivery = events.size();
-    add(new Delivery(delivery, job, attempt, via, Kind.LEASE_MILLIS, at(time), at(time + 1)));
+    add(
+        new Delivery(
+            delivery, job, attempt, via, dispatcher, Kind.LEASE_MILLIS, at(time), at(time + 1)));
     return delivery;
   }
 
@@ -93,7 +96,11 @@ final class Story {
   }
 
   void fault(long start, long end) {
-    add(new Fault("kill", List.of(1), at(start), at(end)));
+    fault("kill", start, end);
+  }
+
+  void fault(String kind, long start, long end) {
+    add(new Fault(kind, List.of(1), at(start), at(end)));
   }
 
   Verdict verdict() {

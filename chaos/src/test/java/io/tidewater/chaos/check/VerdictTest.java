@@ -1,18 +1,12 @@
 package io.tidewater.chaos.check;
 
-import static io.tidewater.chaos.history.Promise.ATTEMPTS;
 import static io.tidewater.chaos.history.Promise.AVAILABLE;
 import static io.tidewater.chaos.history.Promise.BOUNDS;
 import static io.tidewater.chaos.history.Promise.DEDUP;
 import static io.tidewater.chaos.history.Promise.INTACT;
-import static io.tidewater.chaos.history.Promise.LATE_OUTCOMES;
-import static io.tidewater.chaos.history.Promise.LEASES_SURVIVE;
-import static io.tidewater.chaos.history.Promise.NOTHING_EARLY;
 import static io.tidewater.chaos.history.Promise.NOTHING_LOST;
-import static io.tidewater.chaos.history.Promise.NO_RERUN;
 import static io.tidewater.chaos.history.Promise.OLD_DISK;
 import static io.tidewater.chaos.history.Promise.ONE_JOB_A_SEND;
-import static io.tidewater.chaos.history.Promise.PAUSE_HOLDS;
 import static io.tidewater.chaos.history.Promise.REFUSAL;
 import static io.tidewater.chaos.history.Promise.STAYS_FINISHED;
 import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
@@ -24,10 +18,10 @@ import io.tidewater.chaos.history.Event.Breach;
 import io.tidewater.chaos.history.Event.Cancel;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Deletion;
 import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Event.LookUp;
 import io.tidewater.chaos.history.Event.Outage;
-import io.tidewater.chaos.history.Event.Paused;
 import io.tidewater.chaos.history.Event.Redrive;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Usage;
@@ -81,7 +75,7 @@ final class VerdictTest {
   }
 
   static Stream<Case> cases() {
-    return Stream.of(jobs(), ids(), leases(), cluster()).flatMap(List::stream);
+    return Stream.of(jobs(), ids(), LeaseCases.all(), cluster()).flatMap(List::stream);
   }
 
   private static List<Case> jobs() {
@@ -110,6 +104,15 @@ final class VerdictTest {
               Copy job = s.saved("a", 0);
               s.report(s.lease(job, 1, 10), Action.FAIL_PERMANENTLY, 20, Status.OK);
               s.add(new DeadLetter(job, 1, s.pick(true, false), Story.at(30)));
+            }),
+        new Case(
+            STAYS_FINISHED,
+            "a deleted dead letter returns",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.report(s.lease(job, 1, 10), Action.FAIL_PERMANENTLY, 20, Status.OK);
+              s.add(new Deletion(job, s.pick(false, true), Story.at(30)));
+              s.add(new DeadLetter(job, 1, true, Story.at(900)));
             }),
         new Case(NOTHING_LOST, "jobs are left over", s -> s.unfinished = s.pick(0, 1)),
         new Case(
@@ -198,87 +201,6 @@ final class VerdictTest {
               s.add(new Fault(Fault.FULL_DISK, List.of(1, 2, 3), Story.at(0), Story.at(500)));
               s.finish(s.saved("a", 0), 1, 100);
               s.send("a", s.pick(200, 50), Answer.QUOTA);
-            }));
-  }
-
-  private static List<Case> leases() {
-    return List.of(
-        new Case(
-            NOTHING_EARLY,
-            "a delay is cut short",
-            s -> {
-              s.delayMillis = 1_000;
-              s.finish(s.saved("a", 0), 1, s.pick(1_000, 990));
-            }),
-        new Case(
-            NOTHING_EARLY,
-            "a retry does not wait",
-            s -> s.finish(s.failedOnce(), 2, s.pick(300, 100))),
-        new Case(
-            ATTEMPTS,
-            "a failover forgets a failure",
-            s -> {
-              s.fault(100, 200);
-              s.finish(s.failedOnce(), s.pick(2, 1), 300);
-            }),
-        new Case(
-            ATTEMPTS,
-            "a release costs an attempt",
-            s -> {
-              Copy job = s.saved("a", 0);
-              s.report(s.lease(job, 1, 10), Action.RELEASE, 20, Status.OK);
-              s.finish(job, s.pick(1, 2), 300);
-            }),
-        new Case(
-            ATTEMPTS,
-            "a job dies too soon",
-            s ->
-                s.add(
-                    new DeadLetter(
-                        s.failedOnce(), s.pick(Kind.PLAIN.attemptsMax(), 1), true, Story.at(900)))),
-        new Case(
-            NO_RERUN,
-            "a job runs twice with no cause",
-            s -> {
-              Copy job = s.saved("a", 0);
-              s.lease(job, 1, 10);
-              s.finish(job, 2, s.pick(9_000, 5_000));
-            }),
-        new Case(
-            LEASES_SURVIVE,
-            "a failover forgets an extension",
-            s -> {
-              Copy job = s.saved("a", 0);
-              long lease = s.lease(job, 1, 10);
-              s.report(lease, Action.EXTEND, 4_000, Status.OK);
-              s.fault(s.pick(4_100, 7_000), 7_500);
-              s.finish(job, 2, 9_000);
-              s.report(lease, Action.COMPLETE, 11_000, Status.OK);
-            }),
-        new Case(
-            LATE_OUTCOMES,
-            "a late failure touches the next lease",
-            s -> {
-              Copy job = s.saved("a", 0);
-              long first = s.lease(job, 1, 10);
-              s.report(s.lease(job, 2, 9_000), Action.COMPLETE, 9_900, Status.OK);
-              s.report(first, Action.FAIL, 9_500, s.pick(Status.STALE, Status.OK));
-            }),
-        new Case(
-            LATE_OUTCOMES,
-            "a late completion is turned down",
-            s -> {
-              Copy job = s.saved("a", 0);
-              long first = s.lease(job, 1, 10);
-              s.finish(job, 2, 9_000);
-              s.report(first, Action.COMPLETE, 9_500, s.pick(Status.OK, Status.STALE));
-            }),
-        new Case(
-            PAUSE_HOLDS,
-            "a paused type runs",
-            s -> {
-              s.add(new Paused("q", Kind.PLAIN, Story.at(0), Story.at(5_000)));
-              s.finish(s.saved("a", 0), 1, s.pick(5_100, 3_000));
             }));
   }
 

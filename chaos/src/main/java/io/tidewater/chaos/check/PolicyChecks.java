@@ -1,0 +1,106 @@
+package io.tidewater.chaos.check;
+
+import static io.tidewater.chaos.check.Faults.SECOND;
+import static io.tidewater.chaos.history.Promise.LIMITS_HOLD;
+import static io.tidewater.chaos.history.Promise.PAUSE_HOLDS;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tidewater.chaos.check.Job.Run;
+import io.tidewater.chaos.history.Event.Delivery;
+import io.tidewater.chaos.history.Event.Limit;
+import io.tidewater.chaos.history.Event.Paused;
+import io.tidewater.chaos.history.Event.Report;
+import io.tidewater.chaos.history.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** Checks that a type's jobs start only as its policy allows. */
+record PolicyChecks(History history, Verdict verdict, Faults faults) {
+  private record Type(String queue, Kind kind) {}
+
+  PolicyChecks(History history, Verdict verdict) {
+    this(history, verdict, history.faults);
+  }
+
+  void run() {
+    Map<Type, List<Job>> byType =
+        history.jobs.values().stream()
+            .collect(groupingBy(job -> new Type(job.send.queue(), job.send.kind())));
+    for (Paused pause : history.all(Paused.class)) {
+      checkPause(pause, byType.getOrDefault(new Type(pause.queue(), pause.kind()), List.of()));
+    }
+    for (Limit limit : history.all(Limit.class)) {
+      List<Run> runs =
+          byType.getOrDefault(new Type(limit.queue(), limit.kind()), List.of()).stream()
+              .flatMap(job -> job.runs.stream())
+              .sorted(Comparator.comparingLong(run -> run.delivery().end()))
+              .toList();
+      if (limit.concurrency() > 0) {
+        checkConcurrency(limit, runs);
+      }
+      if (limit.ratePerSecond() > 0) {
+        checkRate(limit, runs.stream().map(Run::delivery).toList());
+      }
+    }
+  }
+
+  private void checkPause(Paused pause, List<Job> jobs) {
+    // A node that was cut off when the policy changed cannot know of it.
+    long known = faults.firstCalmSecond(pause.start());
+    for (Job job : jobs) {
+      for (Run run : job.runs) {
+        if (known < pause.end()
+            && job.send.start() < pause.end()
+            && faults.leasedAfter(run.delivery()) > known + SECOND) {
+          verdict.expect(
+              PAUSE_HOLDS,
+              run.delivery().end() >= pause.end(),
+              "a job of a paused type ran",
+              () -> List.of(pause, job.send, run.delivery()));
+        }
+      }
+    }
+  }
+
+  private void checkConcurrency(Limit limit, List<Run> runs) {
+    List<Run> running = new ArrayList<>();
+    for (Run run : runs) {
+      long now = run.delivery().end();
+      running.add(run);
+      running.removeIf(each -> heldUntil(each) <= now);
+      long since =
+          running.stream().mapToLong(each -> faults.leasedAfter(each.delivery())).min().orElse(now);
+      if (faults.isCalm(since, now)) {
+        verdict.expect(
+            LIMITS_HOLD,
+            running.size() <= limit.concurrency(),
+            "more jobs ran at once than their limit",
+            () -> List.of(limit, running));
+      }
+    }
+  }
+
+  private long heldUntil(Run run) {
+    long expiry = faults.leasedAfter(run.delivery()) + 1_000 * run.delivery().leaseMillis();
+    return run.reports().stream().mapToLong(Report::start).reduce(expiry, Math::min);
+  }
+
+  /** Any three seconds' worth of starts must take two seconds at least. */
+  private void checkRate(Limit limit, List<Delivery> starts) {
+    int count = 3 * limit.ratePerSecond();
+    for (int end = count; end <= starts.size(); end++) {
+      List<Delivery> window = starts.subList(end - count, end);
+      long since = window.stream().mapToLong(faults::leasedAfter).min().orElseThrow();
+      long until = window.getLast().end();
+      if (faults.isCalm(since, until)) {
+        verdict.expect(
+            LIMITS_HOLD,
+            until - since >= 2 * SECOND,
+            "jobs started faster than their rate",
+            () -> List.of(limit, window.getFirst(), window.getLast()));
+      }
+    }
+  }
+}

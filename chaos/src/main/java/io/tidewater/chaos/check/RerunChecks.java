@@ -1,0 +1,169 @@
+package io.tidewater.chaos.check;
+
+import static io.tidewater.chaos.check.Faults.RECORDED_AFTER;
+import static io.tidewater.chaos.check.Faults.SECOND;
+import static io.tidewater.chaos.history.Promise.ATTEMPTS;
+import static io.tidewater.chaos.history.Promise.LEASES_SURVIVE;
+import static io.tidewater.chaos.history.Promise.NO_RERUN;
+import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
+
+import io.tidewater.chaos.check.Job.Run;
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.Delivery;
+import io.tidewater.chaos.history.Event.Fault;
+import io.tidewater.chaos.history.Event.Report;
+import io.tidewater.chaos.history.Event.SeenLeased;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
+import java.util.List;
+import java.util.Set;
+
+/** Checks that a lease lasts, unless a fault was entitled to end it. */
+record RerunChecks(History history, Verdict verdict, Faults faults) {
+  /** These may rerun nothing at all. */
+  private static final Set<String> ORDERLY = Set.of(Fault.GRACEFUL, "resize", "join", "remove");
+
+  /** These take a node out of service, and leave the others' leases alone. */
+  private static final Set<String> LOSSES =
+      Set.of("kill", "pause", "cut-off", "isolate", "wipe", "old-disk", "power");
+
+  RerunChecks(History history, Verdict verdict) {
+    this(history, verdict, history.faults);
+  }
+
+  void run() {
+    for (Job job : history.jobs.values()) {
+      History.Id id = history.id(job.send.id());
+      for (int i = 0; i < job.runs.size(); i++) {
+        Run run = job.runs.get(i);
+        checkSurvival(id, job, run);
+        checkNotStaleTooSoon(id, job, run);
+        if (i > 0) {
+          checkRerun(id, job, job.runs.get(i - 1), run.delivery());
+        }
+      }
+      if (job.runs.size() == 1
+          && faults.isCalm(job.send.start(), job.runs.getFirst().delivery().end())) {
+        verdict.expect(NO_RERUN, true, "", id);
+      }
+      job.seenLeased.forEach(seen -> checkRecorded(id, job, seen));
+    }
+  }
+
+  private void checkRerun(History.Id id, Job job, Run previous, Delivery next) {
+    Delivery last = previous.delivery();
+    boolean calm = faults.isCalm(job.runs.getFirst().delivery().start(), next.end());
+    List<Fault> met = faults.during(faults.leasedAfter(last), next.end());
+    if (!calm && !met.stream().allMatch(fault -> spares(fault, last, next))) {
+      return;
+    }
+    // A Java worker renews its lease unseen, but a fault may get in the way of that.
+    boolean expired =
+        (last.via() != Via.WORKER || !calm)
+            && next.end() + faults.skew(last.start(), next.end()) >= deadline(previous, !calm);
+    verdict.expect(
+        NO_RERUN,
+        expired || previous.givenUpAt() <= next.end(),
+        calm
+            ? "a job ran again with no fault, failure or expired lease"
+            : "a job ran again though its lease had time left and its dispatcher was not lost",
+        id);
+    if (calm) {
+      int cost = previous.confirmed(Action.RELEASE).findAny().isPresent() ? 0 : 1;
+      verdict.expect(
+          ATTEMPTS,
+          next.attempt() == last.attempt() + cost,
+          "a failure or expiry did not cost one attempt, or a release cost one",
+          id);
+    }
+  }
+
+  /** A dispatcher that has just been lost may still start a job that it had buffered. */
+  private boolean spares(Fault fault, Delivery last, Delivery next) {
+    return ORDERLY.contains(fault.kind())
+        || (LOSSES.contains(fault.kind())
+            && fault.nodes().size() == 1
+            && !mayHit(fault, last)
+            && (!mayHit(fault, next) || faults.leasedAfter(next) > fault.start() + 2 * SECOND));
+  }
+
+  private static boolean mayHit(Fault fault, Delivery delivery) {
+    return delivery.dispatcher() == Delivery.UNKNOWN_DISPATCHER
+        || fault.nodes().contains(delivery.dispatcher());
+  }
+
+  private void checkNotStaleTooSoon(History.Id id, Job job, Run run) {
+    for (Report report : run.said(Action.EXTEND).toList()) {
+      long start = run.delivery().start();
+      if (faults.isCalm(job.runs.getFirst().delivery().start(), report.end())
+          && report.end() + faults.skew(start, report.end())
+              < Math.min(deadline(run, false), job.finishedAfter(id))) {
+        verdict.expect(
+            TRUE_ANSWERS,
+            report.status() != Status.STALE,
+            "a live lease was called stale with no fault",
+            id);
+      }
+    }
+  }
+
+  /** Needs no calm: the cluster itself has said that the lease is recorded, and until when. */
+  private void checkRecorded(History.Id id, Job job, SeenLeased seen) {
+    long givenUp =
+        job.runs.stream()
+            .flatMap(run -> run.said(Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE))
+            .filter(report -> report.end() > seen.start())
+            .mapToLong(Report::start)
+            .min()
+            .orElse(Job.NEVER);
+    long until = Math.min(givenUp, seen.until() - faults.skew(job.send.start(), seen.until()));
+    if (!faults.isCalm(seen.end(), Math.min(until, job.finishedBy()))) {
+      verdict.expect(
+          LEASES_SURVIVE,
+          job.runs.stream()
+              .map(Run::delivery)
+              .noneMatch(other -> faults.leasedAfter(other) > seen.end() && other.end() < until),
+          "a job was leased again before the end that a look-up gave for its lease",
+          id);
+    }
+  }
+
+  private void checkSurvival(History.Id id, Job job, Run run) {
+    Delivery held = run.delivery();
+    long lastWord = run.reports().stream().mapToLong(Report::end).max().orElse(Job.NEVER);
+    if (held.leaseMillis() < Kind.LEASE_MILLIS
+        || lastWord - held.end() < RECORDED_AFTER
+        || !faults.isCalm(faults.leasedAfter(held), held.end() + RECORDED_AFTER)) {
+      return;
+    }
+    long deadline = deadline(run, true);
+    long until = Math.min(deadline - faults.skew(held.start(), deadline), run.givenUpAt());
+    if (until <= held.end() || faults.isCalm(held.end(), Math.min(until, lastWord))) {
+      return;
+    }
+    verdict.expect(
+        LEASES_SURVIVE,
+        job.runs.stream()
+            .map(Run::delivery)
+            .noneMatch(other -> other.end() > held.end() && other.end() < until),
+        "a job was leased again during a long lease",
+        id);
+    long live = Math.min(until, job.finishedAfter(id));
+    verdict.expect(
+        LEASES_SURVIVE,
+        run.said(Action.EXTEND)
+            .noneMatch(report -> report.status() == Status.STALE && report.end() < live),
+        "a long lease was called stale before its end",
+        id);
+  }
+
+  /** The earliest that the lease may end; if {@code recorded}, by extensions that must survive. */
+  private long deadline(Run run, boolean recorded) {
+    Delivery held = run.delivery();
+    return run.confirmed(Action.EXTEND)
+        .filter(report -> !recorded || faults.isCalm(report.start(), report.end() + RECORDED_AFTER))
+        .mapToLong(report -> report.start() + 1_000 * report.millis())
+        .reduce(faults.leasedAfter(held) + 1_000 * held.leaseMillis(), Math::max);
+  }
+}
