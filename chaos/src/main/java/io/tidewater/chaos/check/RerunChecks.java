@@ -117,14 +117,21 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
             .mapToLong(Report::start)
             .min()
             .orElse(Job.NEVER);
-    long until = Math.min(givenUp, seen.until() - faults.skew(job.send.start(), seen.until()));
+    long least = job.send.start() + 1_000 * job.send.kind().leaseMillis();
+    long skew = faults.skew(job.send.start(), Math.max(least, seen.until()));
+    verdict.expect(
+        TRUE_ANSWERS,
+        seen.until() + skew >= least,
+        "a look-up showed a lease as shorter than it was granted",
+        id);
+    long until = Math.min(givenUp, Math.max(least, seen.until()) - skew);
     if (!faults.isCalm(seen.end(), Math.min(until, job.finishedBy()))) {
       verdict.expect(
           LEASES_SURVIVE,
           job.runs.stream()
               .map(Run::delivery)
               .noneMatch(other -> faults.leasedAfter(other) > seen.end() && other.end() < until),
-          "a job was leased again before the end that a look-up gave for its lease",
+          "a job was leased again during a lease that a look-up had shown as recorded",
           id);
     }
   }

@@ -29,6 +29,16 @@ final class LeaseCases {
   static List<Case> all() {
     return List.of(
         new Case(
+            TRUE_ANSWERS,
+            "a lease is recorded short",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.report(s.lease(job, 1, 10), Action.COMPLETE, 3_000, Status.OK);
+              s.add(
+                  new SeenLeased(
+                      job, Story.at(s.pick(8_010, 1_010)), Story.at(1_300), Story.at(1_301)));
+            }),
+        new Case(
             STALE_IS_FINAL,
             "a stale lease comes back to life",
             s -> {
