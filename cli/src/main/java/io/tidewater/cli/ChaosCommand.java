@@ -36,7 +36,7 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--duration",
       paramLabel = "DURATION",
       description =
-          "Begin rounds of faults for this long (default: 1m). A round of all takes about 3m.")
+          "Begin rounds of faults for this long (default: 1m). A round of all takes about 4m.")
   Duration duration = Duration.ofMinutes(1);
 
   @Option(
