@@ -25,8 +25,8 @@ final class Balancer {
   private static final long HUNGRY_AFTER = 20 * Nanos.MILLI;
   private static final int TYPES_TOLD_MAX = 256;
 
-  /** A worker stays at least this long, so that the jobs that it came for can be fetched. */
-  private static final long STAY_MIN = 40 * Nanos.MILLI;
+  /** A worker stays until the jobs that it came for are fetched, and every peer has been heard. */
+  private static final long STAY_MIN = TELL_EVERY + 10 * Nanos.MILLI;
 
   /** A worker that is needed in two places divides its time in turns of this length. */
   private static final long TURN = 400 * Nanos.MILLI;
@@ -34,7 +34,7 @@ final class Balancer {
   /** Slots that were short this recently are not spare, though they may be free. */
   private static final long SATED_AFTER = Nanos.SECOND;
 
-  /** A peer's hunger, kept for the polls that arrive before it is told again. */
+  /** A peer's hunger, kept until it is told again. */
   private record Want(int node, long until) {}
 
   private final int self;
@@ -42,6 +42,7 @@ final class Balancer {
   private final Catalog catalog;
   private final Workers workers;
   private final Map<Pool, Want> pollsWanted = new LinkedHashMap<>();
+  private final Map<Pool, Want> nextStops = new LinkedHashMap<>();
   private long toldAt = Nanos.NEVER;
   private int timesTold;
 
@@ -54,6 +55,7 @@ final class Balancer {
 
   void tick(long now) {
     pollsWanted.values().removeIf(want -> want.until() < now);
+    nextStops.values().removeIf(want -> want.until() < now);
     pollsWanted.forEach((pool, want) -> redirectPolls(pool, want.node(), now));
     if (now - toldAt >= TELL_EVERY) {
       toldAt = now;
@@ -151,6 +153,11 @@ final class Balancer {
 
   private void moveWorkers(Pool pool, String type, int node, Hunger hunger, long now) {
     boolean stranded = hunger.stranded().contains(type);
+    if (stranded
+        && pool.takers.size() < pool.queue.peers.nodes().size()
+        && !isNextStop(pool, node, now)) {
+      return;
+    }
     List<Taker> movers = beyondShare(pool, type, hunger.supply());
     if (movers.isEmpty() && (stranded || now - pool.queue.hungryAt > SATED_AFTER)) {
       movers = idleIn(pool, hunger.supply());
@@ -165,6 +172,21 @@ final class Balancer {
         workers.dismiss(taker, new WorkerReply.Move(taker.id, node), now);
       }
     }
+  }
+
+  /** Too few workers for all go round in a ring, or the peers that ask first would get them all. */
+  private boolean isNextStop(Pool pool, int node, long now) {
+    Want next = nextStops.get(pool);
+    if (next != null && stepsTo(next.node(), pool.queue) < stepsTo(node, pool.queue)) {
+      return false;
+    }
+    nextStops.put(pool, new Want(node, now + 2 * TELL_EVERY));
+    return true;
+  }
+
+  private int stepsTo(int node, JobQueue queue) {
+    List<Integer> ring = queue.peers.nodes();
+    return Math.floorMod(ring.indexOf(node) - ring.indexOf(self), ring.size());
   }
 
   /** A step towards the peer's supply, small enough that all its peers can take it at once. */

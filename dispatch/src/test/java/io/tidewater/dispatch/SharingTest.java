@@ -3,6 +3,7 @@ package io.tidewater.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Outcome;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,6 +168,22 @@ class SharingTest {
     rig.runMillis(2_000);
     assertThat(slotMillis.get("101")).isGreaterThan(360 * 2_000L * 4 / 10);
     assertThat(slotMillis.get("100")).isGreaterThan(360 * 2_000L * 4 / 10);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aLoneWorkerVisitsEveryDispatcherOfASteadyStreamWithinASecond(long seed) {
+    rig = new Rig(seed, 64_000_000, 6, 6);
+    addWorker(32, false);
+    List<FakeJob> jobs = new ArrayList<>();
+    for (int i = 0; i < 5_000; i++) {
+      jobs.add(rig.shards.get(rig.random.nextInt(6)).enqueue("1", 100, 0));
+      rig.runMillis(2);
+    }
+    rig.runMillis(1_000);
+    assertThat(jobs)
+        .allMatch(
+            job -> job.firstStartAt >= 0 && job.firstStartAt - job.firstDueAt <= Nanos.SECOND);
   }
 
   private void start(int dispatchers) {
