@@ -17,7 +17,7 @@ final class Heartbeats {
   private static final int MISSES_MAX = 3;
   private static final int MISSES_BEFORE_ASKING_ANYONE = 12;
   private static final int SEEDS_ASKED_AT_START = 3;
-  private static final long BUSY_QUEUE_JOBS_PER_SECOND = 100;
+  static final long BUSY_QUEUE_JOBS_PER_SECOND = 100;
 
   private final Platform platform;
   private final AddressBook book;
@@ -126,7 +126,12 @@ final class Heartbeats {
   void sendTo(int node) {
     NodeStats stats = tiers.stats(false);
     Map<String, Long> busyQueues = new TreeMap<>(tiers.queueRates());
-    busyQueues.values().removeIf(rate -> rate < BUSY_QUEUE_JOBS_PER_SECOND);
+    // A wide queue may be busy though none of its parts is.
+    busyQueues
+        .entrySet()
+        .removeIf(queue ->
+            queue.getValue() < BUSY_QUEUE_JOBS_PER_SECOND
+                && cache.topology().widthOf(queue.getKey()) == 1);
     sentAtMillis = platform.clock().monotonicMillis();
     last =
         new Heartbeat(

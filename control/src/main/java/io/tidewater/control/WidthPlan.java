@@ -16,6 +16,9 @@ final class WidthPlan {
   /** As on the smallest cluster, one dispatcher keeps up with the logs of three like nodes. */
   private static final int NODES_PER_DISPATCHER = 3;
 
+  /** A dispatcher keeps a connection to each shard that feeds it, and 20 heartbeats a second. */
+  private static final int SHARDS_PER_DISPATCHER_MAX = 256;
+
   private static final double NARROWING_HEADROOM = 1.5;
   private static final long WATCH_BEFORE_NARROWING_MILLIS = 30_000;
 
@@ -53,6 +56,9 @@ final class WidthPlan {
     // Shards cannot be shared, so the busiest dispatcher takes a whole number of them.
     int shardsEach =
         Math.max(1, (int) Math.min(shards, shards * pacing.dispatcherRateMax() / rate));
+    if (rate >= Heartbeats.BUSY_QUEUE_JOBS_PER_SECOND) {
+      shardsEach = Math.min(shardsEach, SHARDS_PER_DISPATCHER_MAX);
+    }
     long needed = Math.ceilDiv(shards, shardsEach);
     long useful = Math.min((long) (rate / JOBS_PER_SECOND_MIN), nodes / NODES_PER_DISPATCHER);
     return Math.clamp(Math.max(needed, useful), 1, (int) Math.max(1, limit));

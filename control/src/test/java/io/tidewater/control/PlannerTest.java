@@ -9,6 +9,7 @@ import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -221,6 +222,17 @@ class PlannerTest {
       widths.add(new Topology(cluster.map).widthOf("busy"));
     }
     assertThat(widths).containsExactly(1, 2, 2, 1);
+  }
+
+  @Test
+  void noDispatcherOfABusyQueueTalksToMoreThan256Shards() {
+    PlannedCluster cluster = PlannedCluster.founded(600, 3);
+    cluster.queueRates.put("busy", 200.0);
+    cluster.queueRates.put("quiet", 20.0);
+
+    cluster.settle();
+
+    assertThat(cluster.map.queueWidths()).containsOnly(Map.entry("busy", 3));
   }
 
   private static void assertEven(List<Double> relativeLoads, double tolerance) {
