@@ -16,6 +16,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class Consensus implements Component {
   private static final long AGING_MILLIS = 100;
+  private static final long REST_AFTER_MILLIS = 3_000;
 
   private final Host host;
   private final Int2ObjectHashMap<Replica> byGroup = new Int2ObjectHashMap<>();
@@ -25,6 +26,8 @@ public final class Consensus implements Component {
 
   private long agedBefore;
   private long agingAtMillis;
+  private long entries;
+  private long activeAtMillis;
 
   /** Recovers the write-ahead log, which will never take more than the given size. Blocking. */
   public Consensus(Platform platform, long walBytesMax) throws IOException {
@@ -114,9 +117,23 @@ public final class Consensus implements Component {
     // All groups beat together, so that their heartbeats to a node share a message. They do so by
     // the real clock, as followers count the time in which this node was held up.
     long beat = Math.floorDiv(host.platform.clock().monotonicMillis(), Leadership.HEARTBEAT_MILLIS);
+    long entriesBefore = entries;
+    entries = 0;
+    boolean allLed = true;
     for (Replica replica : replicas) {
       replica.tick(beat);
+      entries += replica.log.last();
+      allLed &= replica.leader() != 0;
     }
+    if (entries != entriesBefore || !allLed) {
+      activeAtMillis = host.now();
+    }
+  }
+
+  /** Every group has had a leader, and no new entry, for some seconds. */
+  @Override
+  public boolean isAtRest() {
+    return host.now() - activeAtMillis >= REST_AFTER_MILLIS;
   }
 
   @Override

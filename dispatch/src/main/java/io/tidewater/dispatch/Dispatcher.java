@@ -124,6 +124,11 @@ public final class Dispatcher implements Component {
     sessions.flush(now);
   }
 
+  @Override
+  public boolean isAtRest() {
+    return sessions.isEmpty();
+  }
+
   /** Never above the bound. It includes credit and pulls that relays have yet to use. */
   public long usedBytes() {
     return memory.usedBytes();

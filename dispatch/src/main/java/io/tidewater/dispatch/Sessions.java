@@ -113,6 +113,10 @@ final class Sessions {
     }
   }
 
+  boolean isEmpty() {
+    return all.isEmpty();
+  }
+
   void trim() {
     for (Session session : all) {
       LongMaps.trim(session.jobs);

@@ -206,6 +206,10 @@ final class Relay implements ShardLeader.Listener {
     detach.run();
   }
 
+  boolean hasQueues() {
+    return !queues.isEmpty();
+  }
+
   boolean isStopped() {
     return stopped;
   }

@@ -51,6 +51,11 @@ public final class RelayTier implements Component {
   }
 
   @Override
+  public boolean isAtRest() {
+    return relays.values().stream().noneMatch(Relay::hasQueues);
+  }
+
+  @Override
   public void flush() {
     for (Relay relay : relays.values()) {
       relay.flush();

@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
 final class Life implements Component, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Life.class);
   private static final long HANDOVER_MILLIS_MAX = 3_000;
-  private static final long CHORE_TICKS = 2_000 / TICK_MILLIS;
+  private static final long CHORE_MILLIS = 2_000;
 
   /** With fewer cores a second thread would only add wake-ups. */
   private static final int CORES_FOR_TWO_THREADS = 4;
@@ -67,7 +67,7 @@ final class Life implements Component, AutoCloseable {
   private final Node node;
   private volatile boolean ready;
   private long stopByMillis = Long.MAX_VALUE;
-  private long ticks;
+  private long choresAtMillis = Long.MIN_VALUE;
   private boolean choresRunning;
 
   /** Binds the ports and recovers from the disk. */
@@ -212,6 +212,13 @@ final class Life implements Component, AutoCloseable {
   }
 
   @Override
+  public boolean isAtRest() {
+    return node.logSide().isAtRest()
+        && clients.isLogSideAtRest()
+        && (twoThreads || dispatching.isAtRest());
+  }
+
+  @Override
   public void tick() {
     peers.tick();
     clients.tickLogSide();
@@ -224,7 +231,8 @@ final class Life implements Component, AutoCloseable {
         && (node.mayStop() || clock.monotonicMillis() > stopByMillis)) {
       loop.stop();
     }
-    if (ticks++ % CHORE_TICKS == 0 && !choresRunning) {
+    if (clock.monotonicMillis() >= choresAtMillis && !choresRunning) {
+      choresAtMillis = clock.monotonicMillis() + CHORE_MILLIS;
       choresRunning = true;
       // Whatever damaged this node may have damaged the others, so each shard must show a leader.
       boolean othersHaveCopies =
@@ -244,6 +252,11 @@ final class Life implements Component, AutoCloseable {
     @Override
     public void flush() {
       node.dispatchSide().flush();
+    }
+
+    @Override
+    public boolean isAtRest() {
+      return node.dispatchSide().isAtRest() && clients.isDispatchSideAtRest();
     }
   }
 

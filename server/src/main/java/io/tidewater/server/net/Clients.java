@@ -54,6 +54,15 @@ public final class Clients {
     logDesk.tick();
   }
 
+  /** Whether no client's patience is being counted in ticks. */
+  public boolean isLogSideAtRest() {
+    return logDesk.isAtRest() && !partialFrames.isAwaited();
+  }
+
+  public boolean isDispatchSideAtRest() {
+    return dispatchDesk.isAtRest();
+  }
+
   public void tickDispatchSide() {
     dispatchDesk.tick();
   }

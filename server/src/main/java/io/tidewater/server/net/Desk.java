@@ -24,6 +24,10 @@ final class Desk {
     }
   }
 
+  boolean isAtRest() {
+    return watched.isEmpty();
+  }
+
   void watch(ClientLink link) {
     watched.add(link);
   }

@@ -74,6 +74,11 @@ public final class DispatchSide implements Side {
   }
 
   @Override
+  public synchronized boolean isAtRest() {
+    return dispatcher.isAtRest();
+  }
+
+  @Override
   public synchronized void run(Runnable callback) {
     callback.run();
   }

@@ -138,6 +138,11 @@ public final class Node implements Side {
     dispatcher.flush();
   }
 
+  @Override
+  public boolean isAtRest() {
+    return logSide.isAtRest() && dispatcher.isAtRest();
+  }
+
   /** Caught up and serving. */
   public boolean ready() {
     return !stopping && control.ready();
@@ -188,6 +193,11 @@ public final class Node implements Side {
   }
 
   private final class LogSide implements Side {
+    @Override
+    public boolean isAtRest() {
+      return !stopping && consensus.isAtRest() && relays.isAtRest();
+    }
+
     @Override
     public void receive(int from, Message message) {
       switch (message) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** A thread that runs state machines, and the inbox through which all reach it. */
 public final class NodeLoop implements Executor {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Component.TICK_MILLIS);
+  private static final long REST_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Component.RESTING_TICK_MILLIS) - TICK_NANOS;
   private static final int EVENTS_PER_ROUND_MAX = 4_096;
   private static final long DRAINING_NANOS_MIN = 400_000;
   private static final long DRAINING_NANOS_MAX = 3_000_000;
@@ -85,7 +87,8 @@ public final class NodeLoop implements Executor {
               DRAINING_NANOS_MIN,
               DRAINING_NANOS_MAX);
       pace.awaitNextRound(startNanos);
-      sleepUntil(nextTickNanos);
+      // Waking for ticks is most of what an idle node does.
+      sleepUntil(nextTickNanos + (node.isAtRest() ? REST_NANOS : 0));
     }
   }
 

@@ -30,6 +30,18 @@ class ManyShardsTest {
     assertThat(Traffic.percentile(traffic.waitMillis, 0.99)).isLessThan(200);
   }
 
+  @Test
+  void nodesRestOnlyWhileThereAreNoJobs() {
+    List<Node> nodes = form(5);
+    Traffic traffic = new Traffic(world, FIRST_CLIENT, List.of("1"));
+    world.runFor(1_000);
+    assertThat(nodes).noneMatch(Node::isAtRest);
+
+    traffic.stopProducing();
+
+    world.await("all rest", () -> nodes.stream().allMatch(Node::isAtRest), 20_000);
+  }
+
   private List<Node> form(int count) {
     List<Host<Running>> hosts =
         IntStream.rangeClosed(1, count)
