@@ -72,6 +72,9 @@ final class LogNode implements Program {
     public void evicted(JobRef job) {}
 
     @Override
+    public void spillingPlain(TypeName name, long lastSequence) {}
+
+    @Override
     public boolean isDispatched(long sequence) {
       return false;
     }

@@ -106,6 +106,14 @@ final class Lane {
     }
   }
 
+  void evictPlainThrough(long lastSequence) {
+    JobRef first = firstResidentPlain();
+    if (first != null && first.sequence() <= lastSequence) {
+      evict(first);
+      residentPlain.removeThrough(lastSequence);
+    }
+  }
+
   void rewind(boolean plain, boolean timed) {
     coldPlain.rewind(plain ? Position.START : Position.END);
     coldTimed.rewind(timed ? Position.START : Position.END);

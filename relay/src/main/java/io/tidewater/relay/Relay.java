@@ -93,6 +93,14 @@ final class Relay implements ShardLeader.Listener {
     }
   }
 
+  @Override
+  public void spillingPlain(TypeName name, long lastSequence) {
+    Lane lane = existingLane(name);
+    if (lane != null) {
+      lane.evictPlainThrough(lastSequence);
+    }
+  }
+
   private void waitIfFree(JobRef job) {
     if (job.isUnfinished() && !dispatched.containsKey(job.sequence())) {
       lane(job.name()).add(job);

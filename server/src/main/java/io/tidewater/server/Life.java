@@ -88,9 +88,10 @@ final class Life implements Component, AutoCloseable {
     try {
       // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
       int ioThreads = Math.clamp(cores / 3, 1, 4);
-      Transport transport = open(new Transport(ioThreads, pace));
+      Transport transport = open(new Transport("log-io", ioThreads, pace));
       // A drain runs as fast as its sockets can go, and must not hold up enqueues or consensus.
-      Transport workerTransport = twoThreads ? open(new Transport(ioThreads, pace)) : transport;
+      Transport workerTransport =
+          twoThreads ? open(new Transport("worker-io", ioThreads, pace)) : transport;
       Strand log = new Strand(loop, () -> node().logSide());
       Strand dispatch = new Strand(dispatchLoop, () -> node().dispatchSide());
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());

@@ -62,18 +62,18 @@ public final class Transport implements AutoCloseable {
 
   /** Its threads are daemons, and each starts when first used. */
   public Transport(int threads) {
-    this(threads, null);
+    this("tidewater-io", threads, null);
   }
 
   /**
    * The threads follow the given pace, for an owner that knows their load better than each does.
    */
-  public Transport(int threads, @Nullable Pace pace) {
+  public Transport(String threadName, int threads, @Nullable Pace pace) {
     IoHandlerFactory plain = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     group =
         new MultiThreadIoEventLoopGroup(
             threads,
-            new DefaultThreadFactory("tidewater-io", true),
+            new DefaultThreadFactory(threadName, true),
             executor -> new PacedIo(plain.newHandler(executor), pace));
   }
 

@@ -2,8 +2,10 @@ package io.tidewater.log.store;
 
 import io.tidewater.log.store.HotJobs.HotJob;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,21 +76,39 @@ final class CheckpointAdoption {
     LOG.debug("shard {} spilled {} jobs", store.shard, plan.spill().size());
     file.sweptAtMillis = store.nowMillis();
     cold.add(file);
-    for (HotJob spilled : plan.spill()) {
-      long sequence = spilled.ref().sequence();
-      if (!store.hot.contains(sequence)) {
+    Spill spill = plan.spill();
+    BitSet lanesSeen = new BitSet();
+    for (int i = 0; i < spill.size(); i++) {
+      HotPage page = spill.pages.get(i);
+      int row = spill.rows.getInt(i);
+      long sequence = page.get(row, HotPage.SEQUENCE);
+      if (page.get(row, HotPage.LENGTH) == 0) {
         file.finish(sequence);
         cold.dirty.add(file);
-      } else if (store.hot.statusOf(sequence) == spilled.ref().status()) {
-        store.hot.remove(sequence);
-        evicted(spilled.ref());
-      } else {
-        HotJob job = store.hot.get(sequence);
-        store.hot.remove(sequence);
-        file.setState(sequence, job.ref().state(), job.statusIndex());
-        cold.unflushed.put(sequence, job.ref());
-        cold.dirty.add(file);
+        continue;
       }
+      int lane = (int) page.get(row, HotPage.LANE);
+      if (store.listener != null && !lanesSeen.get(lane)) {
+        lanesSeen.set(lane);
+        store.listener.spillingPlain(store.hot.nameAt(page, row), file.last);
+      }
+      HotJob withStatus = store.hot.statusOf(sequence) == null ? null : store.hot.get(sequence);
+      store.hot.removeSpilled(page, row);
+      if (withStatus != null) {
+        adoptStatus(file, withStatus, spill.statuses.get(i));
+      }
+    }
+    store.hot.dropEmptyPages(file.last);
+  }
+
+  private void adoptStatus(SpillFile file, HotJob job, HotJobs.@Nullable Changed written) {
+    JobRef ref = job.ref();
+    if (written != null && written.status() == ref.status()) {
+      evicted(ref);
+    } else {
+      file.setState(ref.sequence(), ref.state(), job.statusIndex());
+      cold.unflushed.put(ref.sequence(), ref);
+      cold.dirty.add(file);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tidewater.log.store;
 
-import io.tidewater.log.store.HotJobs.HotJob;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -14,7 +13,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 record CheckpointPlan(
     Rows.Shard shard,
-    List<HotJob> spill,
+    Spill spill,
     List<JobRef> statuses,
     List<Touched> touched,
     List<SpillFile> rewrite) {

@@ -8,7 +8,6 @@ import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -90,16 +89,16 @@ public final class Checkpointer {
       return;
     }
     Storage.Space space = store.storage.space();
-    List<HotJob> spill = chooseSpill();
+    Spill spill = chooseSpill(JOBS_PER_FILE_MAX);
     // Compaction has the first claim on the last room, since only it gives room back.
     long keptBytes = space.needsCompaction() ? store.storage.fileBytesMax() : 0;
-    while (spill.size() > 1 && !space.canWrite(bytesOf(spill) + keptBytes)) {
-      spill = spill.subList(0, spill.size() / 2);
+    while (spill.size() > 1 && !space.canWrite(spill.bytes() + keptBytes)) {
+      spill = chooseSpill(spill.size() / 2);
     }
-    long spillBytes = bytesOf(spill);
+    long spillBytes = spill.bytes();
     outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes + keptBytes);
     if (outOfSpace) {
-      spill = List.of();
+      spill = Spill.NONE;
       spillBytes = 0;
       notBeforeMillis = now + RETRY_MILLIS;
     }
@@ -124,33 +123,20 @@ public final class Checkpointer {
     }
   }
 
-  private static long bytesOf(List<HotJob> jobs) {
-    return jobs.stream().mapToLong(job -> job.ref().length()).sum();
+  private Spill chooseSpill(int jobsMax) {
+    return store.hot.choose((chosen, sequence, addedIndex, length) -> {
+      boolean aged =
+          addedIndex <= spillThroughIndex || sequence < spillBelowSequence || toInstall != null;
+      boolean fits =
+          chosen.isEmpty()
+              || (chosen.bytes() + length <= store.storage.fileBytesMax()
+                  && chosen.size() < jobsMax
+                  && sequence - chosen.pages.getFirst().first < SpillFile.SPAN_MAX);
+      return aged && fits;
+    });
   }
 
-  private List<HotJob> chooseSpill() {
-    List<HotJob> spill = new ArrayList<>();
-    long[] bytes = {0};
-    store.hot.forEachFrom(
-        0,
-        sequence -> {
-          HotJob job = store.hot.get(sequence);
-          bytes[0] += job.ref().length();
-          boolean aged =
-              job.addedIndex() <= spillThroughIndex
-                  || sequence < spillBelowSequence
-                  || toInstall != null;
-          boolean fits =
-              spill.isEmpty()
-                  || (bytes[0] <= store.storage.fileBytesMax()
-                      && spill.size() < JOBS_PER_FILE_MAX
-                      && sequence - spill.getFirst().ref().sequence() < SpillFile.SPAN_MAX);
-          return aged && fits && spill.add(job);
-        });
-    return spill;
-  }
-
-  private void start(List<HotJob> spill, List<SpillFile> rewrite) {
+  private void start(Spill spill, List<SpillFile> rewrite) {
     HotJob staysHot =
         store.hot.firstFrom(spill.isEmpty() ? 0 : spill.getLast().ref().sequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;

@@ -16,7 +16,20 @@ final class HashChains {
   private final Long2LongHashMap first = new Long2LongHashMap(ABSENT);
   private final Long2ObjectHashMap<LongArrayList> others = new Long2ObjectHashMap<>();
 
+  /** Pairs of hash and number. */
+  private final LongArrayList stale = new LongArrayList();
+
+  /** A spill's removals would each miss the cache, so they are spread over the next additions. */
+  void removeLater(long hash, long sequence) {
+    stale.addLong(hash);
+    stale.addLong(sequence);
+  }
+
   void add(long hash, long sequence) {
+    for (int turn = 0; turn < 2 && !stale.isEmpty(); turn++) {
+      long staleSequence = stale.removeAt(stale.size() - 1);
+      remove(stale.removeAt(stale.size() - 1), staleSequence);
+    }
     if (first.putIfAbsent(hash, sequence) != ABSENT) {
       others.computeIfAbsent(hash, (long _) -> new LongArrayList()).addLong(sequence);
     }
@@ -36,6 +49,7 @@ final class HashChains {
     }
   }
 
+  /** It may include jobs that have been spilled. */
   long[] get(long hash) {
     long sequence = first.get(hash);
     if (sequence == ABSENT) {

@@ -26,9 +26,23 @@ final class HotJobs {
   private static final int BYTES_PER_STATUS = 200;
 
   /** One job, copied out. */
-  record HotJob(JobRef ref, byte[] id, long addedIndex, long walPosition, long statusIndex) {}
+  record HotJob(JobRef ref, byte[] id, long addedIndex, long walPosition, long statusIndex) {
+    static HotJob of(HotPage page, int row, TypeName name, int length, @Nullable Changed changed) {
+      return new HotJob(
+          page.ref(row, name, length, changed == null ? null : changed.status()),
+          page.id(row),
+          page.get(row, ADDED_INDEX),
+          page.get(row, WAL_POSITION),
+          changed == null ? 0 : changed.index());
+    }
+  }
 
-  private record Changed(Status status, long index) {}
+  record Changed(Status status, long index) {}
+
+  /** Says whether the next oldest job joins a spill. */
+  interface Chooser {
+    boolean takes(Spill chosen, long sequence, long addedIndex, int length);
+  }
 
   final HotLanes lanes = new HotLanes();
 
@@ -83,16 +97,32 @@ final class HotJobs {
       return false;
     }
     HotPage page = pages.get(at);
-    count(page, row, statuses.remove(sequence), -1);
     if (byHash != null) {
       byHash.remove(page.get(row, HASH), sequence);
     }
-    page.set(row, LENGTH, 0);
-    page.live--;
+    clear(page, row);
     if (page.live == 0 && page.isFull()) {
       pages.remove(at);
     }
     return true;
+  }
+
+  /** Like {@link #remove}, for one of a spill's many jobs. {@link #dropEmptyPages} follows them. */
+  void removeSpilled(HotPage page, int row) {
+    if (byHash != null) {
+      byHash.removeLater(page.get(row, HASH), page.get(row, SEQUENCE));
+    }
+    clear(page, row);
+  }
+
+  void dropEmptyPages(long throughSequence) {
+    pages.subList(0, pageOf(throughSequence) + 1).removeIf(page -> page.live == 0 && page.isFull());
+  }
+
+  private void clear(HotPage page, int row) {
+    count(page, row, statuses.remove(page.get(row, SEQUENCE)), -1);
+    page.set(row, LENGTH, 0);
+    page.live--;
   }
 
   private void count(HotPage page, int row, @Nullable Changed changed, int sign) {
@@ -115,16 +145,12 @@ final class HotJobs {
   }
 
   private JobRef ref(HotPage page, int row) {
-    long sequence = page.get(row, SEQUENCE);
-    return new JobRef(
-        sequence,
-        page.get(row, HASH),
-        lanes.nameOf((int) page.get(row, LANE)),
-        (int) page.get(row, LENGTH),
-        page.get(row, ENQUEUED_AT),
-        statusOf(sequence),
-        0,
-        0);
+    return page.ref(
+        row, nameAt(page, row), (int) page.get(row, LENGTH), statusOf(page.get(row, SEQUENCE)));
+  }
+
+  TypeName nameAt(HotPage page, int row) {
+    return lanes.nameOf((int) page.get(row, LANE));
   }
 
   @Nullable Status statusOf(long sequence) {
@@ -136,13 +162,27 @@ final class HotJobs {
   HotJob get(long sequence) {
     HotPage page = pages.get(pageOf(sequence));
     int row = page.rowOf(sequence);
-    Changed changed = statuses.get(sequence);
-    return new HotJob(
-        ref(page, row),
-        page.id(row),
-        page.get(row, ADDED_INDEX),
-        page.get(row, WAL_POSITION),
-        changed == null ? 0 : changed.index());
+    return HotJob.of(
+        page, row, nameAt(page, row), (int) page.get(row, LENGTH), statuses.get(sequence));
+  }
+
+  /** The oldest jobs, for as long as the chooser takes them. */
+  Spill choose(Chooser chooser) {
+    Spill spill = Spill.NONE;
+    for (HotPage page : pages) {
+      for (int row = 0; row < page.rows; row++) {
+        int length = (int) page.get(row, LENGTH);
+        long sequence = page.get(row, SEQUENCE);
+        if (length != 0) {
+          if (!chooser.takes(spill, sequence, page.get(row, ADDED_INDEX), length)) {
+            return spill;
+          }
+          spill = spill.isEmpty() ? new Spill(lanes.copyNames()) : spill;
+          spill.add(page, row, statuses.get(sequence));
+        }
+      }
+    }
+    return spill;
   }
 
   @Nullable HotJob firstFrom(long from) {
@@ -185,6 +225,7 @@ final class HotJobs {
     }
     byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
     return Arrays.stream(sequences)
+        .filter(this::contains)
         .mapToObj(this::get)
         .filter(job -> Arrays.equals(job.id(), idBytes))
         .map(HotJob::ref)
@@ -203,7 +244,10 @@ final class HotJobs {
    * The last page that starts at or before the number, or -1. Most numbers asked for are recent.
    */
   private int pageOf(long sequence) {
-    int low = -1;
+    if (pages.isEmpty() || sequence < pages.getFirst().first) {
+      return -1;
+    }
+    int low = 0;
     int high = pages.size() - 1;
     for (int probe = Math.max(0, high - 4); low < high; probe = (low + high + 1) >> 1) {
       if (pages.get(probe).first <= sequence) {

@@ -1,11 +1,14 @@
 package io.tidewater.log.store;
 
 import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers and counts the types that have hot jobs. */
@@ -14,9 +17,14 @@ final class HotLanes {
 
   /** Plain jobs are counted in place, since nearly all are plain. */
   private static final class Counts {
+    final int number;
     long plain;
     long plainBytes;
     Tally withStatus = Tally.ZERO;
+
+    Counts(int number) {
+      this.number = number;
+    }
 
     void add(@Nullable Status status, int length, int sign) {
       if (status == null) {
@@ -32,38 +40,54 @@ final class HotLanes {
     }
   }
 
-  private record Lane(int number, TypeName name, Counts counts) {}
-
-  private final Map<TypeName, Lane> byName = new LinkedHashMap<>();
-  private final Int2ObjectHashMap<Lane> byNumber = new Int2ObjectHashMap<>();
-  private final Counts total = new Counts();
-  private int nextNumber;
+  private final Map<TypeName, Counts> byName = new LinkedHashMap<>();
+  private final List<Counts> byNumber = new ArrayList<>();
+  private final List<@Nullable TypeName> names = new ArrayList<>();
+  private final IntArrayList freeNumbers = new IntArrayList();
+  private final Counts total = new Counts(-1);
   private int forgetAtSize = IDLE_LANES_MIN;
 
   /** The number is good until its lane has no jobs. */
   int numberOf(TypeName name) {
-    Lane lane = byName.get(name);
+    Counts lane = byName.get(name);
     if (lane == null) {
       if (byName.size() >= forgetAtSize) {
-        byName
-            .values()
-            .removeIf(
-                idle -> idle.counts().tally().isEmpty() && byNumber.remove(idle.number()) != null);
-        forgetAtSize = Math.max(IDLE_LANES_MIN, 2 * byName.size());
+        forgetIdle();
       }
-      lane = new Lane(nextNumber++, name, new Counts());
+      if (freeNumbers.isEmpty()) {
+        freeNumbers.addInt(byNumber.size());
+        byNumber.add(new Counts(byNumber.size()));
+        names.add(null);
+      }
+      lane = byNumber.get(freeNumbers.removeAt(freeNumbers.size() - 1));
       byName.put(name, lane);
-      byNumber.put(lane.number(), lane);
+      names.set(lane.number, name);
     }
-    return lane.number();
+    return lane.number;
+  }
+
+  private void forgetIdle() {
+    for (Iterator<Counts> lanes = byName.values().iterator(); lanes.hasNext(); ) {
+      Counts lane = lanes.next();
+      if (lane.tally().isEmpty()) {
+        lanes.remove();
+        names.set(lane.number, null);
+        freeNumbers.addInt(lane.number);
+      }
+    }
+    forgetAtSize = Math.max(IDLE_LANES_MIN, 2 * byName.size());
   }
 
   TypeName nameOf(int number) {
-    return Objects.requireNonNull(byNumber.get(number)).name();
+    return Objects.requireNonNull(names.get(number));
+  }
+
+  List<@Nullable TypeName> copyNames() {
+    return new ArrayList<>(names);
   }
 
   void count(int number, @Nullable Status status, int length, int sign) {
-    Objects.requireNonNull(byNumber.get(number)).counts().add(status, length, sign);
+    byNumber.get(number).add(status, length, sign);
     total.add(status, length, sign);
   }
 
@@ -72,11 +96,11 @@ final class HotLanes {
   }
 
   void forEach(BiConsumer<TypeName, Tally> visitor) {
-    for (Lane lane : byName.values()) {
-      Tally tally = lane.counts().tally();
+    byName.forEach((name, lane) -> {
+      Tally tally = lane.tally();
       if (!tally.isEmpty()) {
-        visitor.accept(lane.name(), tally);
+        visitor.accept(name, tally);
       }
-    }
+    });
   }
 }

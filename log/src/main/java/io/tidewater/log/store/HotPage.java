@@ -1,6 +1,8 @@
 package io.tidewater.log.store;
 
+import io.tidewater.protocol.TypeName;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run of hot jobs in order of sequence number, as rows of numbers that the collector need not
@@ -28,7 +30,9 @@ final class HotPage {
   int live;
 
   private final long[] cells;
-  private byte[] ids;
+
+  /** A spill reads old rows from another thread while new ones arrive. */
+  private volatile byte[] ids;
 
   HotPage(long first, int capacity) {
     this.first = first;
@@ -44,7 +48,8 @@ final class HotPage {
   int append(long sequence, byte[] id) {
     int idStart = idStart(rows);
     if (idStart + id.length > ids.length) {
-      ids = Arrays.copyOf(ids, 2 * ids.length + id.length);
+      byte[] old = ids;
+      ids = Arrays.copyOf(old, 2 * old.length + id.length);
     }
     System.arraycopy(id, 0, ids, idStart, id.length);
     set(rows, SEQUENCE, sequence);
@@ -59,6 +64,11 @@ final class HotPage {
 
   void set(int row, int column, long value) {
     cells[row * COLUMNS + column] = value;
+  }
+
+  JobRef ref(int row, TypeName name, int length, @Nullable Status status) {
+    return new JobRef(
+        get(row, SEQUENCE), get(row, HASH), name, length, get(row, ENQUEUED_AT), status, 0, 0);
   }
 
   byte[] id(int row) {

@@ -31,9 +31,7 @@ public final class SenderMarks {
     for (long serial : mark.serials()) {
       sender.serials.add(serial);
     }
-    while (!sender.serials.isEmpty() && sender.serials.first() < sender.floor) {
-      sender.serials.remove(sender.serials.first());
-    }
+    sender.serials.removeThrough(sender.floor - 1);
   }
 
   public boolean isSaved(long senderId, long serial) {

@@ -45,11 +45,20 @@ public final class SortedLongs {
       return false;
     }
     System.arraycopy(values, start, values, start + 1, at - start);
-    start++;
+    startAt(start + 1);
+    return true;
+  }
+
+  public void removeThrough(long value) {
+    int at = indexOf(value);
+    startAt(at < 0 ? ~at : at + 1);
+  }
+
+  private void startAt(int index) {
+    start = index;
     if (values.length > 16 * (end - start + CAPACITY_MIN)) {
       resize();
     }
-    return true;
   }
 
   long[] toArray() {

@@ -1,5 +1,6 @@
 package io.tidewater.log.store;
 
+import io.tidewater.protocol.TypeName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,4 +18,9 @@ public interface StoreListener {
 
   /** The job is no longer resident: the index has it. */
   void evicted(JobRef job);
+
+  /**
+   * In place of {@link #evicted}: a type's jobs with no status, up to this one, are about to be.
+   */
+  void spillingPlain(TypeName name, long lastSequence);
 }
