@@ -67,7 +67,7 @@ final class DigestMachine implements Machine {
 
   void discard() {
     removed = true;
-    write(new Index.Delete(Index.Table.ROWS, key()));
+    write(new Index.Delete(key()));
   }
 
   @Override
@@ -155,7 +155,7 @@ final class DigestMachine implements Machine {
             Pool.MAINTENANCE,
             () -> {
               if (!removed) {
-                Index.Change put = new Index.Put(Index.Table.ROWS, key(), CODEC.encode(state));
+                Index.Change put = new Index.Put(key(), CODEC.encode(state));
                 platform.index().write(List.of(put));
               }
               return state;

@@ -5,6 +5,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.FilterBudget;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
@@ -65,7 +66,13 @@ public final class LogTier implements Component {
     this.consensus = consensus;
     sizes = Sizes.of(quotaBytes, memoryBytes);
     quota = new Quota(platform, sizes, this::usage);
-    storage = new Storage(platform, consensus.walReader(), sizes.fileBytes(), quota);
+    storage =
+        new Storage(
+            platform,
+            consensus.walReader(),
+            sizes.fileBytes(),
+            quota,
+            new FilterBudget(memoryBytes / 2));
     context = new Replica.Context(platform, sizes, quota, () -> policies, relays);
     unopened = storage.recover();
   }

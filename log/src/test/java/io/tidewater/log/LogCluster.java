@@ -142,7 +142,7 @@ final class LogCluster {
         new NewJob(
             id,
             "q",
-            "type" + Math.floorMod(hash, 7),
+            id.startsWith("rare") ? "rare" : "type" + Math.floorMod(hash, 7),
             hash % 5 == 0 ? 3_600_000 : 0,
             0,
             Map.of(),
@@ -166,6 +166,24 @@ final class LogCluster {
 
   void cancel(String id) {
     ask(id, shard -> new ShardRequest.Cancel(1, shard, id));
+  }
+
+  /** One step of a purge of shard 1. */
+  ShardReply.Page purge(String type, byte[] cursor) {
+    var selection = new ShardRequest.Selection("q", type, 0, Long.MAX_VALUE, List.of());
+    return (ShardReply.Page)
+        ask(
+            "",
+            shard ->
+                new ShardRequest.Sweep(
+                    1,
+                    shard,
+                    ShardRequest.Operation.PURGE,
+                    selection,
+                    false,
+                    100,
+                    cursor,
+                    Long.MAX_VALUE));
   }
 
   long unfinishedOn(int id) {

@@ -3,10 +3,16 @@ package io.tidewater.log;
 import static io.tidewater.protocol.EnqueueResult.Status.DUPLICATE;
 import static io.tidewater.protocol.EnqueueResult.Status.QUOTA_EXHAUSTED;
 import static io.tidewater.protocol.EnqueueResult.Status.SAVED;
+import static io.tidewater.protocol.EnqueueResult.Status.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.store.Indexes;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -103,6 +109,83 @@ class LogTierTest {
           return true;
         });
     assertHoldsExactlyTheLiveJobs(cluster, 2);
+  }
+
+  @Test
+  void aRepeatOfADamagedJobMakesNoSecondOne() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0);
+    boolean[] mayMend = {false};
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> mayMend[0] || !(message instanceof LogMessage.Fetch));
+    Drive drive = cluster.host(1).drive();
+    drive.flipBit(drive.fileSizes().ceilingKey("spill/"), 1_000);
+    List<String> inDoubt = live.stream().filter(id -> cluster.enqueue(id) != DUPLICATE).toList();
+    assertThat(inDoubt).hasSize(1);
+    assertThat(cluster.enqueue(inDoubt.getFirst())).isEqualTo(UNKNOWN);
+    mayMend[0] = true;
+    cluster.world.runFor(1_000);
+    assertHoldsExactlyTheLiveJobs(cluster, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void idTablesStayFewAndWholeThroughCrashesAndGoWithTheirJobs(long seed) {
+    LogCluster cluster = new LogCluster(seed, QUOTA_BYTES);
+    Host<LogNode> host = cluster.host(2);
+    for (int round = 0; round < 20; round++) {
+      host.crashAtDiskOperation(100 + 37 * round, false);
+      churn(cluster, round + "-", 300, 0.05);
+      if (!host.isUp()) {
+        host.start();
+      }
+    }
+    host.drive().disarm();
+    cluster.world.runFor(30_000);
+    assertThat(host.drive().fileSizes().subMap("spill/", "spill0")).hasSizeGreaterThan(20);
+    assertThat(Indexes.idTablesIn(host.drive().index())).isBetween(1, 12);
+    assertHoldsExactlyTheLiveJobs(cluster, 2);
+    churn(cluster, "none", 0, 1);
+    cluster.world.runFor(10_000);
+    assertThat(host.drive().index().rowCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void anUpgradeOfTheIndexThatIsCutShortGoesOn(int crashAtWrite) throws IOException {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0.2);
+    Host<LogNode> host = cluster.host(2);
+    host.crash();
+    Indexes.downgrade(host.drive().index());
+    host.crashAtDiskOperation(crashAtWrite, true);
+    host.start();
+    assertThat(host.isUp()).isFalse();
+    host.start();
+    assertHoldsExactlyTheLiveJobs(cluster, 2);
+    churn(cluster, "none", 0, 1);
+    cluster.world.runFor(10_000);
+    assertThat(host.drive().index().rowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void aPurgeOfARareTypeTakesNoStepsOverTheOthers() {
+    LogCluster cluster = new LogCluster(1, 4 * QUOTA_BYTES);
+    for (int part = 0; part < 10; part++) {
+      churn(cluster, part + "-", 900, 0);
+      cluster.enqueue("rare" + part);
+    }
+    List<Integer> counts = new ArrayList<>();
+    for (byte[] cursor = {}; counts.isEmpty() || cursor.length > 0; ) {
+      ShardReply.Page page = cluster.purge("rare", cursor);
+      counts.add(page.count());
+      cursor = page.cursor();
+    }
+    assertThat(counts.stream().mapToInt(count -> count).sum()).isEqualTo(10);
+    assertThat(counts).hasSizeLessThan(5);
+    assertThat(cluster.unfinishedOn(1)).isEqualTo(live.size());
   }
 
   @Test

@@ -29,6 +29,24 @@ public record Job(
     this(id, queue, type, enqueuedAtMillis, dueAtMillis, headers, payload, 0);
   }
 
+  /** A job as it is saved. */
+  public static Job of(NewJob job, long enqueuedAtMillis, long dueAtMillis) {
+    return new Job(
+        job.id(),
+        job.queue(),
+        job.type(),
+        enqueuedAtMillis,
+        dueAtMillis,
+        job.headers(),
+        job.payload(),
+        job.plainBytes());
+  }
+
+  /** The same job, enqueued again and due at once. */
+  public Job enqueuedAt(long nowMillis) {
+    return new Job(id, queue, type, nowMillis, nowMillis, headers, payload, plainBytes);
+  }
+
   /** The size of the payload as its producer gave it. */
   public int payloadBytes() {
     return plainBytes == 0 ? payload.length : plainBytes;

@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
@@ -17,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +39,10 @@ final class Admission {
           "the queue's disk quota is exhausted; enqueue resumes as its jobs finish");
   private static final EnqueueResult OVERTAKEN =
       EnqueueResult.failed(Status.UNKNOWN, "a later request of the same sender came first");
+
+  private static final EnqueueResult IN_DOUBT =
+      EnqueueResult.failed(
+          Status.UNKNOWN, "a job that may have this ID is damaged, and awaits a peer's copy");
 
   private record Waiting(Call call, Enqueue request, long[] hashes, long sinceMillis) {}
 
@@ -94,22 +98,21 @@ final class Admission {
 
   private void lookUpNextBatch(boolean hasRoom) {
     List<Waiting> batch = new ArrayList<>();
-    List<String> ids = new ArrayList<>();
+
     LongArrayList hashes = new LongArrayList();
     for (long bytes = 0;
-        !waiting.isEmpty() && bytes < batchBytes && ids.size() < JOBS_PER_LOOKUP; ) {
+        !waiting.isEmpty() && bytes < batchBytes && hashes.size() < JOBS_PER_LOOKUP; ) {
       Waiting next = waiting.remove();
       batch.add(next);
       for (int i = 0; i < next.hashes().length; i++) {
         NewJob job = next.request().jobs().get(i);
-        ids.add(job.id());
+
         hashes.addLong(next.hashes()[i]);
         bytes += job.payload().length;
       }
     }
     lookups++;
     leader.reads.findIds(
-        ids,
         hashes.toLongArray(),
         jobsWithId -> {
           lookups--;
@@ -118,7 +121,7 @@ final class Admission {
         });
   }
 
-  private void decide(Waiting next, Function<String, List<JobRef>> jobsWithId, boolean hasRoom) {
+  private void decide(Waiting next, IdMatches jobsWithId, boolean hasRoom) {
     for (long hash : next.hashes()) {
       if (!proposals.owns(hash)) {
         next.call().redirect();
@@ -127,14 +130,14 @@ final class Admission {
     }
     List<EnqueueResult> results = new ArrayList<>(next.hashes().length);
     for (int i = 0; i < next.hashes().length; i++) {
-      results.add(decide(next.request(), i, jobsWithId, hasRoom));
+      results.add(decide(next, i, jobsWithId, hasRoom));
     }
     proposals.afterCommit(
         () -> next.call().reply(new ShardReply.Enqueued(next.call().id(), results)));
   }
 
-  private EnqueueResult decide(
-      Enqueue request, int i, Function<String, List<JobRef>> jobsWithId, boolean hasRoom) {
+  private EnqueueResult decide(Waiting next, int i, IdMatches jobsWithId, boolean hasRoom) {
+    Enqueue request = next.request();
     NewJob job = request.jobs().get(i);
     long serial = request.serials()[i];
     String problem = Limits.check(job);
@@ -148,14 +151,15 @@ final class Admission {
     if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return OVERTAKEN;
     }
-    TypeName existing = holderOfId(job.id(), jobsWithId.apply(job.id()));
-    if (existing != null || !hasRoom || !queueQuotas.tryAdmit(job)) {
+    TypeName existing = holderOfId(job.id(), jobsWithId.of(job.id(), next.hashes()[i]));
+    boolean inDoubt = jobsWithId.isInDoubt(next.hashes()[i]);
+    if (existing != null || inDoubt || !hasRoom || !queueQuotas.tryAdmit(job)) {
       // The fence keeps a delayed copy of an earlier request from making a job later.
       proposals.mark(
           new Changes.Mark(request.sender(), request.floor(), request.requestId(), new long[0]));
       return existing != null
           ? EnqueueResult.duplicateOf(existing.queue(), existing.type())
-          : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
+          : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
     }
     long now = leader.clock.wallMillis();
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
@@ -163,16 +167,7 @@ final class Admission {
         Math.max(
             job.delayMillis() == 0 ? now : now + job.delayMillis() + 1,
             Math.min(job.dueAtMillis(), now + Limits.DELAY_MILLIS_MAX));
-    proposals.add(
-        new Job(
-            job.id(),
-            job.queue(),
-            job.type(),
-            now,
-            dueAt,
-            job.headers(),
-            job.payload(),
-            job.plainBytes()));
+    proposals.add(Job.of(job, now, dueAt));
     proposals.mark(new Changes.Mark(request.sender(), request.floor(), 0, new long[] {serial}));
     leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
     return EnqueueResult.SAVED;

@@ -25,15 +25,14 @@ final class Lookups {
   void lookUp(Call call, String id, boolean cancel) {
     long hash = JobKey.hashOf(id);
     leader.reads.findIds(
-        List.of(id),
         new long[] {hash},
         jobsWithId -> {
-          if (!leader.proposals.owns(hash)) {
+          if (!leader.proposals.owns(hash) || jobsWithId.isInDoubt(hash)) {
             call.redirect();
             return;
           }
           List<JobRef> found =
-              jobsWithId.apply(id).stream()
+              jobsWithId.of(id, hash).stream()
                   .map(leader.proposals::current)
                   .filter(Objects::nonNull)
                   .filter(

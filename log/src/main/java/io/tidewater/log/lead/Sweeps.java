@@ -5,9 +5,12 @@ import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.Sieve;
+import io.tidewater.log.store.Sieve.Listed;
 import io.tidewater.log.store.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Operation;
@@ -21,10 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Carries out one bounded step of a bulk operation, walking the shard's jobs by number. */
 final class Sweeps {
-  private static final int JOBS_PER_STEP = 2_048;
+  private static final int JOBS_PER_STEP_MIN = 256;
+  private static final int JOBS_PER_STEP_MAX = 1_024;
   private static final Codec<Cursor> CURSOR = Codec.of(Cursor.class);
 
   /** The end is fixed at the first step, so that a sweep never meets the jobs that it made. */
@@ -54,22 +59,25 @@ final class Sweeps {
           new Refusal.Rejected(call.id(), "invalid", "cursor is not one that this cluster issued"));
       return;
     }
-    long[] candidates = candidates(request, cursor);
-    leader.reads.find(
-        candidates,
-        jobs -> {
-          if (!endsAt(request.lastHash())) {
-            call.redirect();
-            return;
-          }
-          List<JobRef> chosen = new ArrayList<>();
-          long next = choose(request, candidates, jobs, chosen);
-          act(
-              call,
-              request,
-              chosen,
-              next < 0 ? new byte[0] : CURSOR.encode(new Cursor(next, cursor.to())));
-        });
+    list(
+        request,
+        cursor,
+        listed ->
+            leader.reads.find(
+                listed.sequences(),
+                jobs -> {
+                  if (!endsAt(request.lastHash())) {
+                    call.redirect();
+                    return;
+                  }
+                  List<JobRef> chosen = new ArrayList<>();
+                  Cursor next = new Cursor(choose(request, listed, jobs, chosen), cursor.to());
+                  act(
+                      call,
+                      request,
+                      chosen,
+                      next.from() < next.to() ? CURSOR.encode(next) : new byte[0]);
+                }));
   }
 
   private boolean endsAt(long lastHash) {
@@ -77,16 +85,21 @@ final class Sweeps {
     return range != null && range.lastHash() == lastHash;
   }
 
-  private long[] candidates(Sweep request, Cursor cursor) {
-    List<JobKey> keys = request.selection().keys();
-    if (!keys.isEmpty()) {
-      return keys.stream()
-          .mapToLong(JobKey::sequence)
-          .filter(sequence -> sequence >= cursor.from())
-          .sorted()
-          .distinct()
-          .limit(JOBS_PER_STEP)
-          .toArray();
+  private void list(Sweep request, Cursor cursor, Consumer<Listed> done) {
+    Selection selection = request.selection();
+    if (!selection.keys().isEmpty()) {
+      long[] keyed =
+          selection.keys().stream()
+              .mapToLong(JobKey::sequence)
+              .filter(sequence -> sequence >= cursor.from())
+              .sorted()
+              .distinct()
+              .limit(JOBS_PER_STEP_MAX)
+              .toArray();
+      done.accept(
+          new Listed(
+              keyed, keyed.length < JOBS_PER_STEP_MAX ? cursor.to() : keyed[keyed.length - 1] + 1));
+      return;
     }
     Sequences.Kind kind =
         switch (request.operation()) {
@@ -94,18 +107,18 @@ final class Sweeps {
           case RETRY_NOW -> Sequences.Kind.WITH_STATUS;
           case PURGE -> Sequences.Kind.ALL;
         };
-    return new Sequences(leader.store)
-        .list(kind, Math.max(0, cursor.from()), cursor.to(), JOBS_PER_STEP);
+    int count = Math.clamp(request.limit(), JOBS_PER_STEP_MIN, JOBS_PER_STEP_MAX);
+    new Sieve(leader.store, kind, name -> isNamed(selection, name), count)
+        .list(Math.max(0, cursor.from()), cursor.to(), done);
   }
 
-  /** Returns the number from which to go on, or -1 at the end. */
-  private long choose(
-      Sweep request, long[] candidates, Map<Long, JobRef> jobs, List<JobRef> chosen) {
+  /** Returns the number from which to go on. */
+  private long choose(Sweep request, Listed listed, Map<Long, JobRef> jobs, List<JobRef> chosen) {
     boolean loads =
         request.operation() == Operation.LIST_DEAD || request.operation() == Operation.REDRIVE;
     Set<JobKey> keys = new HashSet<>(request.selection().keys());
     long bytes = 0;
-    for (long sequence : candidates) {
+    for (long sequence : listed.sequences()) {
       JobRef job = proposals.current(jobs.get(sequence));
       if (job != null
           && proposals.owns(job.hash())
@@ -118,7 +131,7 @@ final class Sweeps {
         bytes += loads ? job.length() : 0;
       }
     }
-    return candidates.length < JOBS_PER_STEP ? -1 : candidates[candidates.length - 1] + 1;
+    return listed.next();
   }
 
   private boolean applies(Operation operation, JobRef job) {
@@ -132,15 +145,21 @@ final class Sweeps {
     };
   }
 
+  private static boolean isNamed(Selection selection, TypeName name) {
+    return (selection.type().isEmpty() || selection.type().equals(name.type()))
+        && isInQueue(selection, name);
+  }
+
+  private static boolean isInQueue(Selection selection, TypeName name) {
+    return selection.queue().isEmpty() || selection.queue().equals(name.queue());
+  }
+
   private static boolean matches(Selection selection, Set<JobKey> keys, JobRef job) {
-    if (!selection.queue().isEmpty() && !selection.queue().equals(job.name().queue())) {
-      return false;
-    }
     if (!keys.isEmpty()) {
-      return keys.contains(job.key());
+      return isInQueue(selection, job.name()) && keys.contains(job.key());
     }
     long time = job.isUnfinished() ? job.enqueuedAtMillis() : job.atMillis();
-    return (selection.type().isEmpty() || selection.type().equals(job.name().type()))
+    return isNamed(selection, job.name())
         && time >= selection.fromMillis()
         && time < selection.toMillis();
   }
@@ -184,30 +203,20 @@ final class Sweeps {
     List<Job> jobs =
         chosen.stream().map(job -> Objects.requireNonNull(loaded.get(job.sequence()))).toList();
     leader.reads.findIds(
-        jobs.stream().map(Job::id).toList(),
         chosen.stream().mapToLong(JobRef::hash).toArray(),
         jobsWithId -> {
-          if (!endsAt(request.lastHash())) {
+          if (!endsAt(request.lastHash())
+              || chosen.stream().anyMatch(job -> jobsWithId.isInDoubt(job.hash()))) {
             call.redirect();
             return;
           }
           Set<String> redriven = new HashSet<>();
           for (int i = 0; i < jobs.size(); i++) {
             Job job = jobs.get(i);
-            if (canRedrive(chosen.get(i), job.id(), jobsWithId.apply(job.id()))
+            if (canRedrive(chosen.get(i), job.id(), jobsWithId.of(job.id(), chosen.get(i).hash()))
                 && redriven.add(job.id())
                 && !request.dryRun()) {
-              long now = leader.clock.wallMillis();
-              proposals.add(
-                  new Job(
-                      job.id(),
-                      job.queue(),
-                      job.type(),
-                      now,
-                      now,
-                      job.headers(),
-                      job.payload(),
-                      job.plainBytes()));
+              proposals.add(job.enqueuedAt(leader.clock.wallMillis()));
               proposals.finish(chosen.get(i).sequence());
             }
           }

@@ -4,7 +4,6 @@ import io.tidewater.log.store.HotJobs.HotJob;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +42,7 @@ final class CheckpointAdoption {
       SpillFile file = touched.file();
       file.unswept.andNot(touched.finished());
       file.withStatus.andNot(touched.finished());
-      file.liveBytes = Objects.requireNonNull(written.sweptRows.get(file.id)).liveBytes();
+      file.liveBytes = touched.copy().liveBytes;
       file.sweptAtMillis = store.nowMillis();
     }
     written.dropped.forEach(cold::remove);

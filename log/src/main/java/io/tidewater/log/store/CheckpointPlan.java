@@ -16,11 +16,12 @@ record CheckpointPlan(
     Spill spill,
     List<JobRef> statuses,
     List<Touched> touched,
-    List<SpillFile> rewrite) {
-
-  /**
-   * {@code finished} are the file's unswept jobs; only the final numbers of {@code file} may be
-   * read.
-   */
-  record Touched(SpillFile file, Rows.File row, RoaringBitmap finished) {}
+    List<SpillFile> rewrite,
+    ColdIds.Step ids) {
+  /** Only the final numbers of {@code file} may be read in the background. */
+  record Touched(SpillFile file, SpillFile copy) {
+    RoaringBitmap finished() {
+      return copy.unswept;
+    }
+  }
 }

@@ -13,18 +13,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The background half of a checkpoint: writes its files, and works out its one atomic index write.
  */
 final class CheckpointWriter {
-  private record IdChange(long hash, Index.Change change) {}
-
   final List<Index.Change> changes = new ArrayList<>();
   final Map<Integer, Rows.Lane> lanes = new TreeMap<>();
-  final Map<Long, Rows.File> sweptRows = new HashMap<>();
+  final CheckpointPlan plan;
   final List<SpillFile> dropped = new ArrayList<>();
   final List<Long> damaged = new ArrayList<>();
   @Nullable SpillFile spilled;
@@ -33,9 +33,10 @@ final class CheckpointWriter {
 
   private final ShardStore store;
   private final ShardIndex index;
-  private final CheckpointPlan plan;
+
   private final Map<TypeName, Integer> newLanes = new HashMap<>();
-  private final List<IdChange> idChanges = new ArrayList<>();
+  private final Int2ObjectHashMap<Tally> tallyChanges = new Int2ObjectHashMap<>();
+  private List<Rows.Slot> spilledSlots = List.of();
   private long nextFile;
   private int nextLane;
 
@@ -52,10 +53,7 @@ final class CheckpointWriter {
     for (JobRef job : plan.statuses()) {
       flushStatus(job);
     }
-    List<Rows.Stored> survivors = new ArrayList<>();
-    for (CheckpointPlan.Touched touched : plan.touched()) {
-      sweep(touched, survivors);
-    }
+    List<Rows.Stored> survivors = sweep();
     try {
       if (!survivors.isEmpty()) {
         rewrite(survivors);
@@ -69,20 +67,14 @@ final class CheckpointWriter {
       }
       throw e;
     }
-    // The index takes keys much faster in order, and these would come at random.
-    idChanges.sort(Comparator.comparingLong(IdChange::hash));
-    idChanges.forEach(id -> changes.add(id.change()));
+    plan.ids().write(spilledSlots, changes);
+    tallyChanges.forEachInt((number, change) -> {
+      Rows.Lane lane = lanes.getOrDefault(number, store.cold.lanesByNumber.get(number));
+      Tally tally = Objects.requireNonNull(lane).tally().plus(change);
+      lanes.put(number, new Rows.Lane(number, lane.name(), tally));
+    });
     lanes.values().forEach(lane -> changes.add(index.put(lane)));
-    shardRow =
-        new Rows.Shard(
-            Rows.FORMAT,
-            shardRow.checkpoint(),
-            shardRow.coldBelow(),
-            nextFile,
-            nextLane,
-            shardRow.range(),
-            shardRow.holders(),
-            shardRow.marks());
+    shardRow = shardRow.next(nextFile, nextLane);
     changes.add(index.put(shardRow));
     return this;
   }
@@ -97,40 +89,67 @@ final class CheckpointWriter {
             job.length(),
             job.enqueuedAtMillis(),
             false);
-    uncount(slot, index.readStatus(job.sequence()));
+    uncount(slot.lane(), slot.length(), index.readStatus(job.sequence()));
     count(slot, job.status());
   }
 
-  private void sweep(CheckpointPlan.Touched touched, List<Rows.Stored> survivors)
-      throws IOException {
-    SpillFile file = touched.file();
-    Rows.File row = touched.row();
-    RoaringBitmap live = Bitmaps.fromBytes(row.live());
-    RoaringBitmap withStatus = Bitmaps.fromBytes(row.withStatus());
-    boolean drop = live.isEmpty() || plan.rewrite().contains(file);
-    List<Rows.Stored> slots =
-        drop
-            ? index.slotsBetween(file.first, file.last)
-            : index.locate(file.sequencesOf(touched.finished()));
-    long liveBytes = row.liveBytes();
-    for (Rows.Stored stored : slots) {
-      Rows.Slot slot = stored.slot();
-      int bit = file.bit(slot.sequence());
-      if (touched.finished().contains(bit)) {
-        uncount(slot, withStatus.contains(bit) ? index.readStatus(slot.sequence()) : null);
-        idChanges.add(new IdChange(slot.hash(), index.deleteId(slot)));
-        liveBytes -= slot.length();
-      } else if (live.contains(bit)) {
-        survivors.add(stored);
+  /** Uncounts the finished jobs. Returns the other jobs of the files that go. */
+  private List<Rows.Stored> sweep() throws IOException {
+    List<CheckpointPlan.Touched> files = new ArrayList<>(plan.touched());
+    files.sort(Comparator.comparingLong(touched -> touched.file().first));
+    uncountFinished(files.stream().map(CheckpointPlan.Touched::copy).toList());
+    List<Rows.Stored> survivors = new ArrayList<>();
+    for (CheckpointPlan.Touched touched : files) {
+      SpillFile file = touched.copy();
+      if (file.live.isEmpty() || plan.rewrite().contains(touched.file())) {
+        List<Rows.Stored> slots = index.slotsBetween(file.first, file.last);
+        slots.stream()
+            .filter(stored -> file.live.contains(file.bit(stored.slot().sequence())))
+            .forEach(survivors::add);
+        index.deleteFile(file.id, slots.stream().map(Rows.Stored::slot).toList(), changes);
+        dropped.add(touched.file());
+      } else {
+        changes.add(index.put(file.toRow()));
       }
     }
-    sweptRows.put(file.id, row.withLiveBytes(liveBytes));
-    if (drop) {
-      index.deleteFile(file.id, slots.stream().map(Rows.Stored::slot).toList(), changes);
-      dropped.add(file);
-    } else {
-      changes.add(index.put(row.withLiveBytes(liveBytes)));
+    return survivors;
+  }
+
+  /** The files are copies, in order. */
+  private void uncountFinished(List<SpillFile> files) throws IOException {
+    long[] finished =
+        files.stream()
+            .flatMapToLong(file -> LongStream.of(file.sequencesOf(file.unswept)))
+            .toArray();
+    LongArrayList withStatus = new LongArrayList();
+    int[] next = {0};
+    index.visitBrief(
+        finished,
+        (row, at) -> {
+          long sequence = row.sequenceAt(at);
+          while (files.get(next[0]).last < sequence) {
+            next[0]++;
+          }
+          SpillFile file = files.get(next[0]);
+          file.liveBytes -= row.lengthAt(at);
+          if (file.withStatus.contains(file.bit(sequence))) {
+            withStatus.addLong(sequence);
+          } else {
+            uncount(row.laneAt(at), row.lengthAt(at), null);
+          }
+        });
+    // A job that finished before its first status was flushed has no status row.
+    LongArrayList unflushed = new LongArrayList();
+    for (long sequence : withStatus.toLongArray()) {
+      Rows.Stored row = index.readStatus(sequence);
+      if (row != null) {
+        uncount(row.slot().lane(), row.slot().length(), row);
+      } else {
+        unflushed.addLong(sequence);
+      }
     }
+    index.visitBrief(
+        unflushed.toLongArray(), (row, at) -> uncount(row.laneAt(at), row.lengthAt(at), null));
   }
 
   private void rewrite(List<Rows.Stored> survivors) throws IOException {
@@ -139,8 +158,10 @@ final class CheckpointWriter {
     SpillFile file =
         SpillFile.empty(
             nextFile++, plan.rewrite().getFirst().first, plan.rewrite().getLast().last, bytes, 0);
-    for (SpillFile old : plan.rewrite()) {
-      file.absorb(new SpillFile(Objects.requireNonNull(sweptRows.get(old.id)), 0));
+    for (CheckpointPlan.Touched old : plan.touched()) {
+      if (plan.rewrite().contains(old.file())) {
+        file.absorb(old.copy());
+      }
     }
     SpillWriter writer = new SpillWriter(store, file.id);
     for (Rows.Stored stored : survivors) {
@@ -183,12 +204,13 @@ final class CheckpointWriter {
     }
     List<Rows.Slot> slots = writer.write(damaged);
     for (int i = 0; i < slots.size(); i++) {
-      idChanges.add(new IdChange(slots.get(i).hash(), index.putId(slots.get(i), jobs.get(i).id())));
+
       count(slots.get(i), jobs.get(i).ref().status());
     }
     index.putSlots(file.id, slots, changes);
     changes.add(index.put(file.toRow()));
     spilled = file;
+    spilledSlots = slots;
   }
 
   private int laneOf(TypeName name) {
@@ -205,25 +227,21 @@ final class CheckpointWriter {
   }
 
   private void count(Rows.Slot slot, @Nullable Status status) {
-    tally(slot, status, 1);
+    tally(slot.lane(), slot.length(), status, 1);
     if (status != null) {
       index.putStatus(slot, status, changes);
     }
   }
 
-  private void uncount(Rows.Slot slot, Rows.@Nullable Stored statusRow) {
+  private void uncount(int lane, int length, Rows.@Nullable Stored statusRow) {
     Status status = statusRow == null ? null : statusRow.status();
-    tally(slot, status, -1);
-    if (status != null) {
-      index.deleteStatus(slot, status, changes);
+    tally(lane, length, status, -1);
+    if (statusRow != null && status != null) {
+      index.deleteStatus(statusRow.slot(), status, changes);
     }
   }
 
-  private void tally(Rows.Slot slot, @Nullable Status status, int sign) {
-    Rows.Lane lane = lanes.get(slot.lane());
-    lane = lane != null ? lane : Objects.requireNonNull(store.cold.lanesByNumber.get(slot.lane()));
-    lanes.put(
-        lane.number(),
-        new Rows.Lane(lane.number(), lane.name(), lane.tally().plus(status, slot.length(), sign)));
+  private void tally(int lane, int length, @Nullable Status status, int sign) {
+    tallyChanges.put(lane, tallyChanges.getOrDefault(lane, Tally.ZERO).plus(status, length, sign));
   }
 }

@@ -22,6 +22,7 @@ public final class Checkpointer {
   private static final long HURRIED_INTERVAL_MILLIS = 50;
   private static final long RETRY_MILLIS = 200;
   private static final int UNFLUSHED_MAX = 20_000;
+  private static final int SMALL_JOB_BYTES = 512;
 
   private final ShardStore store;
   private final Group group;
@@ -117,16 +118,23 @@ public final class Checkpointer {
       nextRoutineMillis =
           now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
     }
-    if (wanted || !rewrite.isEmpty() || !store.cold.dirty.isEmpty()) {
+    ColdIds.Step ids = store.ids.nextStep();
+    if (wanted || !rewrite.isEmpty() || !store.cold.dirty.isEmpty() || !ids.isEmpty()) {
       store.writingBytes = spillBytes + rewriteBytes;
-      start(spill, rewrite);
+      start(spill, rewrite, ids);
     }
   }
 
+  /** Small jobs cost about as much to describe in memory as to write out, so they go early. */
+  private boolean isCrowded() {
+    Tally hot = store.hot.lanes.total();
+    return hot.jobs() >= 3 * JOBS_PER_FILE_MAX && hot.bytes() / hot.jobs() < SMALL_JOB_BYTES;
+  }
+
   private Spill chooseSpill(int jobsMax) {
+    boolean all = toInstall != null || isCrowded();
     return store.hot.choose((chosen, sequence, addedIndex, length) -> {
-      boolean aged =
-          addedIndex <= spillThroughIndex || sequence < spillBelowSequence || toInstall != null;
+      boolean aged = all || addedIndex <= spillThroughIndex || sequence < spillBelowSequence;
       boolean fits =
           chosen.isEmpty()
               || (chosen.bytes() + length <= store.storage.fileBytesMax()
@@ -136,7 +144,7 @@ public final class Checkpointer {
     });
   }
 
-  private void start(Spill spill, List<SpillFile> rewrite) {
+  private void start(Spill spill, List<SpillFile> rewrite, ColdIds.Step ids) {
     HotJob staysHot =
         store.hot.firstFrom(spill.isEmpty() ? 0 : spill.getLast().ref().sequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;
@@ -157,12 +165,12 @@ public final class Checkpointer {
     store.cold.dirty.addAll(rewrite);
     List<CheckpointPlan.Touched> touched =
         store.cold.dirty.stream()
-            .map(file -> new CheckpointPlan.Touched(file, file.toRow(), file.unswept.clone()))
+            .map(file -> new CheckpointPlan.Touched(file, file.copy()))
             .toList();
     store.cold.dirty.clear();
     CheckpointPlan plan =
         new CheckpointPlan(
-            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite);
+            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite, ids);
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     platform
@@ -189,7 +197,10 @@ public final class Checkpointer {
               platform.index().write(written.changes);
               return written;
             },
-            _ -> store.gate.afterReadsInFlight(done),
+            _ -> {
+              written.plan.ids().publish();
+              store.gate.afterReadsInFlight(done);
+            },
             failure -> {
               noteFull(failure);
               notBeforeMillis = store.nowMillis() + RETRY_MILLIS;

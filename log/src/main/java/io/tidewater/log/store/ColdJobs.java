@@ -1,10 +1,13 @@
 package io.tidewater.log.store;
 
 import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,13 +28,17 @@ final class ColdJobs {
   final Map<Integer, Rows.Lane> lanesByNumber = new LinkedHashMap<>();
   final Map<TypeName, Rows.Lane> lanesByName = new HashMap<>();
 
+  // The same as filesByFirst, for the search that each cold job needs several times.
+  private final List<SpillFile> ordered = new ArrayList<>();
+  private long[] firsts = new long[8];
+
   private long fileBytes;
   private Tally total = Tally.ZERO;
 
   /** The file that has this job, unless the job has finished or is not cold. */
   @Nullable SpillFile fileOf(long sequence) {
-    Map.Entry<Long, SpillFile> entry = filesByFirst.floorEntry(sequence);
-    SpillFile file = entry == null ? null : entry.getValue();
+    int found = Arrays.binarySearch(firsts, 0, ordered.size(), sequence);
+    SpillFile file = found == -1 ? null : ordered.get(found < 0 ? -found - 2 : found);
     return file != null && sequence <= file.last && file.live.contains(file.bit(sequence))
         ? file
         : null;
@@ -44,12 +51,38 @@ final class ColdJobs {
         .values();
   }
 
+  /** How many jobs of a range exist. */
+  long countBetween(long first, long last) {
+    long count = 0;
+    for (SpillFile file : filesFrom(first)) {
+      if (file.first > last) {
+        break;
+      }
+      count +=
+          file.first >= first && file.last <= last
+              ? file.live.getLongCardinality()
+              : file.live.rangeCardinality(
+                  Math.max(0, first - file.first), Math.min(last, file.last) + 1 - file.first);
+    }
+    return count;
+  }
+
   void add(SpillFile file) {
+    int at = ~Arrays.binarySearch(firsts, 0, ordered.size(), file.first);
+    if (firsts.length == ordered.size()) {
+      firsts = Arrays.copyOf(firsts, 2 * firsts.length);
+    }
+    System.arraycopy(firsts, at, firsts, at + 1, ordered.size() - at);
+    firsts[at] = file.first;
+    ordered.add(at, file);
     filesByFirst.put(file.first, file);
     fileBytes += file.bytes;
   }
 
   void remove(SpillFile file) {
+    int at = Arrays.binarySearch(firsts, 0, ordered.size(), file.first);
+    ordered.remove(at);
+    System.arraycopy(firsts, at + 1, firsts, at, ordered.size() - at);
     filesByFirst.remove(file.first);
     dirty.remove(file);
     fileBytes -= file.bytes;
@@ -76,6 +109,17 @@ final class ColdJobs {
 
   long fileBytes() {
     return fileBytes;
+  }
+
+  List<JobRef> current(List<Rows.Stored> rows) {
+    List<JobRef> jobs = new ArrayList<>(rows.size());
+    for (Rows.Stored row : rows) {
+      JobRef job = current(row);
+      if (job != null) {
+        jobs.add(job);
+      }
+    }
+    return jobs;
   }
 
   /** The job as it stands now, given what the index said during a read; null if it is not cold. */

@@ -3,9 +3,9 @@ package io.tidewater.log.store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * A job's bytes, which are the same in a log entry, a spill file and a transfer: a CRC32C of the
@@ -29,7 +29,7 @@ public final class JobRecords {
     JOB.write(out, job);
     int length = out.writerIndex() - start;
     out.setInt(start + LENGTH_AT, length);
-    out.setInt(start, checksum(out.nioBuffer(start + LENGTH_AT, length - LENGTH_AT)));
+    out.setInt(start, Checksums.ofRest(out.nioBuffer(start, length), 0, length));
   }
 
   public static int lengthAt(byte[] bytes, int offset) {
@@ -45,7 +45,7 @@ public final class JobRecords {
         && lengthAt(bytes, offset) == length
         && sequenceAt(bytes, offset) == sequence
         && ByteBuffer.wrap(bytes).getInt(offset)
-            == checksum(ByteBuffer.wrap(bytes, offset + LENGTH_AT, length - LENGTH_AT));
+            == Checksums.ofRest(ByteBuffer.wrap(bytes), offset, length);
   }
 
   static Head headAt(byte[] bytes, int offset) {
@@ -59,11 +59,5 @@ public final class JobRecords {
   private static ByteBuf body(byte[] bytes, int offset) {
     return Unpooled.wrappedBuffer(bytes)
         .setIndex(offset + JOB_AT, offset + lengthAt(bytes, offset));
-  }
-
-  private static int checksum(ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The values that a shard keeps in the index. */
 final class Rows {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   private Rows() {}
 
@@ -20,7 +20,12 @@ final class Rows {
       int nextLane,
       Changes.@Nullable Range range,
       List<Changes.Holders> holders,
-      List<Changes.Mark> marks) {}
+      List<Changes.Mark> marks) {
+    /** In the present format, with these numbers yet to be used. */
+    Shard next(long file, int lane) {
+      return new Shard(FORMAT, checkpoint, coldBelow, file, lane, range, holders, marks);
+    }
+  }
 
   /** A type that has cold jobs. Its number stands for it in keys, and is never used again. */
   record Lane(int number, TypeName name, Tally tally) {}
@@ -36,12 +41,7 @@ final class Rows {
       byte[] live,
       byte[] withStatus,
       byte[] dead,
-      byte[] remembered) {
-    File withLiveBytes(long left) {
-      return new File(
-          id, first, last, bytes, left, statusIndex, live, withStatus, dead, remembered);
-    }
-  }
+      byte[] remembered) {}
 
   /** Where a job lies in its file. {@code plain}: it had no status when the file was written. */
   record Slot(

@@ -15,7 +15,7 @@ public final class Sequences {
     DEAD,
     REMEMBERED;
 
-    private RoaringBitmap in(SpillFile file) {
+    RoaringBitmap in(SpillFile file) {
       return switch (this) {
         case ALL -> file.live;
         case WITH_STATUS -> RoaringBitmap.and(file.withStatus, file.live);
@@ -24,7 +24,7 @@ public final class Sequences {
       };
     }
 
-    private boolean matches(@Nullable Status status) {
+    boolean matches(@Nullable Status status) {
       return switch (this) {
         case ALL -> true;
         case WITH_STATUS -> status != null;

@@ -28,6 +28,7 @@ public final class ShardStore {
   final TreeSet<Long> damaged = new TreeSet<>();
   final ReadGate gate;
   final RecordReader reader;
+  final ColdIds ids = new ColdIds(this);
 
   /** As of the last checkpoint. */
   Rows.Shard durable =
@@ -67,12 +68,15 @@ public final class ShardStore {
     index.forEachLane(cold::putLane);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
     cold.recount();
+    new FormatOne(this).upgrade();
+    ids.recover();
   }
 
   /** Only a store with a listener, which is the leader's, finds hot jobs by ID. */
   public void listen(@Nullable StoreListener newListener) {
     listener = newListener;
     hot.indexIds(newListener != null);
+    ids.filters.want(newListener != null);
   }
 
   public void apply(long logIndex, byte[] entry, long walPosition) {

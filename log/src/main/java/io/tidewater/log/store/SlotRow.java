@@ -1,58 +1,100 @@
 package io.tidewater.log.store;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * An index row of slots of one file, in order of sequence number. Slots have a fixed width, since a
- * reader usually wants only a few of them.
+ * An index row of slots of one file, in order of sequence number. A brief row has only numbers,
+ * lanes and lengths, for the work that goes through very many jobs.
  */
 final class SlotRow {
-  private static final int SLOT_BYTES = 3 * Long.BYTES + 3 * Integer.BYTES + 1;
+  /** Less the slot's place in the row, so that consecutive numbers take no room. */
+  private static final int SEQUENCE = 0;
 
-  private final ByteBuffer bytes;
+  private static final int LANE = 1;
+  private static final int LENGTH = 2;
+  private static final int BRIEF_COLUMNS = 3;
+  private static final int FILE = 3;
+  private static final int HASH = 4;
+  private static final int OFFSET_AND_PLAIN = 5;
+  private static final int ENQUEUED_AT = 6;
+  private static final int COLUMNS = 7;
 
-  SlotRow(byte[] value) {
-    bytes = ByteBuffer.wrap(value);
+  private final Columns cells;
+
+  SlotRow(byte[] value, boolean brief) {
+    cells = new Columns(value, brief ? BRIEF_COLUMNS : COLUMNS);
   }
 
-  static byte[] encode(long file, List<Rows.Slot> slots) {
-    ByteBuffer out = ByteBuffer.allocate(Long.BYTES + slots.size() * SLOT_BYTES).putLong(file);
-    for (Rows.Slot slot : slots) {
-      out.putLong(slot.sequence()).putLong(slot.hash()).putInt(slot.lane()).putInt(slot.offset());
-      out.putInt(slot.length()).putLong(slot.enqueuedAtMillis()).put((byte) (slot.plain() ? 1 : 0));
-    }
-    return out.array();
+  static byte[] encode(long file, List<Rows.Slot> slots, boolean brief) {
+    return Columns.encode(
+        brief ? BRIEF_COLUMNS : COLUMNS,
+        slots.size(),
+        (column, index) -> {
+          Rows.Slot slot = slots.get(index);
+          return switch (column) {
+            case SEQUENCE -> slot.sequence() - index;
+            case LANE -> slot.lane();
+            case LENGTH -> slot.length();
+            case FILE -> file;
+            case HASH -> slot.hash();
+            case OFFSET_AND_PLAIN -> 2L * slot.offset() + (slot.plain() ? 1 : 0);
+            default -> slot.enqueuedAtMillis();
+          };
+        });
   }
 
   int size() {
-    return (bytes.capacity() - Long.BYTES) / SLOT_BYTES;
+    return cells.rows();
   }
 
   long sequenceAt(int index) {
-    return bytes.getLong(Long.BYTES + index * SLOT_BYTES);
+    return cells.get(SEQUENCE, index) + index;
+  }
+
+  int laneAt(int index) {
+    return (int) cells.get(LANE, index);
+  }
+
+  int lengthAt(int index) {
+    return (int) cells.get(LENGTH, index);
+  }
+
+  /** The first slot with this number or a higher one; {@link #size} if there is none. */
+  int indexFrom(long sequence) {
+    int high = Math.clamp(sequence - sequenceAt(0), 0, size());
+    if (high == 0 || sequenceAt(high - 1) < sequence) {
+      return high;
+    }
+    int low = 0;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (sequenceAt(middle) < sequence) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   Rows.Stored get(int index) {
-    bytes.position(Long.BYTES + index * SLOT_BYTES);
+    long offsetAndPlain = cells.get(OFFSET_AND_PLAIN, index);
     Rows.Slot slot =
         new Rows.Slot(
-            bytes.getLong(),
-            bytes.getLong(),
-            bytes.getInt(),
-            bytes.getInt(),
-            bytes.getInt(),
-            bytes.getLong(),
-            bytes.get() != 0);
-    return new Rows.Stored(slot, bytes.getLong(0), null);
+            sequenceAt(index),
+            cells.get(HASH, index),
+            laneAt(index),
+            (int) (offsetAndPlain / 2),
+            lengthAt(index),
+            cells.get(ENQUEUED_AT, index),
+            offsetAndPlain % 2 == 1);
+    return new Rows.Stored(slot, cells.get(FILE, index), null);
   }
 
   /** Adds the slots from a sequence number on, until the list has so many. */
   void addTo(List<Rows.Stored> found, long fromSequence, int countMax) {
-    for (int i = 0; i < size() && found.size() < countMax; i++) {
-      if (sequenceAt(i) >= fromSequence) {
-        found.add(get(i));
-      }
+    for (int i = indexFrom(fromSequence); i < size() && found.size() < countMax; i++) {
+      found.add(get(i));
     }
   }
 }

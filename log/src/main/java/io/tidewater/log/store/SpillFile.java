@@ -1,5 +1,6 @@
 package io.tidewater.log.store;
 
+import java.util.Arrays;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -43,10 +44,29 @@ final class SpillFile {
     sweptAtMillis = nowMillis;
   }
 
+  private SpillFile(SpillFile original) {
+    id = original.id;
+    first = original.first;
+    last = original.last;
+    bytes = original.bytes;
+    liveBytes = original.liveBytes;
+    statusIndex = original.statusIndex;
+    live = original.live.clone();
+    withStatus = original.withStatus.clone();
+    dead = original.dead.clone();
+    remembered = original.remembered.clone();
+    unswept.or(original.unswept);
+  }
+
   static SpillFile empty(long id, long first, long last, long bytes, long nowMillis) {
     byte[] none = Bitmaps.toBytes(new RoaringBitmap());
     return new SpillFile(
         new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none), nowMillis);
+  }
+
+  /** For a background task to keep. */
+  SpillFile copy() {
+    return new SpillFile(this);
   }
 
   static String name(int shard, long id) {
@@ -77,6 +97,10 @@ final class SpillFile {
 
   void finish(long sequence) {
     int bit = bit(sequence);
+    if (unswept.isEmpty()) {
+      // Runs suit a file that waits. With scattered holes they are larger than bits, and slower.
+      live.removeRunCompression();
+    }
     live.remove(bit);
     dead.remove(bit);
     remembered.remove(bit);
@@ -103,7 +127,10 @@ final class SpillFile {
   }
 
   long[] sequencesOf(RoaringBitmap bits) {
-    return bits.stream().mapToLong(bit -> first + bit).toArray();
+    int[] members = bits.toArray();
+    long[] sequences = new long[members.length];
+    Arrays.setAll(sequences, i -> first + members[i]);
+    return sequences;
   }
 
   private static void set(RoaringBitmap bitmap, int bit, boolean value) {

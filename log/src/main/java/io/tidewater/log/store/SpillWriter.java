@@ -16,6 +16,7 @@ import org.agrona.collections.Long2LongHashMap;
 /** Writes one spill file: a header, then records grouped by type, so that a type drains in runs. */
 final class SpillWriter {
   private static final int MAGIC = 0x54575350; // "TWSP"
+  private static final int VERSION = 1;
   private static final int HEADER_BYTES = 24;
   private static final int WRITE_BYTES_MAX = 1 << 20;
 
@@ -80,11 +81,7 @@ final class SpillWriter {
 
   private void save(byte[] image) throws IOException {
     ByteBuffer header =
-        ByteBuffer.wrap(image)
-            .putInt(MAGIC)
-            .putInt(Rows.FORMAT)
-            .putInt(store.shard)
-            .putLong(fileId);
+        ByteBuffer.wrap(image).putInt(MAGIC).putInt(VERSION).putInt(store.shard).putLong(fileId);
     CRC32C crc = new CRC32C();
     crc.update(image, 0, header.position());
     header.putInt((int) crc.getValue());

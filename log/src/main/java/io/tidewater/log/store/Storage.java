@@ -13,7 +13,8 @@ import java.util.TreeMap;
  *
  * @param fileBytesMax the size of a full spill file
  */
-public record Storage(Platform platform, WalReader wal, int fileBytesMax, Space space) {
+public record Storage(
+    Platform platform, WalReader wal, int fileBytesMax, Space space, FilterBudget filterBudget) {
   static final String SPILL_FOLDER = "spill";
 
   /** The node's disk, as checkpoints need to know it. */

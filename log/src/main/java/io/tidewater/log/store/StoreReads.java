@@ -3,7 +3,6 @@ package io.tidewater.log.store;
 import io.tidewater.log.store.RecordReader.Extent;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.Job;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -72,7 +70,7 @@ public final class StoreReads {
         },
         rows -> {
           found.clear();
-          currentOf(rows).forEach(job -> found.put(job.sequence(), job));
+          store.cold.current(rows).forEach(job -> found.put(job.sequence(), job));
           addResidents(sequences, found);
           done.accept(found);
         });
@@ -87,30 +85,9 @@ public final class StoreReads {
     }
   }
 
-  /**
-   * Gives a function from any of these IDs to the jobs that have it, good for that callback only.
-   */
-  public void findIds(
-      List<String> ids, long[] hashes, Consumer<Function<String, List<JobRef>>> done) {
-    if (store.cold.filesByFirst.isEmpty() || !store.index.mayHaveAny(hashes)) {
-      done.accept(id -> withId(id, Map.of()));
-    } else {
-      store.gate.run(
-          Pool.LOOKUP,
-          () -> store.index.findIds(ids, hashes),
-          rows -> done.accept(id -> withId(id, rows)));
-    }
-  }
-
-  private List<JobRef> withId(String id, Map<String, List<Rows.Stored>> coldRows) {
-    List<JobRef> hot = store.hot.withId(id, JobKey.hashOf(id));
-    List<Rows.Stored> rows = coldRows.getOrDefault(id, List.of());
-    if (rows.isEmpty()) {
-      return hot;
-    }
-    List<JobRef> jobs = currentOf(rows);
-    jobs.addAll(hot);
-    return jobs;
+  /** Looks for the jobs whose IDs have these hashes. */
+  public void findIds(long[] hashes, Consumer<IdMatches> done) {
+    IdMatches.find(store, hashes, done);
   }
 
   /** A type's jobs that are not resident: those with no status, and those with one by due time. */
@@ -218,17 +195,6 @@ public final class StoreReads {
           store.damaged.addAll(damaged);
           done.accept(loaded);
         });
-  }
-
-  private List<JobRef> currentOf(List<Rows.Stored> rows) {
-    List<JobRef> jobs = new ArrayList<>(rows.size());
-    for (Rows.Stored row : rows) {
-      JobRef job = store.cold.current(row);
-      if (job != null) {
-        jobs.add(job);
-      }
-    }
-    return jobs;
   }
 
   private static long[] sorted(LongArrayList sequences) {

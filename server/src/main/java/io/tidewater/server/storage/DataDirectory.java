@@ -37,6 +37,9 @@ public final class DataDirectory implements Disk, Closeable {
   private final FileStore store;
   private final Set<ChannelFile> files = ConcurrentHashMap.newKeySet();
 
+  /** A drain opens a file for nearly every job of a rare type. */
+  private final Set<Path> knownFolders = ConcurrentHashMap.newKeySet();
+
   private DataDirectory(Path root, FileChannel lock) throws IOException {
     this.root = root;
     this.lock = lock;
@@ -108,6 +111,7 @@ public final class DataDirectory implements Disk, Closeable {
     if (!Files.exists(discarding)) {
       return;
     }
+    knownFolders.clear();
     for (String folder : REPLICA_FOLDERS) {
       if (Files.exists(root.resolve(folder))) {
         Files.move(root.resolve(folder), discarding.resolve(folder));
@@ -128,7 +132,11 @@ public final class DataDirectory implements Disk, Closeable {
   public DiskFile open(String name) throws IOException {
     Path path = root.resolve(name);
     try {
-      createFolder(Objects.requireNonNull(path.getParent()));
+      Path folder = Objects.requireNonNull(path.getParent());
+      if (!knownFolders.contains(folder)) {
+        createFolder(folder);
+        knownFolders.add(folder);
+      }
       return track(new ChannelFile(path));
     } catch (IOException e) {
       throw FullDisk.explain(path, e);

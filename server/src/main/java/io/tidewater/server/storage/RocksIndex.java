@@ -8,14 +8,12 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -24,7 +22,7 @@ import org.rocksdb.Status;
 /** The {@link Index} on RocksDB, through full disks and damage. */
 public final class RocksIndex implements Index, Closeable {
   /** The page cache serves whatever a larger one would hold, and gives way under pressure. */
-  private static final long CACHE_BYTES_MAX = 128 << 20;
+  private static final long CACHE_BYTES_MAX = 48 << 20;
 
   private interface Call {
     void run(RocksStore store) throws RocksDBException, IOException;
@@ -33,7 +31,7 @@ public final class RocksIndex implements Index, Closeable {
   private final Path folder;
   private final long cacheBytes;
   private final long writeBufferBytes;
-  private final IdFilters filters;
+
   private final WriteMark mark;
 
   /** RocksDB cannot open without writing. */
@@ -52,8 +50,8 @@ public final class RocksIndex implements Index, Closeable {
   RocksIndex(Path folder, long memoryBytes, long quotaBytes) throws IOException {
     this.folder = folder;
     cacheBytes = Math.min(memoryBytes / 2, CACHE_BYTES_MAX);
-    writeBufferBytes = Math.max(Math.min(cacheBytes / 6, quotaBytes / 256), 1 << 20);
-    filters = new IdFilters(memoryBytes / 2);
+    writeBufferBytes = Math.max(Math.min(cacheBytes / 4, quotaBytes / 256), 1 << 20);
+
     forOpening = new Reserve(folder, "RESERVE-OPEN", 1 << 20);
     forWriting = new Reserve(folder, "RESERVE-WRITE", 4 * writeBufferBytes);
     mark = new WriteMark(folder.resolve("WRITTEN"));
@@ -92,13 +90,10 @@ public final class RocksIndex implements Index, Closeable {
     if (ranOutOfRoom && usableBytes() > 2 * writeBufferBytes) {
       reopen();
     }
-    filters.around(
-        changes,
-        () ->
-            call(open -> {
-              open.write(changes);
-              mark.write(open.sequence());
-            }));
+    call(open -> {
+      open.write(changes);
+      mark.write(open.sequence());
+    });
     writtenSinceTidy.set(true);
   }
 
@@ -129,23 +124,13 @@ public final class RocksIndex implements Index, Closeable {
   }
 
   @Override
-  public void scan(byte[] from, byte[] toExclusive, Predicate<Row> visitor) throws IOException {
-    call(open -> open.scan(from, toExclusive, visitor));
+  public void hop(byte[] from, byte[] toExclusive, Hopper visitor) throws IOException {
+    call(open -> open.hop(from, toExclusive, visitor));
   }
 
-  @Override
-  public boolean mayHaveId(byte[] prefix) {
-    return filters.mayContain(prefix);
-  }
-
-  @Override
-  public List<Row> findIds(List<byte[]> prefixes) throws IOException {
-    List<Row> found = new ArrayList<>();
-    List<byte[]> candidates = prefixes.stream().filter(this::mayHaveId).toList();
-    if (!candidates.isEmpty()) {
-      call(open -> open.findIds(candidates, found));
-    }
-    return found;
+  /** Frees what format 1 kept for IDs. Call it once every shard has been upgraded. */
+  public void dropFormatOneIds() throws IOException {
+    call(RocksStore::dropFormatOneIds);
   }
 
   @Override
@@ -156,11 +141,11 @@ public final class RocksIndex implements Index, Closeable {
   }
 
   /**
-   * To be called every few seconds. It keeps up the ID filters and the reserves. Once writes pause
-   * it flushes the last deletions, which would otherwise keep what they delete on disk.
+   * To be called every few seconds. It keeps up the reserves. Once writes pause it flushes the last
+   * deletions, which would otherwise keep what they delete on disk.
    */
   public void tidy() throws IOException {
-    filters.maintain((shard, hashes) -> call(open -> open.scanHashes(shard, hashes)));
+
     forOpening.restore();
     forWriting.restore();
     if (!writtenSinceTidy.getAndSet(false) && usableBytes() > 4 * writeBufferBytes) {

@@ -1,6 +1,5 @@
 package io.tidewater.server.storage;
 
-import io.tidewater.platform.Index;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -56,7 +55,6 @@ final class RocksSettings implements AutoCloseable {
   DBOptions database() {
     return own(new DBOptions())
         .setCreateIfMissing(true)
-        .setCreateMissingColumnFamilies(true)
         .setWriteBufferManager(own(new WriteBufferManager(4 * writeBufferBytes, cache)))
         .setMaxTotalWalSize(2 * writeBufferBytes)
         .setAllowFAllocate(false)
@@ -76,23 +74,6 @@ final class RocksSettings implements AutoCloseable {
   }
 
   ColumnFamilyOptions rows() {
-    return family().setTableFormatConfig(table().setBlockSize(16 << 10));
-  }
-
-  /** Hashes do not compress, and nearly every look-up ends at a filter. */
-  ColumnFamilyOptions ids() {
-    return family()
-        .useFixedLengthPrefixExtractor(Index.ID_PREFIX_BYTES)
-        .setMemtablePrefixBloomSizeRatio(0.03)
-        .setCompressionType(CompressionType.NO_COMPRESSION)
-        .setTableFormatConfig(
-            table()
-                .setFilterPolicy(own(new BloomFilter(10)))
-                .setPartitionFilters(true)
-                .setWholeKeyFiltering(false));
-  }
-
-  private ColumnFamilyOptions family() {
     // Only the combined options class can take a collector.
     Options withCollector = own(new Options());
     withCollector.setTablePropertiesCollectorFactory(
@@ -102,7 +83,9 @@ final class RocksSettings implements AutoCloseable {
         .setWriteBufferSize(writeBufferBytes)
         .setMaxWriteBufferNumber(3)
         .setArenaBlockSize(256 << 10)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Rows are packed already, and most reads want one small row of a block.
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setTableFormatConfig(table())
         .setLevelCompactionDynamicLevelBytes(true)
         .setMaxBytesForLevelBase(8 * writeBufferBytes)
         .setTargetFileSizeBase(2 * writeBufferBytes)
@@ -112,6 +95,9 @@ final class RocksSettings implements AutoCloseable {
   private BlockBasedTableConfig table() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
+        // Most jobs that are looked up have no status row.
+        .setFilterPolicy(own(new BloomFilter(10)))
+        .setPartitionFilters(true)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)

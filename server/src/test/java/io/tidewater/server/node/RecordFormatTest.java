@@ -38,6 +38,7 @@ class RecordFormatTest {
           "control.MapCache$Saved",
           "log.lead.Sweeps$Cursor",
           "log.store.Changes",
+          "log.store.IdTable",
           "log.store.Rows$File",
           "log.store.Rows$Lane",
           "log.store.Rows$Shard",
@@ -77,7 +78,8 @@ class RecordFormatTest {
     Files.write(Path.of("target/records.txt"), declarations);
     assertThat(declarations)
         .as("the format has changed; see docs/formats.md")
-        .containsExactlyInAnyOrderElementsOf(pinned("records-1.txt", "messages-added.txt"));
+        .containsExactlyInAnyOrderElementsOf(
+            pinned("records-1.txt", "messages-added.txt", "index-2.txt"));
   }
 
   private static List<String> pinned(String... files) throws IOException {

@@ -1,0 +1,166 @@
+package io.tidewater.log.store;
+
+import io.tidewater.platform.Index;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A shard's {@link IdTable}s: which there are, and which to merge or drop next. */
+final class ColdIds {
+  /** So many tables of like size are worth a merge. Each costs every enqueue a filter's probe. */
+  private static final int FAN_IN = 6;
+
+  private static final int FAN_IN_MAX = 32;
+  private static final long ENTRIES_MAX = 1 << 24;
+
+  /** One checkpoint's work on the tables. */
+  final class Step {
+    private final List<IdTable> deleted = List.copyOf(replaced);
+    private final List<IdTable> emptied;
+    private final @Nullable IdMerge merge;
+    private final long spilledId = nextId++;
+    private @Nullable IdTable spilled;
+
+    private Step(List<IdTable> emptied, @Nullable IdMerge merge) {
+      this.emptied = emptied;
+      this.merge = merge;
+    }
+
+    boolean isEmpty() {
+      return deleted.isEmpty() && emptied.isEmpty() && merge == null;
+    }
+
+    /** Blocks. {@code slots} are those of the jobs that the checkpoint spills. */
+    void write(List<Rows.Slot> slots, List<Index.Change> changes) throws IOException {
+      IdRows rows = store.index.ids;
+      deleted.forEach(table -> rows.delete(table, changes));
+      emptied.forEach(table -> rows.delete(table, changes));
+      if (merge != null) {
+        merge.writeSlice(rows, changes);
+      }
+      spilled = slots.isEmpty() ? null : rows.putTable(spilledId, slots, changes);
+    }
+
+    /**
+     * Follows the index's write, before any spilled job leaves memory. The tables that it replaces
+     * keep their rows until the next checkpoint, for the reads that are under way.
+     */
+    void publish() {
+      List<IdTable> now = new ArrayList<>(tables);
+      replaced.removeAll(deleted);
+      now.removeAll(emptied);
+      if (merge != null && merge.isAtLastSlice()) {
+        merges.remove(merge);
+        replaced.addAll(merge.inputs);
+        now.removeAll(merge.inputs);
+        now.add(merge.output);
+      } else if (merge != null) {
+        merge.slicesDone++;
+      }
+      if (spilled != null) {
+        now.add(spilled);
+      }
+      use(now);
+    }
+  }
+
+  final IdFilters filters;
+
+  private final ShardStore store;
+  private final List<IdTable> replaced = new ArrayList<>();
+  private final List<IdMerge> merges = new ArrayList<>();
+  private List<IdTable> tables = List.of();
+  private long nextId = 1;
+
+  ColdIds(ShardStore store) {
+    this.store = store;
+    filters = new IdFilters(store);
+  }
+
+  void recover() throws IOException {
+    List<IdTable> found = new ArrayList<>();
+    for (IdTable table : store.index.ids.readTables()) {
+      (table.inUse() ? found : replaced).add(table);
+      nextId = table.id() + 1;
+    }
+    use(found);
+  }
+
+  private void use(List<IdTable> unordered) {
+    tables = unordered.stream().sorted(Comparator.comparingLong(IdTable::first)).toList();
+    filters.update();
+  }
+
+  /** In order of sequence number. */
+  List<IdTable> tables() {
+    return tables;
+  }
+
+  /** To be called between checkpoints. */
+  Step nextStep() {
+    List<IdTable> emptied = new ArrayList<>();
+    long[] live = new long[tables.size()];
+    for (int i = 0; i < live.length; i++) {
+      IdTable table = tables.get(i);
+      boolean merging = merges.stream().anyMatch(merge -> merge.inputs.contains(table));
+      live[i] = merging ? 0 : store.cold.countBetween(table.first(), table.last());
+      if (live[i] == 0 && !merging) {
+        emptied.add(table);
+      }
+    }
+    // A merge takes room before it gives any back.
+    if (store.storage.space().isFull()) {
+      merges.removeIf(this::giveUpIfEmptied);
+      return new Step(emptied, null);
+    }
+    List<IdTable> inputs = chooseInputs(live);
+    if (!inputs.isEmpty()) {
+      RoaringBitmap jobs =
+          new Sequences(store).bitmap(inputs.getFirst().first(), inputs.getLast().last() + 1);
+      merges.add(new IdMerge(nextId++, inputs, jobs, entriesPerWrite()));
+    }
+    // Small merges go first, or tables would pile up behind a large one.
+    return new Step(
+        emptied,
+        merges.stream()
+            .min(Comparator.comparingLong(merge -> merge.output.entries()))
+            .orElse(null));
+  }
+
+  /** Its inputs can then be dropped, which frees room. */
+  private boolean giveUpIfEmptied(IdMerge merge) {
+    return store.cold.countBetween(merge.output.first(), merge.output.last()) == 0
+        && replaced.add(merge.output);
+  }
+
+  int entriesPerWrite() {
+    return Math.max(1, store.storage.fileBytesMax() / 256);
+  }
+
+  /** {@code live} is zero for a table that is not to be had. */
+  private List<IdTable> chooseInputs(long[] live) {
+    for (int to = live.length - 1; to >= 0; to--) {
+      long total = 0;
+      long largest = 0;
+      for (int from = to; from > Math.max(-1, to - FAN_IN_MAX) && live[from] > 0; from--) {
+        total += live[from];
+        largest = Math.max(largest, live[from]);
+        if (total > ENTRIES_MAX
+            || tables.get(to).last() - tables.get(from).first() >= IdTable.SPAN_MAX) {
+          break;
+        }
+        boolean cheap = largest <= total / (FAN_IN - 1) || total <= entriesPerWrite() / 16;
+        if (to - from + 1 >= FAN_IN && cheap) {
+          return tables.subList(from, to + 1);
+        }
+      }
+      if (live[to] > 0 && live[to] < tables.get(to).entries() / 4) {
+        return tables.subList(to, to + 1);
+      }
+    }
+    return List.of();
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidewater.log.store;
+
+import io.tidewater.platform.Index;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Replaces neighbouring {@link IdTable}s with one that lists only the jobs that still exist. It
+ * goes a slice of the hashes at a time, each as part of a checkpoint.
+ */
+final class IdMerge {
+  final List<IdTable> inputs;
+  final IdTable output;
+
+  /** Counts the slices that are on disk. */
+  int slicesDone;
+
+  private final int sliceBits;
+
+  /** The jobs that existed at the start, counted from the output's first. */
+  private final RoaringBitmap live;
+
+  IdMerge(long id, List<IdTable> inputs, RoaringBitmap live, int entriesPerSlice) {
+    this.inputs = inputs;
+    this.live = live;
+    long entries = inputs.stream().mapToLong(IdTable::entries).sum();
+    sliceBits = IdTable.bitsOf((entries - 1) / entriesPerSlice);
+    output =
+        IdTable.of(
+            id,
+            inputs.getFirst().first(),
+            inputs.getLast().last(),
+            live.getLongCardinality(),
+            sliceBits);
+  }
+
+  boolean isAtLastSlice() {
+    return slicesDone == (1 << sliceBits) - 1;
+  }
+
+  /** Blocks. */
+  void writeSlice(IdRows rows, List<Index.Change> changes) throws IOException {
+    long firstKey = sliceBits == 0 ? 0 : (long) slicesDone << (Long.SIZE - sliceBits);
+    long restOfKey = -1L >>> sliceBits;
+    LongStream.Builder kept = LongStream.builder();
+    for (IdTable input : inputs) {
+      long firstBit = input.first() - output.first();
+      boolean allLive = live.contains(firstBit, input.last() - output.first() + 1);
+      rows.forEachEntry(
+          input,
+          input.bucketOf(firstKey),
+          input.bucketOf(firstKey | restOfKey),
+          entry -> {
+            long sequence = input.sequenceOf(entry);
+            if ((entry & ~restOfKey) == firstKey
+                && (allLive || live.contains((int) (sequence - output.first())))) {
+              kept.add(output.entryOf(entry, sequence));
+            }
+          });
+    }
+    rows.putBuckets(output, kept.build().toArray(), changes);
+    if (isAtLastSlice()) {
+      inputs.forEach(input -> changes.add(rows.put(input.outOfUse())));
+    }
+    changes.add(rows.put(isAtLastSlice() ? output : output.outOfUse()));
+  }
+}

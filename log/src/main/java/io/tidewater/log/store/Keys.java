@@ -1,0 +1,42 @@
+package io.tidewater.log.store;
+
+import java.nio.ByteBuffer;
+
+/** One shard's keys in the node's index: the shard, a kind of row, and numbers. */
+record Keys(int shard) {
+  static final byte SHARD = 0;
+  static final byte LANE = 1;
+  static final byte FILE = 2;
+  static final byte FORMAT_1_SLOTS = 3;
+  static final byte FORMAT_1_RUN = 4;
+  static final byte STATUS = 5;
+  static final byte DUE = 6;
+  static final byte SLOTS = 7;
+  static final byte BRIEF_SLOTS = 8;
+  static final byte PLAIN_SLOTS = 9;
+  static final byte ID_TABLE = 10;
+  static final byte ID_BUCKET = 11;
+
+  byte[] of(byte kind, long... parts) {
+    ByteBuffer key =
+        ByteBuffer.allocate(Integer.BYTES + 1 + Long.BYTES * parts.length).putInt(shard).put(kind);
+    for (long part : parts) {
+      key.putLong(part);
+    }
+    return key.array();
+  }
+
+  /** Past every key of the kind. */
+  byte[] after(byte kind) {
+    return of((byte) (kind + 1));
+  }
+
+  /** Before every key of the shard. */
+  byte[] start() {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(shard).array();
+  }
+
+  static long lastPartOf(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+}

@@ -1,0 +1,95 @@
+package io.tidewater.log.store;
+
+import io.tidewater.platform.Background.Pool;
+import io.tidewater.protocol.TypeName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.agrona.collections.IntHashSet;
+import org.agrona.collections.LongArrayList;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Lists the jobs of some types by number, without describing the many that it passes over. */
+public final class Sieve {
+  private static final int FILES_PER_CALL = 64;
+  private static final int HOT_JOBS_PER_CALL = 4_096;
+
+  /** Every such job below {@code next} is listed. Some may have changed or gone since. */
+  public record Listed(long[] sequences, long next) {}
+
+  private record Candidates(SpillFile file, RoaringBitmap bits) {}
+
+  private final ShardStore store;
+  private final Sequences.Kind kind;
+  private final Predicate<TypeName> types;
+  private final int countMax;
+  private final LongArrayList found = new LongArrayList();
+
+  public Sieve(ShardStore store, Sequences.Kind kind, Predicate<TypeName> types, int countMax) {
+    this.store = store;
+    this.kind = kind;
+    this.types = types;
+    this.countMax = countMax;
+  }
+
+  /** Lists a bounded stretch from the start of a range. To be called once. */
+  public void list(long from, long to, Consumer<Listed> done) {
+    IntHashSet lanes = new IntHashSet();
+    for (Rows.Lane lane : store.cold.lanesByNumber.values()) {
+      if (types.test(lane.name())) {
+        lanes.add(lane.number());
+      }
+    }
+    List<Candidates> files = new ArrayList<>();
+    long coldEnd = from;
+    for (SpillFile file : store.cold.filesFrom(from)) {
+      if (file.first >= to || files.size() == FILES_PER_CALL) {
+        break;
+      }
+      RoaringBitmap bits = lanes.isEmpty() ? new RoaringBitmap() : kind.in(file);
+      if (file.last >= from && !bits.isEmpty()) {
+        long end = Math.min(to, file.last + 1) - file.first;
+        files.add(new Candidates(file, bits.selectRange(Math.max(0, from - file.first), end)));
+      }
+      coldEnd = Math.max(coldEnd, Math.min(to, file.last + 1));
+    }
+    long end = coldEnd;
+    if (files.isEmpty()) {
+      done.accept(listHot(end, to));
+    } else {
+      store.gate.run(Pool.READ, () -> listCold(files, lanes, end), done);
+    }
+  }
+
+  private Listed listCold(List<Candidates> files, IntHashSet lanes, long end) throws IOException {
+    for (int i = 0; i < files.size() && found.size() < countMax; i++) {
+      store.index.visitBrief(
+          files.get(i).file().sequencesOf(files.get(i).bits()),
+          (row, at) -> {
+            if (found.size() < countMax && lanes.contains(row.laneAt(at))) {
+              found.addLong(row.sequenceAt(at));
+            }
+          });
+    }
+    return upTo(end);
+  }
+
+  private Listed listHot(long from, long to) {
+    long[] hot = new Sequences(store).list(Sequences.Kind.ALL, from, to, HOT_JOBS_PER_CALL);
+    for (int i = 0; i < hot.length && found.size() < countMax; i++) {
+      JobRef job = Objects.requireNonNull(store.hot.ref(hot[i]));
+      if (kind.matches(job.status()) && types.test(job.name())) {
+        found.addLong(hot[i]);
+      }
+    }
+    return upTo(hot.length < HOT_JOBS_PER_CALL ? to : hot[hot.length - 1] + 1);
+  }
+
+  private Listed upTo(long end) {
+    return new Listed(
+        found.toLongArray(), found.size() < countMax ? end : found.getLong(countMax - 1) + 1);
+  }
+}
