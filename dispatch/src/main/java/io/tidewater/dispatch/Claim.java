@@ -9,6 +9,7 @@ final class Claim {
   private static final double USUAL_SPAN = 20.0 * Nanos.SECOND;
   private static final long USUAL_SPAN_MIN = 2 * Nanos.SECOND;
   private static final long STALE_AFTER = 5 * Nanos.SECOND;
+  private static final long LONG_RUN = 100 * Nanos.MILLI;
   private static final int RUNS_AVERAGED = 8;
 
   final JobType type;
@@ -61,6 +62,11 @@ final class Claim {
     // Two short jobs in a row show that long ones in the mean are over.
     double recentRun = Math.min(meanRun, (double) Math.max(lastRun, runBeforeLast));
     return recentRun + meanAge(now) * running / Math.max(running, Math.min(finished + 1, 4));
+  }
+
+  /** Whether a job that waited for one of its slots would be noticeably late. */
+  boolean isLong(long now) {
+    return runTime(now) > LONG_RUN;
   }
 
   /** Of its running jobs. */

@@ -82,7 +82,7 @@ final class Diagnosis {
         (!checkSlowed(claim, now) && (claim.running + 1 <= usualMax || isQuick(claim, now)))
             || (claim.running < usualMax + STRAGGLERS_MAX && hasOnlyStragglers(claim, now));
     if (blameless && !behind) {
-      return Lane.PROMPT;
+      return claim.isLong(now) ? Lane.PROMPT_LONG : Lane.PROMPT;
     }
     // Favours are bounded, so that lasting backlogs share slot time whatever their jobs' lengths.
     int slots = pool.slots();
@@ -90,7 +90,8 @@ final class Diagnosis {
       return Lane.FAIR;
     }
     if (blameless) {
-      return runningFavoured < slots / 2 ? Lane.CATCHING_UP : Lane.FAIR;
+      Lane lane = claim.isLong(now) ? Lane.CATCHING_UP_LONG : Lane.CATCHING_UP;
+      return runningFavoured < slots / 2 ? lane : Lane.FAIR;
     }
     return switch (strikes(claim, now)) {
       case 0 -> Lane.TRIAL;
@@ -167,8 +168,8 @@ final class Diagnosis {
   }
 
   private void count(Lane lane, int change) {
-    runningLate += lane == Lane.PROMPT ? 0 : change;
+    runningLate += lane.isPrompt() ? 0 : change;
 
-    runningFavoured += lane == Lane.CATCHING_UP ? change : 0;
+    runningFavoured += lane.isCatchingUp() ? change : 0;
   }
 }

@@ -4,12 +4,28 @@ package io.tidewater.dispatch;
 enum Lane {
   /** Keeping up, and not the cause of the shortage. */
   PROMPT,
+  /** Likewise, with long jobs. The last slots would not come back in time for quick ones. */
+  PROMPT_LONG,
   /** Not the cause of the shortage either, but behind. */
   CATCHING_UP,
+  CATCHING_UP_LONG,
   /** It runs nothing, and nothing speaks against it. One job will show what it is. */
   TRIAL,
   /** One job was long, or is still running. That may be chance. */
   RETRIAL,
   /** Shares what is left equally, by weight. */
-  FAIR
+  FAIR;
+
+  boolean isPrompt() {
+    return this == PROMPT || this == PROMPT_LONG;
+  }
+
+  boolean isCatchingUp() {
+    return this == CATCHING_UP || this == CATCHING_UP_LONG;
+  }
+
+  /** Whether a slot that it has to leave free may go to a later lane. */
+  boolean yields() {
+    return this == PROMPT_LONG || this == CATCHING_UP_LONG;
+  }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The types that wait for a pool's slots, in the order in which they are to get them. */
@@ -79,15 +80,18 @@ final class Lanes {
   /** The claim that should have the next free slot; null if the slot should stay free. */
   @Nullable Claim next(long now) {
     int index = 0;
-    while (waiting > 0) {
+    while (waiting > 0 && index < IN_ORDER.size()) {
       Lane lane = IN_ORDER.get(index++);
       SequencedSet<Claim> line = claimsIn(lane);
       if (!line.isEmpty()) {
         Claim claim = line.getFirst();
-        if (confirm(claim, now)) {
-          return pool.reserve.admits(claim, lane, now) ? claim : null;
+        if (!confirm(claim, now)) {
+          index = 0;
+        } else if (pool.reserve.admits(claim, lane, now)) {
+          return claim;
+        } else if (!lane.yields()) {
+          break;
         }
-        index = 0;
       }
     }
     return null;
@@ -101,7 +105,7 @@ final class Lanes {
       List<Claim> all = new ArrayList<>(waiting);
       claims.values().forEach(all::addAll);
       pool.diagnosis.measure(all, now);
-      if (claimsIn(Lane.PROMPT).stream()
+      if (Stream.concat(claimsIn(Lane.PROMPT).stream(), claimsIn(Lane.PROMPT_LONG).stream())
           .anyMatch(claim -> claim.type.waitedFor(now) > PROMPT_WAIT_MAX)) {
         pool.reserve.widen(now);
       }

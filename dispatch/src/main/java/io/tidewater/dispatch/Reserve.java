@@ -15,7 +15,7 @@ final class Reserve {
   private static final long COMPANY_LASTS = 10 * Nanos.SECOND;
   private static final long NARROWS_OVER = 60 * Nanos.SECOND;
   private static final long WIDENS_BY = NARROWS_OVER / 64;
-  private static final long SLOW_JOB = 100 * Nanos.MILLI;
+  private static final int LAST_SLOTS_MIN = 8;
   private static final long FLEET_WINDOW = 5 * Nanos.SECOND;
 
   private final Pool pool;
@@ -47,12 +47,17 @@ final class Reserve {
     int spare = polled ? countSparePolls(now) : pool.freeSlots - 1;
     int backlog = pool.diagnosis.runningBacklog();
     if (lane == Lane.PROMPT
-        || backlog < pool.slots() / 8
         || (polled && pool.nextTaker().hasSlowJob)
         || now - (claim == lastTimely ? otherTimelyAt : lastTimelyAt) > COMPANY_LASTS) {
       return true;
     }
     int narrow = ((polled ? sparePollsPeak : pool.slots()) + 8) / 16;
+    // In a slowdown, slots that long jobs left would only go to the trials of slower ones.
+    int lastMin = pool.diagnosis.isSlowdown() ? 0 : Math.min(narrow, LAST_SLOTS_MIN);
+    int last = Math.max(narrow / 4, lastMin);
+    if (backlog < pool.slots() / 8) {
+      return spare >= last || !claim.isLong(now);
+    }
     long slowdownLeft =
         pool.diagnosis.isSlowdown() ? NARROWS_OVER - pool.diagnosis.shortFor(now) : 0;
     double wideShare = 0.5 * Math.max(slowdownLeft, widenedUntil - now) / NARROWS_OVER;
@@ -60,6 +65,7 @@ final class Reserve {
     return spare
         >= switch (lane) {
           case PROMPT, CATCHING_UP -> narrow / 4;
+          case PROMPT_LONG, CATCHING_UP_LONG -> last;
           case TRIAL -> narrow / 2;
           case RETRIAL -> Math.max(narrow, wide / 2);
           case FAIR -> Math.max(narrow, wide);
@@ -70,7 +76,7 @@ final class Reserve {
   boolean mayHoldUpPoller(Claim claim, Lane lane, long now) {
     return pool.key.polled()
         && lane.compareTo(Lane.TRIAL) >= 0
-        && (pool.diagnosis.isSlowdown() || claim.runTime(now) > SLOW_JOB);
+        && (pool.diagnosis.isSlowdown() || claim.isLong(now));
   }
 
   /** Whether such a job should wait for a poll that has no quick ones, so that few are held up. */

@@ -177,6 +177,26 @@ final class Workloads {
             new SlotShare("bulk", 12, 40, 0.9)));
   }
 
+  /**
+   * workloads/long-jobs.json: twice their usual slots is enough for long jobs to fill the fleet.
+   */
+  static Workload longJobs(int slots) {
+    var rate = new Steps(0, 100, 15, 400, 25, 50).times(slots / 1_200.0);
+    return new Workload(
+        "long-jobs-" + slots,
+        50,
+        16_000_000,
+        List.of(
+            new Group("quick", 200, 0.7, Steps.of(4.0 * slots), new Lognormal(4, 40, 300)),
+            new Group("transcode", 20, 1, rate, new Lognormal(5_000, 9_000, 8_000))),
+        Map.of(),
+        new Fleet(slots / 8, 8),
+        List.of(
+            new Wait(Set.of("quick"), 5, 50, 99, false, 100),
+            new Wait(Set.of("transcode"), 8, 14, 99, false, 500),
+            new SlotShare("transcode", 20, 28, 0.75)));
+  }
+
   /** Two backlogs, one with jobs a hundred times as long as the other's. */
   static Workload twoBacklogs() {
     return new Workload(
@@ -279,6 +299,8 @@ final class Workloads {
         longHealthy(),
         busyFleet(),
         burst(),
+        longJobs(1_200),
+        longJobs(80),
         twoBacklogs(),
         loneBacklog(),
         pollers(1),
