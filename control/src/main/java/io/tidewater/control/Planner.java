@@ -5,8 +5,10 @@ final class Planner {
   private Planner() {}
 
   /** The steps are in order of urgency, since each uses up what copying the nodes can bear. */
-  static void plan(Draft draft, Survey survey) {
-    MemberPlan.plan(draft, survey);
+  static void plan(Draft draft, Survey taken) {
+    MemberPlan.plan(draft, taken);
+    // The first node of a batch to join ends the calm at once, not at the next plan.
+    Survey survey = draft.delta().members().isEmpty() ? taken : taken.disturbed();
     MovePlan.finishMoves(draft, survey);
     Placement placement = new Placement(draft, survey);
     MovePlan moves = new MovePlan(draft, survey, placement);

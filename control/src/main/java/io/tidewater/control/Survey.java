@@ -36,6 +36,20 @@ record Survey(
       boolean stopping,
       boolean dispatching) {}
 
+  /** This survey, just after a member has joined or changed. */
+  Survey disturbed() {
+    return new Survey(
+        responsive,
+        silentMillis,
+        settled,
+        overdue,
+        finishedSplits,
+        queueRates,
+        0,
+        watchedMillis,
+        pacing);
+  }
+
   boolean isCalm() {
     return calmMillis >= pacing.calmMillis();
   }

@@ -235,6 +235,17 @@ class PlannerTest {
     assertThat(cluster.map.queueWidths()).containsOnly(Map.entry("busy", 3));
   }
 
+  @Test
+  void theFirstNodeOfABatchGetsNoShardBeforeTheOthersCanJoin() {
+    PlannedCluster cluster = PlannedCluster.founded(3, 3);
+    cluster.add(4, 4);
+
+    cluster.step();
+
+    assertThat(cluster.map.members()).hasSize(4);
+    assertThat(cluster.moves).isZero();
+  }
+
   private static void assertEven(List<Double> relativeLoads, double tolerance) {
     assertThat(relativeLoads).allMatch(load -> Math.abs(load - 1) < tolerance);
   }
