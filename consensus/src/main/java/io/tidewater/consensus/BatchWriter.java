@@ -32,8 +32,7 @@ final class BatchWriter {
   long write(Batch batch, Segment segment, long previousEnd, List<SegmentFile> discarded)
       throws IOException {
     for (SegmentFile file : discarded) {
-      file.delete();
-      syncFolder();
+      delete(file);
     }
     SegmentFile file = segment.file();
     int offset = Segment.offsetOf(batch.position);
@@ -52,6 +51,12 @@ final class BatchWriter {
     lastFile = file;
     new BootProof(lineage, life, header.end()).write(bootFile);
     return header.end();
+  }
+
+  SegmentFile delete(SegmentFile file) throws IOException {
+    file.delete();
+    syncFolder();
+    return file;
   }
 
   private void begin(SegmentFile file, @Nullable SegmentFile before) throws IOException {

@@ -15,6 +15,8 @@ import org.agrona.collections.Int2ObjectHashMap;
  * or removed, since the log cannot reuse the space of entries that no machine has checkpointed.
  */
 public final class Consensus implements Component {
+  public static final long UNLIMITED = Long.MAX_VALUE;
+
   private static final long AGING_MILLIS = 100;
   private static final long REST_AFTER_MILLIS = 3_000;
 
@@ -71,6 +73,18 @@ public final class Consensus implements Component {
   /** What the write-ahead log occupies on disk. */
   public long walBytes() {
     return host.wal.ring.diskBytes();
+  }
+
+  public int walSegmentBytes() {
+    return host.wal.ring.segmentBytes;
+  }
+
+  /**
+   * For a full file system. Under any limit but {@link #UNLIMITED} the log stops growing and asks
+   * for one segment back at a time. Above the limit it deletes idle files instead of reusing them.
+   */
+  public void limitWal(long bytes) {
+    host.wal.ring.limitTo(bytes);
   }
 
   /** The largest proposal: 3 MiB with a write-ahead log of 32 MiB or more. */

@@ -34,6 +34,7 @@ final class Ring implements WalReader {
   private int lastFileNumber;
   private long pinnedFrom;
   private boolean diskFull;
+  private long limitBytes = Consensus.UNLIMITED;
   private int usableFiles;
   private int pinnedFiles;
   private int idleFiles;
@@ -113,6 +114,39 @@ final class Ring implements WalReader {
     return segment;
   }
 
+  /** See {@link Consensus#limitWal}. */
+  void limitTo(long bytes) {
+    limitBytes = bytes;
+    if (isLimited() && !diskFull) {
+      setDiskFull(true);
+    }
+  }
+
+  boolean isLimited() {
+    return limitBytes != Consensus.UNLIMITED;
+  }
+
+  /** Takes an idle file out of a ring that is over its limit. Null if none can be spared. */
+  @Nullable SegmentFile takeExcessFile() {
+    if (!isLimited() || diskBytes() <= limitBytes) {
+      return null;
+    }
+    SegmentFile file = null;
+    if (!segments.isEmpty() && segments.firstKey() < pinnedFrom) {
+      boolean needed = isWhole(segments.firstEntry().getValue().file()) && !hasFileToSpare();
+      file = needed ? null : segments.pollFirstEntry().getValue().file();
+    } else if (hasFileToSpare()) {
+      file = spares.remove();
+    }
+    recount();
+    return file;
+  }
+
+  /** The last free segment is kept for Raft's own records. */
+  private boolean hasFileToSpare() {
+    return usableFiles > RESERVE_FILES && idleFiles > 1;
+  }
+
   /** Files that have left the ring, oldest first, for the next write to delete. */
   List<SegmentFile> takeDiscarded() {
     List<SegmentFile> taken = List.copyOf(discarded);
@@ -138,7 +172,7 @@ final class Ring implements WalReader {
 
   /** While the disk is full, the ring makes do with the whole files that it has. */
   void setDiskFull(boolean full) {
-    diskFull = full;
+    diskFull = full || isLimited();
     recount();
   }
 
@@ -169,7 +203,9 @@ final class Ring implements WalReader {
     if (!pressed || segments.isEmpty() || pinnedFrom >= segments.lastKey()) {
       return 0;
     }
-    int count = Math.max(1, Math.max(usableFiles / 4, pinnedFiles - usableFiles / 2));
+    // The room of one file is enough to free the next, but only if nothing younger takes it first.
+    int count =
+        isLimited() ? 1 : Math.max(1, Math.max(usableFiles / 4, pinnedFiles - usableFiles / 2));
     return Segment.startOf(Math.min(pinnedFrom + count, segments.lastKey()));
   }
 

@@ -155,6 +155,9 @@ final class Wal {
   }
 
   void flush() {
+    if (!writing) {
+      deleteExcessFile();
+    }
     if (writing || !mayHaveWork || time.millis() < retryAtMillis) {
       return;
     }
@@ -226,10 +229,25 @@ final class Wal {
     Segment started = ring.advance(platform.random().nextLong());
     segment = started;
     nextPosition = Segment.startOf(started.sequence());
+    dropEntriesThatLeftTheRing();
+    return gather();
+  }
+
+  private void dropEntriesThatLeftTheRing() {
     for (Store store : stores.values()) {
       store.log.dropThrough(store.lastLyingBefore(ring.start(), 0, store.checkpointed));
     }
-    return gather();
+  }
+
+  private void deleteExcessFile() {
+    SegmentFile file = ring.takeExcessFile();
+    if (file != null) {
+      LOG.info("The disk is full, so the write-ahead log shrinks to {} bytes", ring.diskBytes());
+      dropEntriesThatLeftTheRing();
+      writing = true;
+      busySinceMillis = time.millis();
+      platform.background().run(Pool.WAL, () -> writer.delete(file), _ -> finished());
+    }
   }
 
   private Batch gather() {

@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFullException;
 import java.io.IOException;
 import java.util.random.RandomGenerator;
 
@@ -27,7 +28,14 @@ record Identity(int node, long clusterId) {
             ? known
             : new Identity(wantedId != 0 ? wantedId : random.nextInt(1, 1_000_000_000), 0);
     if (!identity.equals(stored)) {
-      FILE.write(disk, cached == null ? 1 : cached.map().formatVersion(), identity);
+      try {
+        FILE.write(disk, cached == null ? 1 : cached.map().formatVersion(), identity);
+      } catch (DiskFullException e) {
+        if (cached == null) {
+          throw e;
+        }
+        // The map names the node, and a full disk must not keep it from starting and draining.
+      }
     }
     return identity;
   }

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 
-/** A file that is given up when the disk is really full, so that the index can record draining. */
+/** A file that is given up when the disk is really full, so that draining can be recorded. */
 final class Ballast {
   private static final String NAME = "ballast";
   private static final int WRITE_BYTES = 1 << 20;
@@ -27,19 +27,26 @@ final class Ballast {
     return held ? bytes : 0;
   }
 
-  /**
-   * Gives the space up just before the file system runs out, and takes it again when there is
-   * plenty.
-   */
-  void adjust(long usableBytes) {
-    if (!busy && (held ? usableBytes < 2L * bytes : usableBytes > 4L * bytes)) {
-      boolean take = !held;
+  boolean isHeld() {
+    return held;
+  }
+
+  void take() {
+    change(this::fill);
+  }
+
+  void release() {
+    change(this::drop);
+  }
+
+  private void change(Background.Task<Boolean> task) {
+    if (!busy) {
       busy = true;
       platform
           .background()
           .run(
               Background.Pool.MAINTENANCE,
-              () -> take ? fill() : drop(),
+              task,
               nowHeld -> {
                 held = nowHeld;
                 busy = false;
@@ -50,7 +57,8 @@ final class Ballast {
   /** Picks up the file that an earlier life left. Blocks. */
   void recover() throws IOException {
     try (DiskFile file = platform.disk().open(NAME)) {
-      held = file.size() > 0;
+      // A crash, or a smaller quota, may have left it short.
+      held = file.size() >= bytes || (file.size() > 0 && fill());
     } catch (DiskFullException e) {
       held = false;
     }

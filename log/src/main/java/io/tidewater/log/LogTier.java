@@ -65,7 +65,7 @@ public final class LogTier implements Component {
     this.platform = platform;
     this.consensus = consensus;
     sizes = Sizes.of(quotaBytes, memoryBytes);
-    quota = new Quota(platform, sizes, this::usage);
+    quota = new Quota(platform, sizes, this::usage, consensus);
     storage =
         new Storage(
             platform,

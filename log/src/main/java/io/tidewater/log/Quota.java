@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
@@ -23,22 +24,31 @@ final class Quota implements Storage.Space {
   private final Platform platform;
   private final Sizes sizes;
   private final Supplier<Usage> usage;
+  private final Consensus consensus;
   private final Ballast ballast;
   private Measured measured;
   private long fileBytesAtMeasure = Long.MAX_VALUE;
   private long measureAtMillis = Long.MIN_VALUE;
   private Room room = Room.RECLAIMING;
+  private long lastUsableBytes;
+  private long walBytesAtMeasure;
+  private boolean pinched;
+  private boolean roomWanted;
   private boolean full;
   private boolean hasMemory;
   private boolean worthCompacting;
 
-  Quota(Platform platform, Sizes sizes, Supplier<Usage> usage) throws IOException {
+  Quota(Platform platform, Sizes sizes, Supplier<Usage> usage, Consensus consensus)
+      throws IOException {
     this.platform = platform;
     this.sizes = sizes;
     this.usage = usage;
-    ballast = new Ballast(platform, sizes.ballastBytes());
+    this.consensus = consensus;
+    ballast = new Ballast(platform, ballastBytes());
     ballast.recover();
     measured = measure(platform);
+    walBytesAtMeasure = consensus.walBytes();
+    pinched = !ballast.isHeld() && !isPlenty(measured.usableBytes());
   }
 
   private static Measured measure(Platform platform) throws IOException {
@@ -49,6 +59,7 @@ final class Quota implements Storage.Space {
     if (platform.clock().monotonicMillis() >= measureAtMillis) {
       measureAtMillis = Long.MAX_VALUE;
       long fileBytes = usage.get().fileBytes();
+      long walBytes = consensus.walBytes();
       platform
           .background()
           .run(
@@ -57,11 +68,54 @@ final class Quota implements Storage.Space {
               result -> {
                 measured = result;
                 fileBytesAtMeasure = fileBytes;
+                walBytesAtMeasure = walBytes;
                 measureAtMillis = platform.clock().monotonicMillis() + MEASURE_EVERY_MILLIS;
-                ballast.adjust(result.usableBytes());
+                adjustBallast(result.usableBytes());
               });
     }
     update();
+    consensus.limitWal(walLimitBytes());
+  }
+
+  /** Room for the index, and for the jobs of one segment of the write-ahead log. */
+  private int ballastBytes() {
+    return sizes.indexRoomBytes() + consensus.walSegmentBytes();
+  }
+
+  private boolean isPlenty(long usableBytes) {
+    return usableBytes > 4L * sizes.indexRoomBytes();
+  }
+
+  /** Room that is given up while another program fills the disk would only go to that program. */
+  private void adjustBallast(long usableBytes) {
+    boolean filling = lastUsableBytes - usableBytes > sizes.indexRoomBytes() / 8;
+    lastUsableBytes = usableBytes;
+    if (isPlenty(usableBytes)) {
+      pinched = false;
+      if (!ballast.isHeld()) {
+        ballast.take();
+      }
+    } else if (roomWanted && !filling) {
+      pinched = true;
+      if (ballast.isHeld()) {
+        ballast.release();
+      }
+    }
+    roomWanted = false;
+  }
+
+  /**
+   * On a full disk the log pays for each spill with the segment that the spill frees. It pays one
+   * ahead, as it would otherwise reuse that segment before the debt is measured.
+   */
+  private long walLimitBytes() {
+    if (!pinched) {
+      return Consensus.UNLIMITED;
+    }
+    Usage used = usage.get();
+    long wantedBytes = ballastBytes() + consensus.walSegmentBytes() + used.writingBytes();
+    long owedBytes = wantedBytes - usableBytes(used) - ballast.heldBytes();
+    return walBytesAtMeasure - owedBytes;
   }
 
   void update() {
@@ -95,6 +149,12 @@ final class Quota implements Storage.Space {
     }
   }
 
+  /** The ballast is spent, and its room is only for spills that free the log. */
+  @Override
+  public boolean isPinched() {
+    return pinched;
+  }
+
   boolean hasMemory() {
     return hasMemory;
   }
@@ -121,12 +181,13 @@ final class Quota implements Storage.Space {
   }
 
   private boolean canWrite(long bytes, Usage used) {
-    return bytes + sizes.ballastBytes() <= usableBytes(used)
+    return bytes + sizes.indexRoomBytes() / (pinched ? 2 : 1) <= usableBytes(used)
         && bytes
                 + used.fileBytes()
                 + measured.indexBytes()
                 + sizes.walBytes()
-                + 2L * sizes.ballastBytes()
+                + sizes.indexRoomBytes()
+                + ballastBytes()
             <= sizes.quotaBytes();
   }
 
@@ -143,6 +204,11 @@ final class Quota implements Storage.Space {
   @Override
   public void ranOut() {
     measured = new Measured(0, measured.indexBytes());
-    ballast.adjust(0);
+    wantRoom();
+  }
+
+  @Override
+  public void wantRoom() {
+    roomWanted = true;
   }
 }

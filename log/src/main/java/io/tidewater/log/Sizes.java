@@ -4,7 +4,7 @@ package io.tidewater.log;
  * How a node's disk quota and log memory are divided.
  *
  * @param reserveBytes kept from enqueues, for compaction, the index and jobs in flight
- * @param ballastBytes set aside in a file, to be given up when the file system is really full
+ * @param indexRoomBytes what spills leave the index on a file system that is really full
  * @param entryBytes the size at which a log entry is full
  * @param pageBytes the size at which a page of a catch-up is full
  */
@@ -13,7 +13,7 @@ record Sizes(
     long memoryBytes,
     long walBytes,
     long reserveBytes,
-    int ballastBytes,
+    int indexRoomBytes,
     int fileBytes,
     int entryBytes,
     int pageBytes) {

@@ -23,6 +23,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Three simulated log nodes, and a client that retries until it has an answer. */
 final class LogCluster {
@@ -154,6 +156,19 @@ final class LogCluster {
                 new ShardRequest.Enqueue(
                     1, shard, 7, Math.max(1, serial - 10), new long[] {serial}, List.of(job)));
     return ((ShardReply.Enqueued) reply).results().getFirst().status();
+  }
+
+  /** Sends them in few batches, so that they lie densely in the log. */
+  void enqueueAtOnce(String prefix, int count) {
+    for (int first = 0; first < count; first += 50) {
+      List<NewJob> jobs =
+          IntStream.range(first, Math.min(count, first + 50))
+              .mapToObj(
+                  i -> new NewJob(prefix + i, "q", "type", 0, 0, Map.of(), payloadOf(prefix + i)))
+              .toList();
+      long[] numbers = LongStream.generate(() -> ++serials).limit(jobs.size()).toArray();
+      ask(prefix, shard -> new ShardRequest.Enqueue(1, shard, 7, numbers[0], numbers, jobs));
+    }
   }
 
   long lastSerial() {

@@ -214,6 +214,25 @@ class LogTierTest {
     assertHoldsExactlyTheLiveJobs(cluster, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void jobsDrainAfterAnotherProgramHasTakenTheLastByte(long seed) {
+    LogCluster cluster = new LogCluster(seed, QUOTA_BYTES);
+    // These stay, and so must leave the log for as long as the others' ends are written to it.
+    cluster.enqueueAtOnce("stays", 500);
+    churn(cluster, "a", 10, 0);
+    for (int step = 0; step < 50; step++) {
+      cluster.hosts.forEach(host ->
+          host.drive().setCapacityBytes(host.drive().usedBytes() + host.drive().usableBytes() / 2));
+      cluster.world.runFor(20);
+    }
+    for (int i = 0; i < 2_000; i++) {
+      cluster.cancel("no such job");
+    }
+    churn(cluster, "none", 0, 1);
+    assertThat(cluster.unfinishedOn(1)).isEqualTo(500);
+  }
+
   @Test
   void aResendMakesNoSecondJobEvenAfterTheFirstFinishedUnderAnotherLeader() {
     LogCluster cluster = new LogCluster(1, QUOTA_BYTES);

@@ -71,6 +71,10 @@ public final class Simulation {
     world.runFor(scenario.loadMillis());
     faults.end();
     load.stop();
+    if (faults.keepsDisksFull()) {
+      await(Check.DRAINS_ON_A_FULL_DISK, this::leadersHaveNoJobs);
+      faults.freeDisks();
+    }
     await(Check.CLUSTER_RECOVERS, cluster::isSettled);
     await(Check.EVERY_CALL_ANSWERED, load::isQuiet);
     await(Check.EVERY_JOB_FINISHES, this::isDrained);
@@ -99,6 +103,17 @@ public final class Simulation {
     world.trace("load starts");
     load.start();
     return load.hosts();
+  }
+
+  /** A full follower may lag, and the map may wait for room to be saved. */
+  private boolean leadersHaveNoJobs() {
+    Set<Integer> drained =
+        cluster.nodes().stream()
+            .flatMap(host -> Cluster.replicasOf(host).stream())
+            .filter(replica -> replica.leading() && replica.unfinished() == 0)
+            .map(NodeStats.Replica::shard)
+            .collect(Collectors.toSet());
+    return cluster.map().shards().stream().allMatch(shard -> drained.contains(shard.id()));
   }
 
   private boolean isDrained() {

@@ -57,7 +57,8 @@ public final class SplitImport {
 
   private void ask() {
     if (child.canImport()) {
-      pass.ask(parentLeader, split.parent(), split.child(), true, split.firstHash(), giveAway);
+      boolean takesOver = giveAway && child.majorityHasRoom();
+      pass.ask(parentLeader, split.parent(), split.child(), true, split.firstHash(), takesOver);
     }
   }
 
@@ -66,7 +67,13 @@ public final class SplitImport {
       return;
     }
     parentLeader = from;
-    parentHasStopped &= page.range() != null && page.range().lastHash() < split.firstHash();
+    boolean stopped = page.range() != null && page.range().lastHash() < split.firstHash();
+    if (!stopped && !child.majorityHasRoom()) {
+      // Once the parent has stopped, its jobs cannot drain until they are here, so they use the
+      // reserve.
+      return;
+    }
+    parentHasStopped &= stopped;
     LogMessage.Ending ending = page.ending();
     boolean opens = ending != null && parentHasStopped;
     Changes changes =

@@ -290,10 +290,11 @@ public final class ShardLeader {
   }
 
   public boolean canImport() {
-    return proposals.range() == null
-        && hasAllCopies()
-        && proposals.hasRoomForJobs()
-        && group.majorityRoom() == Room.AVAILABLE;
+    return proposals.range() == null && hasAllCopies() && proposals.hasRoomForJobs();
+  }
+
+  public boolean majorityHasRoom() {
+    return group.majorityRoom() == Room.AVAILABLE;
   }
 
   public void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {

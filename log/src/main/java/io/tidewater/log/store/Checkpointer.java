@@ -9,6 +9,7 @@ import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,15 +91,23 @@ public final class Checkpointer {
       return;
     }
     Storage.Space space = store.storage.space();
+    if (space.isPinched()) {
+      spillBelowSequence = 0;
+    }
     Spill spill = chooseSpill(JOBS_PER_FILE_MAX);
     // Compaction has the first claim on the last room, since only it gives room back.
-    long keptBytes = space.needsCompaction() ? store.storage.fileBytesMax() : 0;
+    long keptBytes =
+        space.needsCompaction() && !space.isPinched() ? store.storage.fileBytesMax() : 0;
     while (spill.size() > 1 && !space.canWrite(spill.bytes() + keptBytes)) {
       spill = chooseSpill(spill.size() / 2);
     }
     long spillBytes = spill.bytes();
     outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes + keptBytes);
     if (outOfSpace) {
+      space.wantRoom();
+      // The log asks again, and for less once it knows that the disk is full.
+      long oldestIndex = Objects.requireNonNull(store.hot.firstFrom(0)).addedIndex();
+      spillThroughIndex = Math.min(spillThroughIndex, oldestIndex);
       spill = Spill.NONE;
       spillBytes = 0;
       notBeforeMillis = now + RETRY_MILLIS;

@@ -28,8 +28,14 @@ public record Storage(
     /** It is full, and compaction would change that. */
     boolean needsCompaction();
 
+    /** The file system has only the room that it takes to keep the write-ahead log moving. */
+    boolean isPinched();
+
     /** A write found the file system full. */
     void ranOut();
+
+    /** A spill waits for room. It says so again for as long as that lasts. */
+    void wantRoom();
   }
 
   /** Reads every shard on disk, and deletes the spill files that a crash left unlisted. Blocks. */

@@ -123,6 +123,12 @@ public final class Cluster {
     }
   }
 
+  /** What another program had put on the old disk is gone too. */
+  public void replaceDisk(Host<WatchedNode> host) {
+    host.drive().wipe();
+    host.drive().setCapacityBytes(scenario.fileSystemBytes());
+  }
+
   public void forbidElections() {
     electionsForbidden = true;
   }
@@ -187,7 +193,12 @@ public final class Cluster {
       text.append(", with ")
           .append(host.drive().index().rowCount())
           .append(" index rows and spill files ")
-          .append(host.drive().list("spill"));
+          .append(host.drive().list("spill"))
+          .append(", ")
+          .append(host.drive().list("wal").size())
+          .append(" log files and ")
+          .append(host.drive().usableBytes())
+          .append(" bytes free");
       if (host.isUp()) {
         NodeStats stats = host.program().node().stats(true);
         Stream.of(
@@ -221,7 +232,7 @@ public final class Cluster {
       return;
     }
     if (host.drive().index().isDamaged()) {
-      host.drive().wipe();
+      replaceDisk(host);
     }
     world.afterMillis(world.random().nextLong(10, 1_000), () -> restart(host));
   }

@@ -65,7 +65,7 @@ final class DataFaults {
 
   private void wipe(Host<WatchedNode> host) {
     stage.kill(host);
-    host.drive().wipe();
+    stage.cluster.replaceDisk(host);
     stage.restartAfter(stage.anyMillis(), host);
     forgiveOnceWell(host, 0);
   }

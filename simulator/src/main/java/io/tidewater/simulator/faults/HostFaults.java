@@ -27,6 +27,7 @@ final class HostFaults {
         new Fault("node paused", () -> stage.pauseFor(stage.anyMillis(), stage.anyNode())),
         new Fault("slow disk", this::slowDisk),
         new Fault("full disk", this::fullDisk),
+        new Fault("last byte taken", this::takeLastByte),
         new Fault("failed fsync", () -> stage.anyNode().drive().failNextSync()),
         new Fault("clock jump", this::clockJump));
   }
@@ -74,6 +75,9 @@ final class HostFaults {
   }
 
   private void fullDisk() {
+    if (stage.isFilledForGood()) {
+      return;
+    }
     long millis = stage.anyMillis();
     stage.cluster.audits().quota().diskFullFor(millis);
     for (Host<?> host : world.chance(0.3) ? stage.cluster.nodes() : List.of(stage.anyNode())) {
@@ -83,6 +87,27 @@ final class HostFaults {
               stage.scenario.fileSystemBytes(),
               drive.usedBytes() + world.random().nextInt(20_000)));
       stage.undoAfter(millis, () -> drive.setCapacityBytes(stage.scenario.fileSystemBytes()));
+    }
+  }
+
+  /**
+   * Another program writes until every disk is full, and keeps the space until all jobs are done.
+   */
+  private void takeLastByte() {
+    if (stage.fillsForGood()) {
+      stage.cluster.audits().quota().diskFullFor(Integer.MAX_VALUE);
+      stage.cluster.nodes().forEach(host -> fill(host, stage.anyOf(List.of(1, 30))));
+    }
+  }
+
+  private void fill(Host<WatchedNode> host, int steps) {
+    // An empty node has nothing to drain, and needs room for its first files.
+    if (host.isUp()) {
+      Drive drive = host.drive();
+      drive.setCapacityBytes(drive.usedBytes() + drive.usableBytes() * (steps - 1) / (steps + 3));
+    }
+    if (steps > 1) {
+      stage.thenAfter(20, () -> fill(host, steps - 1));
     }
   }
 

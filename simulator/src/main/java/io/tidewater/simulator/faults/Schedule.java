@@ -45,6 +45,17 @@ public final class Schedule {
     stage.end();
   }
 
+  public boolean keepsDisksFull() {
+    return stage.isFilledForGood();
+  }
+
+  /** The other program gives its space back. */
+  public void freeDisks() {
+    cluster
+        .nodes()
+        .forEach(host -> host.drive().setCapacityBytes(stage.scenario.fileSystemBytes()));
+  }
+
   private void expectCalm() {
     cluster.audits().runs().expectPromptOffers();
     if (!stage.scenario.growing() && stage.scenario.logNodes() == stage.scenario.copies()) {

@@ -16,6 +16,7 @@ final class Stage {
   final Scenario scenario;
   private final Set<Runnable> undos = new LinkedHashSet<>();
   private boolean over;
+  private boolean filledForGood;
 
   Stage(World world, Cluster cluster, Scenario scenario) {
     this.world = world;
@@ -87,6 +88,17 @@ final class Stage {
 
   void healAfter(long millis) {
     undoAfter(millis, () -> world.network().heal());
+  }
+
+  /** True the first time only. */
+  boolean fillsForGood() {
+    boolean first = !filledForGood;
+    filledForGood = true;
+    return first;
+  }
+
+  boolean isFilledForGood() {
+    return filledForGood;
   }
 
   void end() {

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 public enum Check {
   NO_SAVED_JOB_LOST,
   EVERY_JOB_FINISHES,
+  DRAINS_ON_A_FULL_DISK,
   DEDUP_LINEARIZABLE,
   RESEND_MAKES_ONE_JOB,
   REFUSED_JOB_NOT_SAVED,
