@@ -57,6 +57,7 @@ final class CheckpointAdoption {
           SpillFile.empty(
               rewritten.id, rewritten.first, rewritten.last, rewritten.bytes, store.nowMillis());
       plan.rewrite().forEach(merged::absorb);
+      store.readAhead.forget();
       cold.add(merged);
       cold.dirty.add(merged);
     }

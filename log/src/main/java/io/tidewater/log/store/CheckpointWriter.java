@@ -179,7 +179,7 @@ final class CheckpointWriter {
   }
 
   private void spill() throws IOException {
-    List<HotJob> jobs = plan.spill();
+    List<HotJob> jobs = List.copyOf(plan.spill());
     long bytes = jobs.stream().mapToLong(job -> job.ref().length()).sum();
     SpillFile file =
         SpillFile.empty(

@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  * out of the index, and rewrites sparse files. The log keeps being applied meanwhile.
  */
 public final class Checkpointer {
-  static final int JOBS_PER_FILE_MAX = 20_000;
+  static final int JOBS_PER_FILE_MAX = 50_000;
 
   private static final long INTERVAL_MILLIS = 1_000;
   private static final long HURRIED_INTERVAL_MILLIS = 50;
   private static final long RETRY_MILLIS = 200;
   private static final int UNFLUSHED_MAX = 20_000;
   private static final int SMALL_JOB_BYTES = 512;
+  private static final int SMALL_HOT_JOBS_MAX = 60_000;
 
   private final ShardStore store;
   private final Group group;
@@ -137,7 +138,7 @@ public final class Checkpointer {
   /** Small jobs cost about as much to describe in memory as to write out, so they go early. */
   private boolean isCrowded() {
     Tally hot = store.hot.lanes.total();
-    return hot.jobs() >= 3 * JOBS_PER_FILE_MAX && hot.bytes() / hot.jobs() < SMALL_JOB_BYTES;
+    return hot.jobs() >= SMALL_HOT_JOBS_MAX && hot.bytes() / hot.jobs() < SMALL_JOB_BYTES;
   }
 
   private Spill chooseSpill(int jobsMax) {

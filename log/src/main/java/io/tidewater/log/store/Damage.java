@@ -55,9 +55,10 @@ public final class Damage {
     store.gate.run(
         Background.Pool.MAINTENANCE,
         () ->
-            store.reader.read(
-                store.index.locate(live).stream().map(RecordReader.Extent::of).toList(),
-                (_, _, _) -> {}),
+            new RecordReader(store.storage, store.shard, store.loose, false)
+                .read(
+                    store.index.locate(live).stream().map(RecordReader.Extent::of).toList(),
+                    (_, _, _) -> {}),
         damaged -> {
           store.damaged.addAll(damaged);
           done.accept(file.bytes);

@@ -1,5 +1,6 @@
 package io.tidewater.log.store;
 
+import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,8 +46,11 @@ final class RecordReader {
   private final Storage storage;
   private final int shard;
   private final LooseRecords loose;
+  private final boolean sharesFiles;
 
-  RecordReader(Storage storage, int shard, LooseRecords loose) {
+  /** One that {@code sharesFiles} is quicker, and may not notice that a file has been lost. */
+  RecordReader(Storage storage, int shard, LooseRecords loose, boolean sharesFiles) {
+    this.sharesFiles = sharesFiles;
     this.storage = storage;
     this.shard = shard;
     this.loose = loose;
@@ -70,8 +74,7 @@ final class RecordReader {
 
   private void readFile(long id, List<Extent> extents, Visitor visitor, List<Long> damaged) {
     extents.sort(Comparator.comparingLong(Extent::position));
-    try (DiskFile file =
-        id == IN_WAL ? null : storage.platform().disk().open(SpillFile.name(shard, id))) {
+    try (DiskFile file = id == IN_WAL ? null : open(SpillFile.name(shard, id))) {
       byte[] span = new byte[0];
       for (int from = 0, to; from < extents.size(); from = to) {
         to = endOfSpan(extents, from);
@@ -92,6 +95,11 @@ final class RecordReader {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private DiskFile open(String name) throws IOException {
+    Disk disk = storage.platform().disk();
+    return sharesFiles ? disk.openShared(name) : disk.open(name);
   }
 
   /** An unreadable sector is damage like any other, which a peer can mend. */

@@ -186,7 +186,8 @@ final class ShardIndex {
   void putSlots(long file, List<Rows.Slot> slots, List<Index.Change> changes) {
     forEachSlotsRow(
         slots,
-        (key, part, brief) -> changes.add(new Index.Put(key, SlotRow.encode(file, part, brief))));
+        (key, part, brief) ->
+            changes.add(new Index.Put(key, SlotRow.encode(_ -> file, part, brief))));
   }
 
   void deleteFile(long file, List<Rows.Slot> slots, List<Index.Change> changes) {

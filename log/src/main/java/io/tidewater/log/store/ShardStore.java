@@ -28,6 +28,7 @@ public final class ShardStore {
   final TreeSet<Long> damaged = new TreeSet<>();
   final ReadGate gate;
   final RecordReader reader;
+  final ReadAhead readAhead;
   final ColdIds ids = new ColdIds(this);
 
   /** As of the last checkpoint. */
@@ -51,7 +52,8 @@ public final class ShardStore {
     index = new ShardIndex(storage.platform().index(), shard);
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
     gate = new ReadGate(storage.platform().background());
-    reader = new RecordReader(storage, shard, loose);
+    reader = new RecordReader(storage, shard, loose, true);
+    readAhead = new ReadAhead(storage.fileBytesMax() >> 13);
   }
 
   void recover() throws IOException {
@@ -77,6 +79,7 @@ public final class ShardStore {
     listener = newListener;
     hot.indexIds(newListener != null);
     ids.filters.want(newListener != null);
+    readAhead.forget();
   }
 
   public void apply(long logIndex, byte[] entry, long walPosition) {

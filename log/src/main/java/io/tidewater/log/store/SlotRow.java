@@ -1,10 +1,11 @@
 package io.tidewater.log.store;
 
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
- * An index row of slots of one file, in order of sequence number. A brief row has only numbers,
- * lanes and lengths, for the work that goes through very many jobs.
+ * A row of slots, in order of sequence number. A brief row has only numbers, lanes and lengths, for
+ * the work that goes through very many jobs.
  */
 final class SlotRow {
   /** Less the slot's place in the row, so that consecutive numbers take no room. */
@@ -25,7 +26,13 @@ final class SlotRow {
     cells = new Columns(value, brief ? BRIEF_COLUMNS : COLUMNS);
   }
 
-  static byte[] encode(long file, List<Rows.Slot> slots, boolean brief) {
+  /** Of slots that may lie in several files. */
+  static SlotRow of(List<Rows.Stored> rows) {
+    List<Rows.Slot> slots = rows.stream().map(Rows.Stored::slot).toList();
+    return new SlotRow(encode(index -> rows.get(index).file(), slots, false), false);
+  }
+
+  static byte[] encode(IntToLongFunction files, List<Rows.Slot> slots, boolean brief) {
     return Columns.encode(
         brief ? BRIEF_COLUMNS : COLUMNS,
         slots.size(),
@@ -35,7 +42,7 @@ final class SlotRow {
             case SEQUENCE -> slot.sequence() - index;
             case LANE -> slot.lane();
             case LENGTH -> slot.length();
-            case FILE -> file;
+            case FILE -> files.applyAsLong(index);
             case HASH -> slot.hash();
             case OFFSET_AND_PLAIN -> 2L * slot.offset() + (slot.plain() ? 1 : 0);
             default -> slot.enqueuedAtMillis();

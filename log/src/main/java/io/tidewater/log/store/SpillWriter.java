@@ -7,10 +7,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.zip.CRC32C;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Writes one spill file: a header, then records grouped by type, so that a type drains in runs. */
@@ -41,9 +40,9 @@ final class SpillWriter {
    * Returns the slots in the order added. A damaged record keeps its place, as zeros, until mended.
    */
   List<Rows.Slot> write(List<Long> damaged) throws IOException {
-    Map<Integer, int[]> laneOffsets = new TreeMap<>();
-    unplaced.forEach(
-        slot -> laneOffsets.computeIfAbsent(slot.lane(), _ -> new int[1])[0] += slot.length());
+    Int2ObjectHashMap<int[]> laneOffsets = new Int2ObjectHashMap<>();
+    unplaced.forEach(slot ->
+        laneOffsets.computeIfAbsent(slot.lane(), (int _) -> new int[1])[0] += slot.length());
     int size = HEADER_BYTES;
     for (int[] lane : laneOffsets.values()) {
       int laneBytes = lane[0];
@@ -51,7 +50,7 @@ final class SpillWriter {
       size += laneBytes;
     }
     List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
-    Long2LongHashMap offsets = new Long2LongHashMap(-1);
+    Long2LongHashMap offsets = new Long2LongHashMap(2 * unplaced.size(), 0.65f, -1);
     for (Rows.Slot slot : unplaced) {
       int[] next = Objects.requireNonNull(laneOffsets.get(slot.lane()));
       slots.add(

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads of a store that may need the disk. Each result is true at the moment of its callback, which
@@ -25,6 +26,9 @@ public final class StoreReads {
    * Part of a type's cold jobs in order, and where to go on: {@link Position#END} after the last.
    */
   public record Stretch(List<JobRef> jobs, Position next) {}
+
+  private record Scanned(
+      List<Rows.Stored> plain, List<Rows.Stored> timed, @Nullable SlotRow ahead) {}
 
   private final ShardStore store;
 
@@ -108,20 +112,32 @@ public final class StoreReads {
       done.accept(noPlain, noTimed);
       return;
     }
+    long from = plainFrom.sequence();
+    List<Rows.Stored> ahead =
+        readPlain ? store.readAhead.take(lane.number(), from, count, store.nowMillis()) : null;
+    if (ahead != null && !readTimed) {
+      done.accept(stretch(ahead, count, now), noTimed);
+      return;
+    }
+    int countToRead = readTimed ? count : store.readAhead.countToRead(count);
     store.gate.run(
         Pool.READ,
-        () ->
-            List.of(
-                readPlain
-                    ? store.index.readPlain(lane.number(), plainFrom.sequence(), count)
-                    : List.<Rows.Stored>of(),
-                readTimed
-                    ? store.index.readTimed(lane.number(), timedFrom, now, count)
-                    : List.<Rows.Stored>of()),
-        rows ->
-            done.accept(
-                readPlain ? stretch(rows.getFirst(), count, now) : noPlain,
-                readTimed ? stretch(rows.getLast(), count, now) : noTimed));
+        () -> {
+          List<Rows.Stored> plain =
+              readPlain ? store.index.readPlain(lane.number(), from, countToRead) : List.of();
+          return new Scanned(
+              plain.subList(0, Math.min(count, plain.size())),
+              readTimed ? store.index.readTimed(lane.number(), timedFrom, now, count) : List.of(),
+              plain.size() > count ? SlotRow.of(plain) : null);
+        },
+        rows -> {
+          if (rows.ahead() != null) {
+            store.readAhead.keep(lane.number(), new ReadAhead.Run(from, rows.ahead()));
+          }
+          done.accept(
+              readPlain ? stretch(rows.plain(), count, now) : noPlain,
+              readTimed ? stretch(rows.timed(), count, now) : noTimed);
+        });
   }
 
   private Stretch stretch(List<Rows.Stored> rows, int count, long nowMillis) {

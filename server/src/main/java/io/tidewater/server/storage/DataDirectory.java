@@ -37,8 +37,7 @@ public final class DataDirectory implements Disk, Closeable {
   private final FileStore store;
   private final Set<ChannelFile> files = ConcurrentHashMap.newKeySet();
 
-  /** A drain opens a file for nearly every job of a rare type. */
-  private final Set<Path> knownFolders = ConcurrentHashMap.newKeySet();
+  private final OpenFiles shared = new OpenFiles(this::open);
 
   private DataDirectory(Path root, FileChannel lock) throws IOException {
     this.root = root;
@@ -111,7 +110,7 @@ public final class DataDirectory implements Disk, Closeable {
     if (!Files.exists(discarding)) {
       return;
     }
-    knownFolders.clear();
+
     for (String folder : REPLICA_FOLDERS) {
       if (Files.exists(root.resolve(folder))) {
         Files.move(root.resolve(folder), discarding.resolve(folder));
@@ -132,15 +131,16 @@ public final class DataDirectory implements Disk, Closeable {
   public DiskFile open(String name) throws IOException {
     Path path = root.resolve(name);
     try {
-      Path folder = Objects.requireNonNull(path.getParent());
-      if (!knownFolders.contains(folder)) {
-        createFolder(folder);
-        knownFolders.add(folder);
-      }
+      createFolder(Objects.requireNonNull(path.getParent()));
       return track(new ChannelFile(path));
     } catch (IOException e) {
       throw FullDisk.explain(path, e);
     }
+  }
+
+  @Override
+  public DiskFile openShared(String name) throws IOException {
+    return shared.open(name);
   }
 
   private synchronized void createFolder(Path folder) throws IOException {
@@ -166,6 +166,7 @@ public final class DataDirectory implements Disk, Closeable {
 
   @Override
   public void delete(String name) throws IOException {
+    shared.forget(name);
     Path path = root.resolve(name);
     if (path.toFile().length() > FREED_AT_ONCE_BYTES_MAX) {
       shrink(path);
@@ -229,6 +230,7 @@ public final class DataDirectory implements Disk, Closeable {
 
   /** Closes what the state machines left open, as they have no end of their own. */
   public void closeFiles() throws IOException {
+    shared.forgetAll();
     for (ChannelFile file : files) {
       file.close();
     }

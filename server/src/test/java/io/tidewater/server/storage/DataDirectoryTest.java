@@ -19,6 +19,26 @@ class DataDirectoryTest {
   @TempDir Path folder;
 
   @Test
+  void aSharedFileOutlastsItsPlaceInTheListButNotItsDeletion(@TempDir Path root)
+      throws IOException {
+    try (DataDirectory disk = DataDirectory.lock(root)) {
+      try (DiskFile first = disk.openShared("spill/first")) {
+        first.write(0, ByteBuffer.allocate(7));
+        for (int i = 0; i < 600; i++) {
+          disk.openShared("spill/" + i).close();
+        }
+        assertThat(first.size()).isEqualTo(7);
+      }
+      disk.openShared("spill/first").close();
+      disk.delete("spill/first");
+      try (DiskFile second = disk.openShared("spill/first")) {
+        assertThat(second.size()).isZero();
+      }
+      disk.closeFiles();
+    }
+  }
+
+  @Test
   void aLockedDirectoryIsRefusedUntilItIsClosed() throws IOException {
     try (var _ = DataDirectory.lock(folder)) {
       assertThatThrownBy(() -> DataDirectory.lock(folder)).hasMessageContaining("is locked");
