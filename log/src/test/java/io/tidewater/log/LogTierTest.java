@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Indexes;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
@@ -186,6 +187,29 @@ class LogTierTest {
     assertThat(counts.stream().mapToInt(count -> count).sum()).isEqualTo(10);
     assertThat(counts).hasSizeLessThan(5);
     assertThat(cluster.unfinishedOn(1)).isEqualTo(live.size());
+  }
+
+  @Test
+  void aJobWhoseDelayHasEndedNoLongerCountsAsDelayed() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 2_000, 0.1);
+    assertDelayedAreThoseOf("a", cluster, 1);
+    cluster.hosts.forEach(host -> host.jumpWallClock(2 * 3_600_000));
+    assertDelayedAreThoseOf("none", cluster, 1);
+    churn(cluster, "b", 2_000, 0.3);
+    assertDelayedAreThoseOf("b", cluster, 1);
+    assertDelayedAreThoseOf("b", cluster, 2);
+  }
+
+  private void assertDelayedAreThoseOf(String prefix, LogCluster cluster, int node) {
+    cluster.lead(node);
+    cluster.world.runFor(3_000);
+    assertThat(
+            cluster.host(node).program().log.typeStats().stream()
+                .mapToLong(NodeStats.LogType::delayed)
+                .sum())
+        .isEqualTo(
+            live.stream().filter(id -> id.startsWith(prefix) && id.hashCode() % 5 == 0).count());
   }
 
   @Test

@@ -214,6 +214,7 @@ public final class ShardLeader {
   public List<NodeStats.LogType> typeStats() {
     Map<TypeName, Tally> tallies = store.tallyByType();
     counters.all().keySet().forEach(name -> tallies.putIfAbsent(name, Tally.ZERO));
+    Map<TypeName, Long> due = store.dueByType();
     Counters.Counts none = new Counters.Counts();
     List<NodeStats.LogType> stats = new ArrayList<>(tallies.size());
     tallies.forEach((name, tally) -> {
@@ -223,7 +224,7 @@ public final class ShardLeader {
           new NodeStats.LogType(
               name,
               tally.unfinished(),
-              tally.timed(),
+              tally.timed() - due.getOrDefault(name, 0L),
               tally.dead(),
               tally.bytes(),
               oldest,

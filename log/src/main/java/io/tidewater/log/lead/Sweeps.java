@@ -104,7 +104,7 @@ final class Sweeps {
     Sequences.Kind kind =
         switch (request.operation()) {
           case LIST_DEAD, REDRIVE, DELETE_DEAD -> Sequences.Kind.DEAD;
-          case RETRY_NOW -> Sequences.Kind.WITH_STATUS;
+          case RETRY_NOW -> Sequences.Kind.NOT_DEAD_WITH_STATUS;
           case PURGE -> Sequences.Kind.ALL;
         };
     int count = Math.clamp(request.limit(), JOBS_PER_STEP_MIN, JOBS_PER_STEP_MAX);

@@ -38,6 +38,7 @@ final class CheckpointAdoption {
     store.damaged.addAll(written.damaged);
     written.lanes.values().forEach(cold::putLane);
     cold.recount();
+    plan.due().publish();
     for (CheckpointPlan.Touched touched : plan.touched()) {
       SpillFile file = touched.file();
       file.unswept.andNot(touched.finished());

@@ -17,7 +17,8 @@ record CheckpointPlan(
     List<JobRef> statuses,
     List<Touched> touched,
     List<SpillFile> rewrite,
-    ColdIds.Step ids) {
+    ColdIds.Step ids,
+    DueCounts.Step due) {
   /** Only the final numbers of {@code file} may be read in the background. */
   record Touched(SpillFile file, SpillFile copy) {
     RoaringBitmap finished() {

@@ -179,14 +179,13 @@ final class CheckpointWriter {
   }
 
   private void spill() throws IOException {
-    List<HotJob> jobs = List.copyOf(plan.spill());
-    long bytes = jobs.stream().mapToLong(job -> job.ref().length()).sum();
+    Spill jobs = plan.spill();
     SpillFile file =
         SpillFile.empty(
             nextFile++,
             jobs.getFirst().ref().sequence(),
             jobs.getLast().ref().sequence(),
-            bytes,
+            jobs.bytes(),
             0);
     SpillWriter writer = new SpillWriter(store, file.id);
     for (HotJob job : jobs) {
@@ -205,7 +204,7 @@ final class CheckpointWriter {
     List<Rows.Slot> slots = writer.write(damaged);
     for (int i = 0; i < slots.size(); i++) {
 
-      count(slots.get(i), jobs.get(i).ref().status());
+      count(slots.get(i), slots.get(i).plain() ? null : jobs.get(i).ref().status());
     }
     index.putSlots(file.id, slots, changes);
     changes.add(index.put(file.toRow()));
@@ -230,6 +229,7 @@ final class CheckpointWriter {
     tally(slot.lane(), slot.length(), status, 1);
     if (status != null) {
       index.putStatus(slot, status, changes);
+      plan.due().note(slot, status, 1);
     }
   }
 
@@ -238,6 +238,7 @@ final class CheckpointWriter {
     tally(lane, length, status, -1);
     if (statusRow != null && status != null) {
       index.deleteStatus(statusRow.slot(), status, changes);
+      plan.due().note(statusRow.slot(), status, -1);
     }
   }
 

@@ -83,10 +83,10 @@ public final class Checkpointer {
 
   public void tick() {
     long now = store.nowMillis();
-    Runnable due = now < notBeforeMillis ? null : retry;
-    if (due != null) {
+    Runnable again = now < notBeforeMillis ? null : retry;
+    if (again != null) {
       retry = null;
-      due.run();
+      again.run();
     }
     if (running || afterStop != null || now < notBeforeMillis) {
       return;
@@ -129,9 +129,14 @@ public final class Checkpointer {
           now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
     }
     ColdIds.Step ids = store.ids.nextStep();
-    if (wanted || !rewrite.isEmpty() || !store.cold.dirty.isEmpty() || !ids.isEmpty()) {
+    DueCounts.Step due = store.due.nextStep();
+    if (wanted
+        || !rewrite.isEmpty()
+        || !store.cold.dirty.isEmpty()
+        || !ids.isEmpty()
+        || !due.isEmpty()) {
       store.writingBytes = spillBytes + rewriteBytes;
-      start(spill, rewrite, ids);
+      start(spill, rewrite, ids, due);
     }
   }
 
@@ -154,7 +159,7 @@ public final class Checkpointer {
     });
   }
 
-  private void start(Spill spill, List<SpillFile> rewrite, ColdIds.Step ids) {
+  private void start(Spill spill, List<SpillFile> rewrite, ColdIds.Step ids, DueCounts.Step due) {
     HotJob staysHot =
         store.hot.firstFrom(spill.isEmpty() ? 0 : spill.getLast().ref().sequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;
@@ -180,7 +185,7 @@ public final class Checkpointer {
     store.cold.dirty.clear();
     CheckpointPlan plan =
         new CheckpointPlan(
-            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite, ids);
+            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite, ids, due);
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     platform
@@ -205,6 +210,7 @@ public final class Checkpointer {
             Pool.MAINTENANCE,
             () -> {
               platform.index().write(written.changes);
+              written.plan.due().advance();
               return written;
             },
             _ -> {

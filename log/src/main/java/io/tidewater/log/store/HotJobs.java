@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -230,6 +231,17 @@ final class HotJobs {
         .filter(job -> Arrays.equals(job.id(), idBytes))
         .map(HotJob::ref)
         .toList();
+  }
+
+  /** Visits the type of each job that waits with a status, and is due. */
+  void forEachDue(long nowMillis, Consumer<TypeName> visitor) {
+    statuses.forEachLong((sequence, changed) -> {
+      if (changed.status().state() == Status.State.WAITING
+          && changed.status().atMillis() <= nowMillis) {
+        HotPage page = pages.get(pageOf(sequence));
+        visitor.accept(nameAt(page, page.rowOf(sequence)));
+      }
+    });
   }
 
   long memoryBytes() {

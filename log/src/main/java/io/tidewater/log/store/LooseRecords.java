@@ -27,7 +27,7 @@ final class LooseRecords {
   }
 
   byte @Nullable [] get(long sequence) {
-    return records.get(sequence);
+    return records.isEmpty() ? null : records.get(sequence);
   }
 
   Set<Long> between(long first, long last) {

@@ -12,6 +12,7 @@ public final class Sequences {
   public enum Kind {
     ALL,
     WITH_STATUS,
+    NOT_DEAD_WITH_STATUS,
     DEAD,
     REMEMBERED;
 
@@ -19,6 +20,7 @@ public final class Sequences {
       return switch (this) {
         case ALL -> file.live;
         case WITH_STATUS -> RoaringBitmap.and(file.withStatus, file.live);
+        case NOT_DEAD_WITH_STATUS -> RoaringBitmap.andNot(WITH_STATUS.in(file), file.dead);
         case DEAD -> file.dead;
         case REMEMBERED -> file.remembered;
       };
@@ -28,6 +30,7 @@ public final class Sequences {
       return switch (this) {
         case ALL -> true;
         case WITH_STATUS -> status != null;
+        case NOT_DEAD_WITH_STATUS -> status != null && status.state() != Status.State.DEAD;
         case DEAD -> status != null && status.state() == Status.State.DEAD;
         case REMEMBERED -> status != null && status.state() == Status.State.REMEMBERED;
       };

@@ -30,6 +30,7 @@ public final class ShardStore {
   final RecordReader reader;
   final ReadAhead readAhead;
   final ColdIds ids = new ColdIds(this);
+  final DueCounts due = new DueCounts(this);
 
   /** As of the last checkpoint. */
   Rows.Shard durable =
@@ -79,6 +80,7 @@ public final class ShardStore {
     listener = newListener;
     hot.indexIds(newListener != null);
     ids.filters.want(newListener != null);
+    due.want(newListener != null);
     readAhead.forget();
   }
 
@@ -204,6 +206,11 @@ public final class ShardStore {
     forEachColdType(tallies::put);
     hot.lanes.forEach((name, tally) -> tallies.merge(name, tally, Tally::plus));
     return tallies;
+  }
+
+  /** How many of each type's timed jobs have fallen due. Only a leader counts the cold ones. */
+  public Map<TypeName, Long> dueByType() {
+    return due.byType();
   }
 
   public long unfinishedCount() {
