@@ -96,12 +96,15 @@ public final class Depth {
     Long memoryBefore = meter.retainedBytes();
     int tenth = (settings.jobs() - shallow) / 10;
     int waiting = shallow + 10 * tenth;
+    Long writtenAtHalf = null;
     for (int part = 1; part <= 10; part++) {
+      writtenAtHalf = part == 6 ? meter.writtenBytes() : writtenAtHalf;
       Cost cost = time(part == 10 ? "deep_enqueue" : "fill", tenth, () -> backlog.enqueue(tenth));
       say(
           "%,d waiting; filling at %,.0f/s"
               .formatted(shallow + part * tenth, cost.jobs() * 1e9 / cost.nanos()));
     }
+    Long written = meter.writtenBytes();
     int repeats = Math.min(REPEATS, waiting);
     time("deep_repeat", repeats, () -> backlog.repeat(repeats, waiting));
     Long memoryAfter = meter.retainedBytes();
@@ -112,6 +115,14 @@ public final class Depth {
     report.put("disk_bytes", nodes.stream().mapToLong(NodeStats::diskBytes).sum());
     report.put(
         "dispatch_limit_bytes", nodes.stream().mapToLong(NodeStats::dispatchLimitBytes).sum());
+    report.put(
+        "written_bytes_per_payload_byte_per_replica",
+        written == null || writtenAtHalf == null
+            ? null
+            : (Double)
+                ((written - writtenAtHalf)
+                    / (5.0 * tenth * settings.payloadBytes())
+                    / inspector.copies()));
     report.put("server_rss_bytes", meter.rssBytes());
     report.put(
         "memory_bytes_per_job_per_replica",
