@@ -6,6 +6,7 @@
   <description>HTTP, SQS and the dashboard, tested from outside against a real cluster</description>
   <properties><maven.install.skip>true</maven.install.skip><maven.deploy.skip>true</maven.deploy.skip></properties>
   <dependencies>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-bench</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-cli</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>com.atlassian.oai</groupId><artifactId>swagger-request-validator-core</artifactId><version>2.44.9</version><scope>test</scope></dependency>
     <dependency><groupId>software.amazon.awssdk</groupId><artifactId>url-connection-client</artifactId><version>2.59.7</version><scope>test</scope></dependency>
