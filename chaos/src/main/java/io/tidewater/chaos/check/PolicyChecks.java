@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Checks that a type's jobs start only as its policy allows. */
 record PolicyChecks(History history, Verdict verdict, Faults faults) {
@@ -37,11 +39,12 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
               .flatMap(job -> job.runs.stream())
               .sorted(Comparator.comparingLong(run -> run.delivery().end()))
               .toList();
+      NavigableMap<Long, Integer> dispatchers = dispatchersOf(limit.queue());
       if (limit.concurrency() > 0) {
-        checkConcurrency(limit, runs);
+        checkConcurrency(limit, runs, dispatchers);
       }
       if (limit.ratePerSecond() > 0) {
-        checkRate(limit, runs.stream().map(Run::delivery).toList());
+        checkRate(limit, runs.stream().map(Run::delivery).toList(), dispatchers);
       }
     }
   }
@@ -64,7 +67,8 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
     }
   }
 
-  private void checkConcurrency(Limit limit, List<Run> runs) {
+  private void checkConcurrency(
+      Limit limit, List<Run> runs, NavigableMap<Long, Integer> dispatchers) {
     List<Run> running = new ArrayList<>();
     for (Run run : runs) {
       long now = run.delivery().end();
@@ -75,11 +79,28 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
       if (faults.isCalm(since, now)) {
         verdict.expect(
             LIMITS_HOLD,
-            running.size() <= limit.concurrency(),
+            running.size() <= limit.concurrency() * countAround(dispatchers, since, now),
             "more jobs ran at once than their limit",
             () -> List.of(limit, running));
       }
     }
+  }
+
+  /** By time, as far as tokens tell. */
+  private NavigableMap<Long, Integer> dispatchersOf(String queue) {
+    NavigableMap<Long, Integer> dispatchers = new TreeMap<>();
+    history.jobs.values().stream()
+        .filter(job -> job.send.queue().equals(queue))
+        .flatMap(job -> job.runs.stream().map(Run::delivery))
+        .filter(delivery -> delivery.dispatcher() != Delivery.UNKNOWN_DISPATCHER)
+        .forEach(delivery -> dispatchers.put(delivery.end(), delivery.dispatcher()));
+    return dispatchers;
+  }
+
+  /** While a queue moves, each of its dispatchers may apply the whole limit. */
+  private static long countAround(NavigableMap<Long, Integer> dispatchers, long start, long end) {
+    return Math.max(
+        1, dispatchers.subMap(start - SECOND, end + SECOND).values().stream().distinct().count());
   }
 
   private long heldUntil(Run run) {
@@ -88,7 +109,8 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
   }
 
   /** Any three seconds' worth of starts must take two seconds at least. */
-  private void checkRate(Limit limit, List<Delivery> starts) {
+  private void checkRate(
+      Limit limit, List<Delivery> starts, NavigableMap<Long, Integer> dispatchers) {
     int count = 3 * limit.ratePerSecond();
     for (int end = count; end <= starts.size(); end++) {
       List<Delivery> window = starts.subList(end - count, end);
@@ -97,7 +119,7 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
       if (faults.isCalm(since, until)) {
         verdict.expect(
             LIMITS_HOLD,
-            until - since >= 2 * SECOND,
+            (until - since) * countAround(dispatchers, since, until) >= 2 * SECOND,
             "jobs started faster than their rate",
             () -> List.of(limit, window.getFirst(), window.getLast()));
       }
