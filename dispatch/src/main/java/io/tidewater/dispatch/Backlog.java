@@ -21,6 +21,9 @@ final class Backlog {
   /** Sessions that have jobs waiting and no pull open. */
   private final BitSet pullable = new BitSet(0);
 
+  /** Whether shards were told to keep its fresh jobs. A pull ends that, unless it is said again. */
+  boolean held;
+
   private int nextSession;
   private int openPulls;
 
@@ -97,6 +100,7 @@ final class Backlog {
     int got = pulled.jobs().size();
     if (!pulled.more()) {
       pullable.clear(session.index);
+      held &= !isEmpty();
       pullJobs = Math.clamp(pullJobs / 2 + got, PULL_JOBS_MIN, pullJobs);
       if (!pullable.isEmpty()) {
         resizeWindow(ranDry && got > 0);

@@ -4,12 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One type's use of one pool's slots, now and in the past. */
 final class Claim {
-  static final int BYTES = 192;
+  static final int BYTES = 208;
+  static final long LONG_RUN = 500 * Nanos.MILLI;
 
   private static final double USUAL_SPAN = 20.0 * Nanos.SECOND;
   private static final long USUAL_SPAN_MIN = 2 * Nanos.SECOND;
   private static final long STALE_AFTER = 5 * Nanos.SECOND;
-  private static final long LONG_RUN = 100 * Nanos.MILLI;
   private static final int RUNS_AVERAGED = 8;
 
   final JobType type;
@@ -64,7 +64,7 @@ final class Claim {
     return recentRun + meanAge(now) * running / Math.max(running, Math.min(finished + 1, 4));
   }
 
-  /** Whether a job that waited for one of its slots would be noticeably late. */
+  /** Whether its slots come back too seldom for others to wait for them. */
   boolean isLong(long now) {
     return runTime(now) > LONG_RUN;
   }

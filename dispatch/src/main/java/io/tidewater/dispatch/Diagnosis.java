@@ -112,7 +112,9 @@ final class Diagnosis {
 
   /** Whether its jobs are short beside those that wait, or as short as ever while those slowed. */
   private boolean isQuick(Claim claim, long now) {
-    if (!claim.isProven(now - shortFor(now), now)) {
+    // Once long jobs are known to be the cause, and no slowdown, earlier evidence is good too.
+    boolean causeIsKnown = waitersRunTime > Claim.LONG_RUN && !hasSlowedLately(now);
+    if (!claim.isProven(causeIsKnown ? Nanos.NEVER : now - shortFor(now), now)) {
       return false;
     }
     return isJudgedByItsPast(claim, now)
@@ -148,9 +150,13 @@ final class Diagnosis {
             || claim.running + claim.longRunsSince <= STRAGGLERS_MAX);
   }
 
-  /** In a slowdown, and while the backlog that it left is cleared. */
   private boolean isJudgedByItsPast(Claim claim, long now) {
-    return claim.hasPast() && (slowdown || now - slowdownAt < shortFor(now));
+    return claim.hasPast() && hasSlowedLately(now);
+  }
+
+  /** In a slowdown, and while the backlog that it left is cleared. */
+  boolean hasSlowedLately(long now) {
+    return slowdown || now - slowdownAt < shortFor(now);
   }
 
   private boolean isCalm(long now) {

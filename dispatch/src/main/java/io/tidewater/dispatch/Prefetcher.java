@@ -70,7 +70,7 @@ final class Prefetcher {
     // Holding starts short of the limit, as a job that has to be evicted is sent twice.
     boolean full = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax() * 3 / 4;
     if ((type.buffered > window && type.isBehind(now)) || (full && !isUnsuspected(type, now))) {
-      session.hold(type.name);
+      hold(session, type);
     }
   }
 
@@ -117,13 +117,27 @@ final class Prefetcher {
           return false;
         }
         memory.take(Use.BUFFER, pull.bytesMax());
-        type.queue.sessionAt(type.backlog.open(pull)).pull(pull);
+        Session session = type.queue.sessionAt(type.backlog.open(pull));
+        session.pull(pull);
+        // Where pulls are all that a type waits for, its fresh jobs had better not join them.
+        if (type.backlog.held && !isStarved(type, now)) {
+          session.hold(type.name);
+        }
         type.queue.openPulls++;
       }
       types.removeFirst();
       consider(type, now);
     }
     return true;
+  }
+
+  private static void hold(Session session, JobType type) {
+    type.backlog.held = true;
+    session.hold(type.name);
+  }
+
+  private static boolean isStarved(JobType type, long now) {
+    return type.buffered == 0 && (hasIdleWorker(type, now) || isUnsuspected(type, now));
   }
 
   private long roomBytes(long bufferBytesMax) {
@@ -201,7 +215,7 @@ final class Prefetcher {
         job != null && type.buffered > jobs && freed < enoughBytes;
         job = type.newest()) {
       freed += job.weightBytes;
-      job.session.hold(type.name);
+      hold(job.session, type);
       giveBack(job);
     }
     if (freed > 0) {

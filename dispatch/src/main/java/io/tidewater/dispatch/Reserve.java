@@ -16,6 +16,7 @@ final class Reserve {
   private static final long NARROWS_OVER = 60 * Nanos.SECOND;
   private static final long WIDENS_BY = NARROWS_OVER / 64;
   private static final int LAST_SLOTS_MIN = 8;
+  private static final long SLOW_JOB = 100 * Nanos.MILLI;
   private static final long FLEET_WINDOW = 5 * Nanos.SECOND;
 
   private final Pool pool;
@@ -53,8 +54,10 @@ final class Reserve {
     }
     int narrow = ((polled ? sparePollsPeak : pool.slots()) + 8) / 16;
     // In a slowdown, slots that long jobs left would only go to the trials of slower ones.
-    int lastMin = pool.diagnosis.isSlowdown() ? 0 : Math.min(narrow, LAST_SLOTS_MIN);
-    int last = Math.max(narrow / 4, lastMin);
+    int last =
+        pool.diagnosis.hasSlowedLately(now)
+            ? narrow / 4
+            : Math.max(narrow / 2, Math.min(narrow, LAST_SLOTS_MIN));
     if (backlog < pool.slots() / 8) {
       return spare >= last || !claim.isLong(now);
     }
@@ -76,7 +79,7 @@ final class Reserve {
   boolean mayHoldUpPoller(Claim claim, Lane lane, long now) {
     return pool.key.polled()
         && lane.compareTo(Lane.TRIAL) >= 0
-        && (pool.diagnosis.isSlowdown() || claim.isLong(now));
+        && (pool.diagnosis.isSlowdown() || claim.runTime(now) > SLOW_JOB);
   }
 
   /** Whether such a job should wait for a poll that has no quick ones, so that few are held up. */

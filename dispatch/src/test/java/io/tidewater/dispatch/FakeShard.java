@@ -222,6 +222,7 @@ final class FakeShard {
       uncovered.clear();
       uncoveredBytes = 0;
     }
+    demand.pulls().forEach(pull -> lineOf(pull.type()).held = false);
     demand.holds().forEach(type -> lineOf(type).held = true);
     for (long sequence : demand.returned()) {
       returnedJobs++;

@@ -197,6 +197,29 @@ final class Workloads {
             new SlotShare("transcode", 20, 28, 0.75)));
   }
 
+  /**
+   * workloads/resize.json: little memory, slow reads, a downstream that is slow from the start, and
+   * a second dispatcher that knows nothing of it.
+   */
+  static Workload takeover(int pauseMillisMax) {
+    var rate = new Steps(0, 1_000, 3, 4_000);
+    var strain = new Strain(pauseMillisMax, 3 * Nanos.MILLI);
+    return new Workload(
+        "takeover-" + pauseMillisMax,
+        60,
+        8_000_000,
+        List.of(
+            new Group("chat", 300, 1.1, rate.times(0.745), new Lognormal(2, 20, 200)),
+            new Group("indexing", 100, 0.8, rate.times(0.25), SHORT, "index"),
+            new Group("exports", 5, 0, rate.times(0.005), new Lognormal(3_000, 5_000, 5_000))),
+        Map.of("index", new Steps(0, 100, 25, 900)),
+        new Fleet(100, 6, false, new Steps(0, 1, 28, 2), 12, strain),
+        List.of(
+            new Wait(Set.of("chat"), 0, 10, 99, false, 100 + pauseMillisMax),
+            new Wait(Set.of("chat"), 10, 60, 99, false, 100 + pauseMillisMax),
+            new DownstreamUse("index", 30, 60, 0.9)));
+  }
+
   /** Two backlogs, one with jobs a hundred times as long as the other's. */
   static Workload twoBacklogs() {
     return new Workload(
@@ -299,6 +322,8 @@ final class Workloads {
         longHealthy(),
         busyFleet(),
         burst(),
+        takeover(0),
+        takeover(600),
         longJobs(1_200),
         longJobs(80),
         twoBacklogs(),

@@ -81,9 +81,9 @@ final class QueueRelay {
     return active != null && (lane == null || !lane.held) && active.tryPush(ref, job);
   }
 
-  void hold(Session session, String type) {
+  void setHeld(Session session, String type, boolean held) {
     if (feeds(session)) {
-      lane(type).held = true;
+      lane(type).held = held;
     }
   }
 

@@ -153,7 +153,8 @@ final class Session {
     received++;
     heardAtMillis = now();
     credit.grant(demand.creditBytes());
-    demand.holds().forEach(type -> queue.hold(this, type));
+    demand.pulls().forEach(pull -> queue.setHeld(this, pull.type(), false));
+    demand.holds().forEach(type -> queue.setHeld(this, type, true));
     for (long sequence : demand.returned()) {
       relay.takeBack(this, sequence, false);
     }

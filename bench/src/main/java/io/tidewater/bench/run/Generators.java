@@ -79,6 +79,8 @@ final class Generators implements AutoCloseable {
                 "-XX:+UseZGC",
                 "-Xms" + heapMegabytes + "m",
                 "-Xmx" + (2 * heapMegabytes + 1_024) + "m",
+                // On a virtual machine, touching new memory can stall a thread for seconds.
+                "-XX:SoftMaxHeapSize=" + heapMegabytes + "m",
                 "-XX:+AlwaysPreTouch",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+DisplayVMOutputToStderr",

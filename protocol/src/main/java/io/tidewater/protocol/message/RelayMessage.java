@@ -82,7 +82,8 @@ public sealed interface RelayMessage extends Message {
    * Its parts apply in this order.
    *
    * @param creditBytes more credit for fresh jobs
-   * @param holds types whose fresh jobs are to stay in the log
+   * @param holds types whose fresh jobs are to stay in the log. A pull that comes without one ends
+   *     the hold
    * @param returned jobs dropped from the buffer unstarted
    */
   @Tag(105)

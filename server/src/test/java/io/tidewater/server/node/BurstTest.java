@@ -27,14 +27,7 @@ class BurstTest {
   private int sent;
 
   @BeforeEach
-  void startWorker() {
-    cluster
-        .host(dispatcher)
-        .connect(message -> {
-          var deliveries = (WorkerReply.Deliveries) message;
-          deliveries.jobs().forEach(job -> delivered.add(job.job().id()));
-        })
-        .send(new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 1_000, 0, List.of()));
+  void openSession() {
     cluster.world.runFor(2_000);
     enqueue(1);
     cluster.world.runFor(500);
@@ -51,20 +44,45 @@ class BurstTest {
 
   @Test
   void aBurstWaitsForCreditAndIsNotReadBackFromTheLog() {
+    startWorker(500);
     enqueue(80);
     cluster.world.runFor(100);
     assertThat(delivered).hasSize(81).doesNotHaveDuplicates();
-    assertThat(pulled).isEmpty();
+    assertThat(pulled).containsExactly(delivered.getFirst());
   }
 
   @Test
   void whatABurstLeavesInTheLogDoesNotHoldUpLaterJobs() {
+    startWorker(500);
     enqueue(400);
-    cluster.world.await("some are pulled", () -> !pulled.isEmpty(), 1_000);
+    assertThatALaterJobIsPushed();
+  }
+
+  @Test
+  void freshJobsPassABacklogThatIdleWorkersWaitFor() {
+    enqueue(400);
+    cluster.world.runFor(500);
+    startWorker(0);
+    assertThatALaterJobIsPushed();
+  }
+
+  private void assertThatALaterJobIsPushed() {
+    cluster.world.await("some are pulled", () -> pulled.size() > 1, 1_000);
     String later = enqueue(1).getFirst().id();
     cluster.world.runFor(1_000);
     assertThat(delivered).hasSize(402).doesNotHaveDuplicates();
     assertThat(pulled).doesNotContain(later);
+  }
+
+  private void startWorker(long millis) {
+    cluster
+        .host(dispatcher)
+        .connect(message -> {
+          var deliveries = (WorkerReply.Deliveries) message;
+          deliveries.jobs().forEach(job -> delivered.add(job.job().id()));
+        })
+        .send(new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 1_000, 0, List.of()));
+    cluster.world.runFor(millis);
   }
 
   /** Jobs of 10 KB, in one request to a shard that another node than the dispatcher leads. */
