@@ -20,7 +20,8 @@ await() {
 
 tidewater_jars() { sed "s|^|$ROOT/../build/lib/|" "$ROOT/../build/lib/classpath" | paste -sd:; }
 
-gone() { ! grep -qs '^State:.[^Z]' "/proc/$1/status"; }
+# The main thread is a zombie while others still hold the process's ports.
+gone() { ! grep -qs '^State:.[^Z]' "/proc/$1"/task/*/status; }
 
 stop() {
   for pid in $(cat "$DATA/launcher" "$DATA/pids" 2>/dev/null); do

@@ -82,8 +82,8 @@ final class Batch {
     }
   }
 
-  void succeeded() {
-    stores.forEach(Store::writeSucceeded);
+  void succeeded(boolean laterUnderWay) {
+    stores.forEach(store -> store.writeSucceeded(laterUnderWay));
     moves.forEach(move -> move.store.entryMoved(move.index, move.from, move.to));
   }
 

@@ -19,8 +19,10 @@ final class BatchWriter {
   private final long life;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private @Nullable SegmentFile lastFile;
+  private long end;
 
-  BatchWriter(Disk disk, DiskFile bootFile, int segmentBytes, long lineage, long life) {
+  BatchWriter(Disk disk, DiskFile bootFile, int segmentBytes, long lineage, long life, long end) {
+    this.end = end;
     this.disk = disk;
     this.bootFile = bootFile;
     this.segmentBytes = segmentBytes;
@@ -29,10 +31,14 @@ final class BatchWriter {
   }
 
   /** Returns where the batch ends. It may be tried again only after a {@link DiskFullException}. */
-  long write(Batch batch, Segment segment, long previousEnd, List<SegmentFile> discarded)
+  long write(
+      Batch batch, Segment segment, long previousEnd, List<SegmentFile> discarded, boolean uncached)
       throws IOException {
     for (SegmentFile file : discarded) {
       delete(file);
+    }
+    if (previousEnd != end) {
+      throw new DiskFullException("the write before this one found no room");
     }
     SegmentFile file = segment.file();
     int offset = Segment.offsetOf(batch.position);
@@ -43,14 +49,15 @@ final class BatchWriter {
       begin(file, before);
     }
     BatchHeader header = encode(batch, segment.salt(), previousEnd);
-    file.write(offset, buffer);
+    file.write(offset, buffer, uncached);
     file.sync();
     if (created) {
       syncFolder();
     }
     lastFile = file;
     new BootProof(lineage, life, header.end()).write(bootFile);
-    return header.end();
+    end = header.end();
+    return end;
   }
 
   SegmentFile delete(SegmentFile file) throws IOException {

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class Ring implements WalReader {
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final ArrayDeque<SegmentFile> spares = new ArrayDeque<>();
   private final List<SegmentFile> discarded = new ArrayList<>();
+  private final LongAdder readBytes = new LongAdder();
   private int lastFileNumber;
   private long pinnedFrom;
   private boolean diskFull;
@@ -89,7 +91,12 @@ final class Ring implements WalReader {
     if (segment == null) {
       throw new IOException("position " + walPosition + " has left the write-ahead log");
     }
+    readBytes.add(into.remaining());
     segment.file().read(Segment.offsetOf(walPosition), into);
+  }
+
+  long readBytes() {
+    return readBytes.sum();
   }
 
   @Nullable Segment newest() {

@@ -42,8 +42,16 @@ final class SegmentFile {
   }
 
   void write(long offset, ByteBuffer bytes) throws IOException {
+    write(offset, bytes, false);
+  }
+
+  void write(long offset, ByteBuffer bytes, boolean uncached) throws IOException {
     long end = offset + bytes.remaining();
-    opened().write(offset, bytes);
+    if (uncached) {
+      opened().writeUncached(offset, bytes);
+    } else {
+      opened().write(offset, bytes);
+    }
     if (end > size) {
       size = end;
     }

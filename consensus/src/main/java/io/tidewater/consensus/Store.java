@@ -11,7 +11,7 @@ final class Store {
   long applied;
   long checkpointed;
 
-  /** The last index that is on disk or in the write under way. */
+  /** The last index that is on disk or in a write under way. */
   long written;
 
   long durable;
@@ -24,6 +24,10 @@ final class Store {
   private long writtenVersion;
   private long durableVersion;
   private long oldestPosition = STALE;
+
+  // While two writes are under way, how far the earlier one goes.
+  private long earlierWritten;
+  private long earlierVersion;
 
   Store(int group) {
     this.group = group;
@@ -92,9 +96,14 @@ final class Store {
     oldestPosition = Math.min(oldestPosition, walPosition);
   }
 
-  void writeSucceeded() {
-    durable = written;
-    durableVersion = writtenVersion;
+  void laterWriteBegins() {
+    earlierWritten = written;
+    earlierVersion = writtenVersion;
+  }
+
+  void writeSucceeded(boolean laterUnderWay) {
+    durable = laterUnderWay ? earlierWritten : written;
+    durableVersion = laterUnderWay ? earlierVersion : writtenVersion;
     stirred = true;
   }
 
@@ -116,6 +125,7 @@ final class Store {
     log.truncateAfter(index);
     commit = Math.min(commit, index);
     written = Math.min(written, index);
+    earlierWritten = Math.min(earlierWritten, index);
     durable = Math.min(durable, index);
     oldestPosition = STALE;
     version++;
@@ -134,10 +144,12 @@ final class Store {
       log.restartAt(position);
       commit = index;
       written = index;
+      earlierWritten = index;
       durable = index;
     } else if (durable < index) {
       log.dropThrough(index);
       written = Math.max(written, index);
+      earlierWritten = Math.max(earlierWritten, index);
       durable = index;
     }
     if (index > 0) {

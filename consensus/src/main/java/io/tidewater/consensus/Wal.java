@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The node's write-ahead log. One write is under way at a time, and the next takes whatever all the
- * stores gathered meanwhile. Each segment opens with every store's standing, so that only entries
- * can pin an older one.
+ * The node's write-ahead log. One write reaches the disk at a time, and the next takes whatever all
+ * the stores gathered meanwhile. Under heavy load that one is laid out early, and waits its turn.
+ * Each segment opens with every store's standing, so that only entries can pin an older one.
  */
 final class Wal {
   private static final Logger LOG = LoggerFactory.getLogger(Wal.class);
@@ -26,7 +26,7 @@ final class Wal {
   private static final long BACKLOG_BYTES_MAX = 64 << 20;
   private static final long SLOW_WRITE_MILLIS = 250;
   private static final long FULL_DISK_RETRY_MILLIS = 100;
-  private static final long FULL_DISK_CHECK_MILLIS = 1000;
+
   private static final long IDLE_MOVE_MILLIS = 250;
 
   final Ring ring;
@@ -35,13 +35,17 @@ final class Wal {
   private final Platform platform;
   private final RunningTime time;
   private final BatchWriter writer;
+  private final SpaceWatch space;
+  private final CacheUse cacheUse = new CacheUse();
   private final List<Integer> removals = new ArrayList<>();
   private @Nullable Segment segment;
   private long durableEnd;
+  private long writtenEnd;
   private long nextPosition;
   private boolean segmentUsedUp;
   private boolean mayHaveWork = true;
-  private boolean writing;
+  private int writesUnderWay;
+  private boolean lastWriteFailed;
   private boolean starved;
   private long moveBefore;
   private boolean appendedSinceMove;
@@ -51,23 +55,26 @@ final class Wal {
   private long busySinceMillis;
   private long lastWriteMillis;
   private long retryAtMillis;
-  private long spaceCheckAtMillis;
-  private long spaceCheckedAtEnd;
+  private long bytesUnderWay;
 
   /** Recovers the log. Blocking. */
   Wal(Platform platform, RunningTime time, long bytesMax) throws IOException {
     this.platform = platform;
     this.time = time;
     ring = new Ring(platform.disk(), bytesMax);
+    space = new SpaceWatch(platform, time, ring, this::changed);
     DiskFile bootFile = platform.disk().openBootFile();
     Recovery recovery = new Recovery(platform.disk(), BootProof.read(bootFile));
     ring.adopt(recovery.segments(), recovery.unusedFiles());
     stores = recovery.stores();
     lineage = recovery.provenLineage().orElseGet(() -> platform.random().nextLong() | 1);
     long life = platform.random().nextLong();
-    writer = new BatchWriter(platform.disk(), bootFile, ring.segmentBytes, lineage, life);
+    writer =
+        new BatchWriter(
+            platform.disk(), bootFile, ring.segmentBytes, lineage, life, recovery.end());
     segment = ring.newest();
     durableEnd = recovery.end();
+    writtenEnd = durableEnd;
     nextPosition = durableEnd;
     release();
     if (recovery.foundDamage() && ring.freeSegments() <= 0) {
@@ -106,7 +113,7 @@ final class Wal {
 
   /** It is writing, or has something to write and no room for it. */
   boolean isBusy() {
-    return writing || starved;
+    return writesUnderWay > 0 || starved;
   }
 
   /** How long the last write took, or the present one has taken if that is longer. */
@@ -146,20 +153,21 @@ final class Wal {
   }
 
   void tick() {
-    boolean mayGrow = ring.mayGrow() && durableEnd != spaceCheckedAtEnd;
-    if ((ring.isDiskFull() || mayGrow) && time.millis() >= spaceCheckAtMillis) {
-      spaceCheckedAtEnd = durableEnd;
-      spaceCheckAtMillis = time.millis() + FULL_DISK_CHECK_MILLIS;
-      platform.background().run(Pool.MAINTENANCE, platform.disk()::usableBytes, this::spaceFound);
-    }
+    space.tick(durableEnd);
   }
 
   void flush() {
-    if (!writing) {
+    if (writesUnderWay == 0) {
       deleteExcessFile();
     }
-    if (writing || !mayHaveWork || time.millis() < retryAtMillis) {
+    if (!mayHaveWork || time.millis() < retryAtMillis) {
       return;
+    }
+    if (writesUnderWay > 0) {
+      if (!mayLayOutAhead()) {
+        return;
+      }
+      stores.values().forEach(Store::laterWriteBegins);
     }
     mayHaveWork = false;
     if (removals.isEmpty()
@@ -174,7 +182,7 @@ final class Wal {
       batch = gatherInNewSegment();
     }
     boolean wasStarved = starved;
-    starved = batch.records.isEmpty() && any(Store::hasUnwritten);
+    starved = writesUnderWay == 0 && batch.records.isEmpty() && any(Store::hasUnwritten);
     if (!batch.records.isEmpty()) {
       write(batch);
     } else if (starved && !wasStarved) {
@@ -184,11 +192,31 @@ final class Wal {
   }
 
   /**
+   * The disk would otherwise idle while word of its last write comes round. Whatever is unusual,
+   * such as a shortage of room, goes one write at a time.
+   */
+  private boolean mayLayOutAhead() {
+    return writesUnderWay == 1
+        && !lastWriteFailed
+        && backlogBytes - bytesUnderWay >= ring.segmentBytes / 16
+        && removals.isEmpty()
+        && moveBefore == 0
+        && !ring.isDiskFull()
+        && ring.freeSegments() > 2
+        && segment != null
+        && ring.isWhole(segment.file());
+  }
+
+  /**
    * The last free segment takes no proposals, and first takes all that is uncommitted in the oldest
    * pinned one. A full ring thus waits only for checkpoints, and never for a commit that needs
    * room.
    */
   private boolean mayAdvance() {
+    // A segment whose first write failed would be left with its last lap's header.
+    if (writesUnderWay > 0 && Segment.sequenceOf(durableEnd) != Segment.sequenceOf(nextPosition)) {
+      return false;
+    }
     if (ring.freeSegments() != 1) {
       return ring.freeSegments() > 1;
     }
@@ -291,32 +319,41 @@ final class Wal {
   private void write(Batch batch) {
     Segment target = Objects.requireNonNull(segment);
     List<SegmentFile> discarded = ring.takeDiscarded();
-    long previousEnd = durableEnd;
+    long previousEnd = writtenEnd;
     int removalCount = removals.size();
-    writing = true;
-    busySinceMillis = time.millis();
+    boolean uncached = cacheUse.bypasses(batch.recordBytes(), ring.readBytes(), time.millis());
+    busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
+    bytesUnderWay += batch.recordBytes();
+    writtenEnd = batch.position + BatchHeader.padded(batch.recordBytes());
+    nextPosition = writtenEnd;
     platform
         .background()
         .run(
             Pool.WAL,
-            () -> writer.write(batch, target, previousEnd, discarded),
+            () -> writer.write(batch, target, previousEnd, discarded, uncached),
             end -> {
               removals.subList(0, removalCount).clear();
               durableEnd = end;
-              nextPosition = end;
-              batch.succeeded();
-              finished();
+              batch.succeeded(writesUnderWay > 1);
+              finished(batch, false);
             },
             failure -> {
               makeDo(failure, target);
               batch.failed();
-              finished();
+              writtenEnd = durableEnd;
+              if (target.sequence() == Segment.sequenceOf(nextPosition)) {
+                nextPosition = Math.min(nextPosition, batch.position);
+              }
+              finished(batch, true);
             });
   }
 
-  private void finished() {
-    writing = false;
+  private void finished(Batch batch, boolean failed) {
+    writesUnderWay--;
+    lastWriteFailed = failed;
+    bytesUnderWay -= batch.recordBytes();
     lastWriteMillis = time.millis() - busySinceMillis;
+    busySinceMillis = time.millis();
     if (lastWriteMillis >= SLOW_WRITE_MILLIS) {
       LOG.info("A write to the log took {} ms", lastWriteMillis);
     }
@@ -331,31 +368,11 @@ final class Wal {
     if (!(failure instanceof DiskFullException)) {
       throw new UncheckedIOException(failure);
     }
-    if (!ring.isDiskFull()) {
-      LOG.warn("The disk is full, so the write-ahead log stays at {} bytes", ring.diskBytes());
-    }
-    ring.setDiskFull(true);
-    spaceCheckAtMillis = time.millis() + FULL_DISK_CHECK_MILLIS;
+    space.ranOut();
     if (ring.isWhole(target.file())) {
       retryAtMillis = time.millis() + FULL_DISK_RETRY_MILLIS;
     } else {
       segment = null;
     }
-  }
-
-  /**
-   * The ring never shrinks, so it must not grow into the room that jobs need when they leave it.
-   */
-  private void spaceFound(long usableBytes) {
-    boolean tight =
-        ring.mayGrow()
-            ? usableBytes < 2 * ring.diskBytes()
-            : ring.isDiskFull() && usableBytes < 4L * ring.segmentBytes;
-    if (tight && !ring.isDiskFull()) {
-      LOG.warn(
-          "The disk is nearly full, so the write-ahead log stays at {} bytes", ring.diskBytes());
-    }
-    ring.setDiskFull(tight);
-    mayHaveWork = true;
   }
 }

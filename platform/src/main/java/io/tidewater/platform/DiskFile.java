@@ -9,6 +9,11 @@ public interface DiskFile extends Closeable {
   /** Writes all that remains in the buffer. */
   void write(long position, ByteBuffer bytes) throws IOException;
 
+  /** Like {@link #write}, for bytes that are not worth keeping in the page cache. */
+  default void writeUncached(long position, ByteBuffer bytes) throws IOException {
+    write(position, bytes);
+  }
+
   /** Fills the buffer, or stops at the file's end. */
   void read(long position, ByteBuffer into) throws IOException;
 

@@ -101,7 +101,7 @@ public final class Connection implements Link {
     frameBytesMax = bytesMax;
   }
 
-  /** Caps the bytes of one read, which are 1 MiB at most by default. */
+  /** Caps the bytes of one read, which are 128 KiB at most by default. */
   public void limitReads(int bytesMax) {
     readSizes.limit(bytesMax);
   }
@@ -136,7 +136,11 @@ public final class Connection implements Link {
   void attach(Channel attached) {
     channel = attached;
     attached.config().setRecvByteBufAllocator(readSizes);
-    attached.pipeline().addLast(new Inbound(this, settings.codec(), pulse));
+    Unfinished unfinished = new Unfinished();
+    if (settings.tls() == null) {
+      readSizes.readInto(unfinished);
+    }
+    attached.pipeline().addLast(new Inbound(this, settings.codec(), pulse, unfinished));
     pulse.arm();
     if (ended) {
       attached.close();

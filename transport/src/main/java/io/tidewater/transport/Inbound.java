@@ -2,7 +2,7 @@ package io.tidewater.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.wire.Codec;
@@ -11,56 +11,65 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Turns a connection's bytes into batches of messages. */
-final class Inbound extends ByteToMessageDecoder {
-  private static final int KEPT_BYTES_MAX = 128 << 10;
-
+final class Inbound extends ChannelInboundHandlerAdapter {
   private final Connection connection;
   private final Codec<Message> codec;
   private final Pulse pulse;
+  private final Unfinished unfinished;
   private List<Message> batch = new ArrayList<>();
   private int batchBytes;
 
-  Inbound(Connection connection, Codec<Message> codec, Pulse pulse) {
+  Inbound(Connection connection, Codec<Message> codec, Pulse pulse, Unfinished unfinished) {
+    this.unfinished = unfinished;
     this.connection = connection;
     this.codec = codec;
     this.pulse = pulse;
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf in = (ByteBuf) message;
     pulse.heard();
     try {
-      while (in.isReadable() && !connection.hasEnded()) {
-        ByteBuf body = Frames.next(in, connection.frameBytesMax());
-        if (body == null) {
-          pulse.frameIncomplete();
-          break;
+      if (unfinished.exists()) {
+        unfinished.takeFrom(in, connection.frameBytesMax());
+        if (readFrames(unfinished.bytes())) {
+          unfinished.release();
         }
-        read(body);
+      }
+      if (in.isReadable() && !readFrames(in)) {
+        unfinished.begin(in);
       }
       deliver();
-      connection.incomplete(Frames.pendingBytes(in), Frames.pendingTag(in));
+      if (unfinished.exists()) {
+        pulse.frameIncomplete();
+        connection.incomplete(
+            Frames.pendingBytes(unfinished.bytes()), Frames.pendingTag(unfinished.bytes()));
+      }
     } catch (TransportException | RuntimeException e) {
       deliver();
+      unfinished.release();
       connection.deny(TransportException.of(e));
-    }
-    if (connection.hasEnded()) {
-      in.skipBytes(in.readableBytes());
+    } finally {
+      in.release();
     }
   }
 
-  /** The superclass would ask for another read, which would defeat a pause. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    discardSomeReadBytes();
-    // A buffer that grew for one large frame must not stay with a client that now has to wait.
-    ByteBuf kept = internalBuffer();
-    if (kept.capacity() > KEPT_BYTES_MAX
-        && kept.readableBytes() < kept.capacity() / 4
-        && (!context.channel().config().isAutoRead()
-            || Frames.pendingBytes(kept) < kept.capacity() / 4)) {
-      kept.discardReadBytes().capacity(kept.readableBytes());
+  /** Returns false if the bytes end inside a frame that is still wanted. */
+  private boolean readFrames(ByteBuf in) throws TransportException {
+    while (in.isReadable() && !connection.hasEnded()) {
+      ByteBuf body = Frames.next(in, connection.frameBytesMax());
+      if (body == null) {
+        return false;
+      }
+      read(body);
     }
+    return true;
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    unfinished.release();
   }
 
   @Override

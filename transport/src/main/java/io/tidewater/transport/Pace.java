@@ -7,7 +7,7 @@ import java.util.concurrent.locks.LockSupport;
  * a message, and a thread that sleeps on a timer needs no waking. Under light load nothing waits.
  */
 public final class Pace {
-  private static final long ROUND_NANOS_MAX = 700_000;
+  private static final long ROUND_NANOS_MAX = 600_000;
   private static final long SAMPLE_NANOS = 10_000_000;
 
   /** Rounds start to lengthen at this many events a second, and are longest at twice as many. */

@@ -1,6 +1,9 @@
 package io.tidewater.transport;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sizes one connection's read buffers by its traffic. Netty's own adaptive sizes cannot be given a
@@ -9,7 +12,13 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int BYTES_MIN = 16 << 10;
 
-  private volatile int bytesMax = 1 << 20;
+  private volatile int bytesMax = 128 << 10;
+  private @Nullable Unfinished unfinished;
+
+  /** Only for a socket whose bytes are frames, and not TLS records. */
+  void readInto(Unfinished frame) {
+    unfinished = frame;
+  }
 
   void limit(int bytes) {
     bytesMax = bytes;
@@ -20,6 +29,14 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   public Handle newHandle() {
     return new MaxMessageHandle() {
       private int size = BYTES_MIN;
+
+      @Override
+      public ByteBuf allocate(ByteBufAllocator allocator) {
+        Unfinished frame = unfinished;
+        return frame != null && frame.isWorthItsOwnRead()
+            ? frame.lendRest()
+            : super.allocate(allocator);
+      }
 
       @Override
       public int guess() {

@@ -41,6 +41,9 @@ abstract class Courier<T extends Errand> implements Part {
   private List<T> unrouted = new ArrayList<>();
   private Topology routedBy;
 
+  /** Spares an idle courier's flush a look at each of its lists. */
+  private boolean mayHaveWork;
+
   Courier(Cluster cluster, Ledger<T> ledger, Call.Kind kind, long searchRoundMillis) {
     this.cluster = cluster;
     this.ledger = ledger;
@@ -69,6 +72,7 @@ abstract class Courier<T extends Errand> implements Part {
     ClusterMap.Shard shard = routedBy.shardOf(hashOf(errand));
     if (shard == null) {
       unrouted.add(errand);
+      mayHaveWork = true;
     } else {
       Lane lane = lanes.get(shard.id());
       if (lane == null) {
@@ -98,6 +102,9 @@ abstract class Courier<T extends Errand> implements Part {
 
   @Override
   public void flush() {
+    if (!mayHaveWork) {
+      return;
+    }
     if (!unrouted.isEmpty()) {
       cluster.seekMap();
     }
@@ -110,6 +117,7 @@ abstract class Courier<T extends Errand> implements Part {
       lane.isStirred = false;
       lane.send();
     }
+    mayHaveWork = !unrouted.isEmpty() || !awaitingChannel.isEmpty();
   }
 
   @Override
@@ -145,6 +153,7 @@ abstract class Courier<T extends Errand> implements Part {
       if (!isStirred && !(queued.isEmpty() && inFlight.isEmpty())) {
         isStirred = true;
         stirred.add(this);
+        mayHaveWork = true;
       }
     }
 

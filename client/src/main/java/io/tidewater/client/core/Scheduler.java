@@ -25,6 +25,7 @@ final class Scheduler {
         cancel();
         dueMillis = atMillis;
         alarms.add(this);
+        nextDueMillis = Math.min(nextDueMillis, atMillis);
       }
     }
 
@@ -39,6 +40,9 @@ final class Scheduler {
     void cancel() {
       if (isSet()) {
         alarms.remove(this);
+        if (dueMillis == nextDueMillis) {
+          nextDueMillis = alarms.isEmpty() ? NEVER : alarms.first().dueMillis;
+        }
         dueMillis = NEVER;
       }
     }
@@ -52,6 +56,7 @@ final class Scheduler {
               : Long.compare(a.number, b.number));
   private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
   private long alarmCount;
+  private long nextDueMillis = NEVER;
 
   Scheduler(Clock clock) {
     this.clock = clock;
@@ -89,7 +94,7 @@ final class Scheduler {
   }
 
   long nextDueMillis() {
-    return alarms.isEmpty() ? NEVER : alarms.first().dueMillis;
+    return nextDueMillis;
   }
 
   void ringDueAlarms() {

@@ -4,8 +4,11 @@ import io.tidewater.platform.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} on a file channel. Its threads must never be interrupted. */
 final class ChannelFile implements DiskFile {
@@ -14,8 +17,12 @@ final class ChannelFile implements DiskFile {
    */
   private static final int STEP_BYTES = 512 << 10;
 
+  /** The alignment that writes past the page cache need, on any usual disk. */
+  private static final int BLOCK_BYTES = 4096;
+
   private final Path path;
   private final FileChannel channel;
+  private @Nullable FileChannel uncached;
   private volatile Runnable closed = () -> {};
 
   ChannelFile(Path path) throws IOException {
@@ -27,9 +34,44 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void write(long position, ByteBuffer bytes) throws IOException {
+    write(channel, position, bytes);
+  }
+
+  @Override
+  public void writeUncached(long position, ByteBuffer bytes) throws IOException {
+    boolean aligned = (position | bytes.remaining()) % BLOCK_BYTES == 0;
+    write(aligned ? uncached() : channel, position, bytes);
+  }
+
+  private synchronized FileChannel uncached() throws IOException {
+    if (uncached == null) {
+      try {
+        uncached =
+            Files.getFileStore(path).getBlockSize() > BLOCK_BYTES
+                ? channel
+                : FileChannel.open(path, StandardOpenOption.WRITE, directOption());
+      } catch (IOException | UnsupportedOperationException _) {
+        // Some file systems have no way past their cache.
+        uncached = channel;
+      }
+    }
+    return uncached;
+  }
+
+  /** Naming it in the source draws a compiler warning that cannot be suppressed. */
+  private static OpenOption directOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new UnsupportedOperationException(e);
+    }
+  }
+
+  private void write(FileChannel target, long position, ByteBuffer bytes) throws IOException {
     try {
       for (long at = position; bytes.hasRemaining(); ) {
-        int written = channel.write(nextStep(bytes), at);
+        int written = target.write(nextStep(bytes), at);
         bytes.position(bytes.position() + written);
         at += written;
       }
@@ -67,7 +109,10 @@ final class ChannelFile implements DiskFile {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    if (uncached != null) {
+      uncached.close();
+    }
     channel.close();
     closed.run();
   }
