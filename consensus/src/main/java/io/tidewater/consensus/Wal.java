@@ -45,7 +45,7 @@ final class Wal {
   private boolean segmentUsedUp;
   private boolean mayHaveWork = true;
   private int writesUnderWay;
-  private boolean lastWriteFailed;
+  private boolean oneAtATime;
   private boolean starved;
   private long moveBefore;
   private boolean appendedSinceMove;
@@ -197,7 +197,7 @@ final class Wal {
    */
   private boolean mayLayOutAhead() {
     return writesUnderWay == 1
-        && !lastWriteFailed
+        && !oneAtATime
         && backlogBytes - bytesUnderWay >= ring.segmentBytes / 16
         && removals.isEmpty()
         && moveBefore == 0
@@ -272,9 +272,10 @@ final class Wal {
     if (file != null) {
       LOG.info("The disk is full, so the write-ahead log shrinks to {} bytes", ring.diskBytes());
       dropEntriesThatLeftTheRing();
-      writing = true;
+      writesUnderWay++;
+      oneAtATime = true;
       busySinceMillis = time.millis();
-      platform.background().run(Pool.WAL, () -> writer.delete(file), _ -> finished());
+      platform.background().run(Pool.WAL, () -> writer.delete(file), _ -> finished(0, false));
     }
   }
 
@@ -335,7 +336,7 @@ final class Wal {
               removals.subList(0, removalCount).clear();
               durableEnd = end;
               batch.succeeded(writesUnderWay > 1);
-              finished(batch, false);
+              finished(batch.recordBytes(), false);
             },
             failure -> {
               makeDo(failure, target);
@@ -344,14 +345,14 @@ final class Wal {
               if (target.sequence() == Segment.sequenceOf(nextPosition)) {
                 nextPosition = Math.min(nextPosition, batch.position);
               }
-              finished(batch, true);
+              finished(batch.recordBytes(), true);
             });
   }
 
-  private void finished(Batch batch, boolean failed) {
+  private void finished(int bytes, boolean failed) {
     writesUnderWay--;
-    lastWriteFailed = failed;
-    bytesUnderWay -= batch.recordBytes();
+    oneAtATime = failed;
+    bytesUnderWay -= bytes;
     lastWriteMillis = time.millis() - busySinceMillis;
     busySinceMillis = time.millis();
     if (lastWriteMillis >= SLOW_WRITE_MILLIS) {

@@ -10,7 +10,8 @@ package io.tidewater.control;
  * @param calmMillis how long to wait after a node joins or starts to drain, as more tend to follow
  * @param shardBytesMax the size at which a shard is split even though there are enough of them
  * @param splits whether shards are split at all
- * @param dispatcherRateMax the jobs a second that one dispatcher is asked to carry at most
+ * @param dispatcherRateMax the jobs a second that one dispatcher is asked to carry at most. It
+ *     leaves room to drain a backlog, since workers are best moved before there is one
  */
 public record Pacing(
     long downMillis,
@@ -20,5 +21,5 @@ public record Pacing(
     boolean splits,
     double dispatcherRateMax) {
   public static final Pacing DEFAULT =
-      new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true, 50_000);
+      new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true, 30_000);
 }

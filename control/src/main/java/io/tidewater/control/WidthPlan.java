@@ -61,6 +61,8 @@ final class WidthPlan {
     }
     long needed = Math.ceilDiv(shards, shardsEach);
     long useful = Math.min((long) (rate / JOBS_PER_SECOND_MIN), nodes / NODES_PER_DISPATCHER);
-    return Math.clamp(Math.max(needed, useful), 1, (int) Math.max(1, limit));
+    long width = Math.max(needed, useful);
+    // Once every node dispatches, each shard feeds its own, which is even and saves a hop.
+    return Math.clamp(2 * width > limit && width > 1 ? limit : width, 1, (int) Math.max(1, limit));
   }
 }

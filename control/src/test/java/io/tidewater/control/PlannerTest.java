@@ -221,7 +221,7 @@ class PlannerTest {
       cluster.settle();
       widths.add(new Topology(cluster.map).widthOf("busy"));
     }
-    assertThat(widths).containsExactly(1, 2, 2, 1);
+    assertThat(widths).containsExactly(1, 3, 3, 1);
   }
 
   @Test

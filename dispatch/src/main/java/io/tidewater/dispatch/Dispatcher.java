@@ -99,8 +99,7 @@ public final class Dispatcher implements Component {
     outbox.closeStuckLinks(now);
     if (now - tidiedAt >= Nanos.SECOND) {
       for (JobQueue queue : catalog.queues()) {
-        queue.startsPerSecond = queue.starts * Nanos.SECOND / (now - tidiedAt);
-        queue.starts = 0;
+        queue.measureStarts(now - tidiedAt);
       }
       tidiedAt = now;
       issuer.forgetSilent(now);
@@ -151,12 +150,12 @@ public final class Dispatcher implements Component {
     return stats;
   }
 
-  /** The jobs started here in the last second, for each queue that had any. */
+  /** For each queue with a load here, {@link JobQueue#loadPerSecond}. */
   public Map<String, Long> jobsPerSecond() {
     Map<String, Long> rates = new LinkedHashMap<>();
     for (JobQueue queue : catalog.queues()) {
-      if (queue.startsPerSecond > 0) {
-        rates.put(queue.name, queue.startsPerSecond);
+      if (queue.loadPerSecond > 0) {
+        rates.put(queue.name, queue.loadPerSecond);
       }
     }
     return rates;

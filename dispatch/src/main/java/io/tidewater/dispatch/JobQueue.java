@@ -35,8 +35,18 @@ final class JobQueue {
   long starts;
   long startsPerSecond;
 
+  /** Starts a second. It does not fall while jobs wait, since a drain will follow. */
+  long loadPerSecond;
+
   JobQueue(String name) {
     this.name = name;
+  }
+
+  void measureStarts(long elapsed) {
+    startsPerSecond = starts * Nanos.SECOND / elapsed;
+    starts = 0;
+    boolean contended = pools.values().stream().anyMatch(pool -> !pool.lanes.isEmpty());
+    loadPerSecond = Math.max(startsPerSecond, contended ? loadPerSecond : 0);
   }
 
   Session addSession(int shard, List<Session> speakers) {

@@ -66,6 +66,18 @@ public final class Topology {
   }
 
   /**
+   * Like {@link #dispatchersOf}, but a node goes first for the shards that it leads if all are
+   * active.
+   */
+  public List<Integer> dispatchersFedBy(String queue, int shard, int leader) {
+    List<Integer> ranked = dispatchersOf(queue, shard);
+    if (widthOf(queue) >= ranked.size() && ranked.remove(/* element */ Integer.valueOf(leader))) {
+      ranked.add(0, leader);
+    }
+    return ranked;
+  }
+
+  /**
    * The queue's dispatchers in the order in which a shard or worker should try them: its own among
    * the active ones, then the standbys. Callers cache this, as it sorts every dispatch node.
    *

@@ -260,7 +260,7 @@ final class Relay implements ShardLeader.Listener {
   }
 
   List<Integer> dispatchersOf(String queue) {
-    return topology.get().dispatchersOf(queue, leader.shard());
+    return topology.get().dispatchersFedBy(queue, leader.shard(), platform.self());
   }
 
   private QueueRelay queue(String name) {

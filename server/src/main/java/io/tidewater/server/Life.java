@@ -89,9 +89,9 @@ final class Life implements Component, AutoCloseable {
       // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
       int ioThreads = Math.clamp(cores / 3, 1, 4);
       Transport transport = open(new Transport("log-io", ioThreads, pace));
-      // A drain runs as fast as its sockets can go, and must not hold up enqueues or consensus.
-      Transport workerTransport =
-          twoThreads ? open(new Transport("worker-io", ioThreads, pace)) : transport;
+      // A drain, or a crowd that connects at once, must not hold up enqueues or consensus. So every
+      // connection starts on these threads, and only peers and producers move to the others.
+      Transport front = twoThreads ? open(new Transport("front-io", ioThreads, pace)) : transport;
       Strand log = new Strand(loop, () -> node().logSide());
       Strand dispatch = new Strand(dispatchLoop, () -> node().dispatchSide());
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());
@@ -99,10 +99,10 @@ final class Life implements Component, AutoCloseable {
           new Peers(
               log, dispatch, transport, dialling, book, clock, security.clusterSecret(), limits);
 
-      clients = new Clients(log, dispatch, workerTransport, limits);
+      clients = new Clients(log, dispatch, transport, limits);
       var doorman = new Doorman(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
-      open(transport.listen(Addresses.parse(config.listen()), listening, doorman));
+      open(front.listen(Addresses.parse(config.listen()), listening, doorman));
       open(new Gateway(gatewayOf(config, memory, cores)));
       open(disk::closeFiles);
       index = open(disk.openIndex(memory.indexBytes(), settings.diskQuotaBytes()));

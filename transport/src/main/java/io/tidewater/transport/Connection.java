@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class Connection implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int HANDSHAKE_BYTES_MAX = 8 << 10;
+  private static final long MOVE_RETRY_NANOS = 10_000_000;
 
   private final Home home;
   private final Settings settings;
@@ -148,12 +149,16 @@ public final class Connection implements Link {
   }
 
   void moveTo(EventLoop loop) {
-    onLoop(() -> {
-      if (open) {
-        home.move(
-            Objects.requireNonNull(channel), loop, cause -> end(TransportException.of(cause)));
-      }
-    });
+    onLoop(() -> moveOnceWritten(loop));
+  }
+
+  /** Netty forgets a write that waits for room when its channel changes threads. */
+  private void moveOnceWritten(EventLoop loop) {
+    if (open && outbound.unsentBytes() > 0) {
+      home.schedule(() -> moveOnceWritten(loop), MOVE_RETRY_NANOS);
+    } else if (open) {
+      home.move(Objects.requireNonNull(channel), loop, cause -> end(TransportException.of(cause)));
+    }
   }
 
   void connected() {

@@ -44,6 +44,7 @@ final class Home {
               .register(channel)
               .addListener(registered -> {
                 moving = false;
+                channel.flush();
                 if (!registered.isSuccess()) {
                   failed.accept(registered.cause());
                 }

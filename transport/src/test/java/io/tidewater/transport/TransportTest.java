@@ -70,6 +70,44 @@ final class TransportTest {
   }
 
   @Test
+  void connectionsThatChangeThreadsUnderLoadLoseAndReorderNothing() throws Exception {
+    listen(PLAIN);
+    Connection connection = dial(HELLO, PLAIN);
+    Connection accepted = server.opened.get();
+    try (Transport other = new Transport(1)) {
+      for (int i = 0; i < 600; i++) {
+        connection.send(page(0, i, sizeOf(i)));
+        accepted.send(page(1, i, sizeOf(i)));
+        (i % 2 == 0 ? other : transport).adopt(i % 3 == 0 ? connection : accepted);
+      }
+      for (Recorder side : List.of(server, client)) {
+        for (int i = 0; i < 600; i++) {
+          assertThat(((ShardReply.Page) side.messages.take()).count()).isEqualTo(i);
+        }
+      }
+    }
+  }
+
+  @Test
+  void framesCutAtAnyByteArriveWhole() throws Exception {
+    listen(PLAIN);
+    byte[] frame = frame(page(1, 1, 40_000));
+    try (Socket socket = greet()) {
+      socket.setTcpNoDelay(true);
+      for (int cut : new int[] {1, 9, 10, 11, 20, 21, 22, 20_000, frame.length - 1}) {
+        server.incomplete.clear();
+        socket.getOutputStream().write(frame, 0, cut);
+        if (cut >= Frames.HEADER_BYTES) {
+          assertThat(server.incomplete.take()).isEqualTo(frame.length);
+        }
+        socket.getOutputStream().write(frame, cut, frame.length - cut);
+        assertThat(((ShardReply.Page) server.messages.take()).cursor())
+            .isEqualTo(page(1, 1, 40_000).cursor());
+      }
+    }
+  }
+
+  @Test
   void aFailedHandshakeNamesItsCause() throws Exception {
     listen(PLAIN);
     assertDenied(

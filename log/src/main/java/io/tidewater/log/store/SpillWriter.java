@@ -89,7 +89,13 @@ final class SpillWriter {
       for (int at = 0; at < image.length; at += WRITE_BYTES_MAX) {
         // The log's next sync queues behind whatever the disk has been given, so give it little.
         synchronized (store.storage) {
-          file.write(at, ByteBuffer.wrap(image, at, Math.min(WRITE_BYTES_MAX, image.length - at)));
+          ByteBuffer slice =
+              ByteBuffer.wrap(image, at, Math.min(WRITE_BYTES_MAX, image.length - at));
+          if (store.leads) {
+            file.write(at, slice);
+          } else {
+            file.writeUncached(at, slice);
+          }
           file.sync();
         }
       }

@@ -31,6 +31,8 @@ final class ClientSession implements Receiver {
   /** Made at the first worker's request. */
   private @Nullable ClientLink dispatchLink;
 
+  private boolean isProducer;
+
   ClientSession(Clients clients, ReadGate gate, Function<Desk, ClientLink> links) {
     this.clients = clients;
     this.gate = gate;
@@ -53,7 +55,10 @@ final class ClientSession implements Receiver {
     }
     if (forDispatch > 0 && dispatchLink == null) {
       dispatchLink = links.apply(clients.dispatchDesk);
-      clients.moveToWorkerThreads(connection);
+    }
+    if (enqueueBytes > 0 && !isProducer) {
+      isProducer = true;
+      clients.moveToProducerThreads(connection);
     }
     gate.arrived(bytes, enqueueBytes);
     if (forDispatch == messages.size()) {

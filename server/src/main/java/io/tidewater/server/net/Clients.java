@@ -19,7 +19,7 @@ public final class Clients {
 
   final Desk logDesk;
   final Desk dispatchDesk;
-  private final Transport workerTransport;
+  private final Transport producerTransport;
   private final NetLimits limits;
   private final ByteBudget enqueues;
   private final ByteBudget partialFrames;
@@ -27,13 +27,11 @@ public final class Clients {
 
   private long stallTicksMax = STALL_TICKS_AT_FIRST;
 
-  /**
-   * A connection moves to the threads of {@code workerTransport} once it shows itself a worker's.
-   */
-  public Clients(Strand log, Strand dispatch, Transport workerTransport, NetLimits limits) {
+  /** A connection moves to the threads of {@code producerTransport} at its first enqueue. */
+  public Clients(Strand log, Strand dispatch, Transport producerTransport, NetLimits limits) {
     logDesk = new Desk(log, limits.largeReplies());
     dispatchDesk = new Desk(dispatch, 0);
-    this.workerTransport = workerTransport;
+    this.producerTransport = producerTransport;
     this.limits = limits;
     enqueues = new ByteBudget(limits.unansweredEnqueueBytes());
     partialFrames = new ByteBudget(limits.partialFrameBytes());
@@ -95,8 +93,8 @@ public final class Clients {
     return open.size();
   }
 
-  void moveToWorkerThreads(Connection connection) {
-    workerTransport.adopt(connection);
+  void moveToProducerThreads(Connection connection) {
+    producerTransport.adopt(connection);
   }
 
   void add(ClientLink link) {

@@ -128,6 +128,11 @@ public final class Peers implements Network {
       private long unhandledBytes;
 
       @Override
+      public void opened(Connection connection) {
+        transport.adopt(connection);
+      }
+
+      @Override
       public void received(Connection connection, List<Message> messages, int bytes) {
         account(connection, bytes);
 
