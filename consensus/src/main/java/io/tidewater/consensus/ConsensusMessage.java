@@ -8,6 +8,11 @@ import java.util.List;
 public sealed interface ConsensusMessage extends Message {
   List<Signal> signals();
 
+  /** Whether it shows that its sender hears the receiver. */
+  default boolean acknowledges() {
+    return signals().stream().anyMatch(signal -> signal instanceof Signal.Ack);
+  }
+
   /** Everything small. It has its own connection, and so may overtake entries. */
   @Tag(120)
   record Urgent(List<Signal> signals) implements ConsensusMessage {}

@@ -1,6 +1,7 @@
 package io.tidewater.consensus;
 
 import io.tidewater.platform.Platform;
+import io.tidewater.platform.RunningTime;
 import java.io.IOException;
 
 /** What the replicas on one node share. */

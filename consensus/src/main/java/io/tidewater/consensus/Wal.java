@@ -4,6 +4,7 @@ import io.tidewater.platform.Background.Pool;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
+import io.tidewater.platform.RunningTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

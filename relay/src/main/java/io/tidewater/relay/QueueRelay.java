@@ -153,15 +153,15 @@ final class QueueRelay {
   }
 
   /** Returns false once there is nothing left to do for the queue. */
-  boolean tick(boolean wasPaused) {
+  boolean tick() {
     long now = now();
     if (!due.isEmpty() || sessions.stream().anyMatch(Session::wasBusy)) {
       busyAtMillis = now;
     }
     boolean idle = now - busyAtMillis > IDLE_MILLIS;
     for (Session session : List.copyOf(sessions)) {
-      if (!session.tick(wasPaused)) {
-        LOG.atLevel(session.jobs > 0 || feeds(session) ? Level.INFO : Level.DEBUG)
+      if (!session.tick()) {
+        LOG.atLevel(session.jobs > 0 || session.hasUnknownJobs() || feeds(session) ? Level.INFO : Level.DEBUG)
             .log(
                 "shard {} has lost touch with the dispatcher on node {}",
                 relay.leader.shard(),

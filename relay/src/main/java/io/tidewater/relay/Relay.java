@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Relay implements ShardLeader.Listener {
   final ShardLeader leader;
   final Platform platform;
+  final Patience patience;
   final Long2ObjectHashMap<Dispatched> dispatched = new Long2ObjectHashMap<>();
 
   private final Supplier<Topology> topology;
@@ -38,9 +39,15 @@ final class Relay implements ShardLeader.Listener {
   private int rounds;
   private boolean stopped;
 
-  Relay(ShardLeader leader, Platform platform, Supplier<Topology> topology, Runnable detach) {
+  Relay(
+      ShardLeader leader,
+      Platform platform,
+      Patience patience,
+      Supplier<Topology> topology,
+      Runnable detach) {
     this.leader = leader;
     this.platform = platform;
+    this.patience = patience;
     this.topology = topology;
     this.detach = detach;
     leader.store().holders().forEach(holders -> queue(holders.queue()).inherit(holders.holders()));
@@ -233,9 +240,9 @@ final class Relay implements ShardLeader.Listener {
     queues.values().forEach(QueueRelay::topologyChanged);
   }
 
-  void tick(boolean wasPaused) {
+  void tick() {
     alarms.ring(platform.clock().wallMillis());
-    queues.values().removeIf(queue -> !queue.tick(wasPaused));
+    queues.values().removeIf(queue -> !queue.tick());
   }
 
   void flush() {

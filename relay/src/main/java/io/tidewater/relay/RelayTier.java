@@ -11,21 +11,19 @@ import java.util.TreeMap;
 
 /** The relays of the shards that a node leads. */
 public final class RelayTier implements Component {
-  /** A longer gap between ticks means that this node was paused, not that its peers were silent. */
-  private static final long PAUSE_MILLIS = 200;
-
   private final Platform platform;
+  private final Patience patience;
   private final Map<Integer, Relay> relays = new TreeMap<>();
   private Topology topology = new Topology(ClusterMap.NONE);
-  private long tickedAtMillis;
 
   public RelayTier(Platform platform) {
     this.platform = platform;
-    tickedAtMillis = platform.clock().monotonicMillis();
+    patience = new Patience(platform);
   }
 
   public ShardLeader.Listener attach(ShardLeader leader) {
-    Relay relay = new Relay(leader, platform, () -> topology, () -> relays.remove(leader.shard()));
+    Relay relay =
+        new Relay(leader, platform, patience, () -> topology, () -> relays.remove(leader.shard()));
     relays.put(leader.shard(), relay);
     return relay;
   }
@@ -35,7 +33,13 @@ public final class RelayTier implements Component {
     relays.values().forEach(Relay::topologyChanged);
   }
 
+  /** A node spoke of something else. {@code answers}: in reply to this node. */
+  public void heardFrom(int node, boolean answers) {
+    patience.heardFrom(node, answers);
+  }
+
   public void receive(int from, RelayMessage.ToRelay message) {
+    patience.heardFrom(from, !(message instanceof RelayMessage.Reopen));
     Relay relay = relays.get(message.shard());
     if (relay != null) {
       relay.receive(from, message);
@@ -44,10 +48,8 @@ public final class RelayTier implements Component {
 
   @Override
   public void tick() {
-    long now = platform.clock().monotonicMillis();
-    boolean wasPaused = now - tickedAtMillis > PAUSE_MILLIS;
-    tickedAtMillis = now;
-    relays.values().forEach(relay -> relay.tick(wasPaused));
+    patience.tick();
+    relays.values().forEach(Relay::tick);
   }
 
   @Override

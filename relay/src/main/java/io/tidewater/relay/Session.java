@@ -23,9 +23,6 @@ import org.slf4j.LoggerFactory;
  * RelayMessage}.
  */
 final class Session {
-  /** Long enough for a connection that merely broke to be made again. */
-  private static final long BROKEN_MILLIS = 250;
-
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   private enum Phase {
@@ -77,7 +74,7 @@ final class Session {
     relay.leader.afterCommit(() -> {
       if (round == started) {
         phase = Phase.OPENING;
-        heardAtMillis = now();
+        heard();
         sendOpen();
       }
     });
@@ -112,8 +109,8 @@ final class Session {
         holder.node(),
         opened.held().size());
     phase = Phase.OPEN;
-    heardAtMillis = now();
-    openedAtMillis = heardAtMillis;
+    heard();
+    openedAtMillis = now();
     LongHashSet kept = new LongHashSet();
     for (RelayMessage.Held held : opened.held()) {
       if (relay.adopt(this, held)) {
@@ -151,7 +148,7 @@ final class Session {
 
   private void accept(Demand demand) {
     received++;
-    heardAtMillis = now();
+    heard();
     credit.grant(demand.creditBytes());
     demand.pulls().forEach(pull -> queue.setHeld(this, pull.type(), false));
     demand.holds().forEach(type -> queue.setHeld(this, type, true));
@@ -264,11 +261,11 @@ final class Session {
   }
 
   /** Returns false if the dispatcher has been silent for too long. */
-  boolean tick(boolean wasPaused) {
+  boolean tick() {
     long now = now();
     referrals.giveUpOverdue(now);
-    if (wasPaused || phase == Phase.CONFIRMING) {
-      heardAtMillis = now;
+    if (phase == Phase.CONFIRMING) {
+      heard();
     }
     if (now - sentAtMillis >= RelayMessage.HEARTBEAT_MILLIS) {
       if (phase == Phase.OPEN) {
@@ -277,10 +274,12 @@ final class Session {
         sendOpen();
       }
     }
-    return now - heardAtMillis
-        < (relay.platform.network().isBroken(holder.node())
-            ? BROKEN_MILLIS
-            : RelayMessage.SILENCE_MILLIS);
+    long silentMillis = relay.patience.nowMillis() - heardAtMillis;
+    return !relay.patience.hasRunOut(holder.node(), silentMillis, jobs > 0 || hasUnknownJobs);
+  }
+
+  private void heard() {
+    heardAtMillis = relay.patience.nowMillis();
   }
 
   void close() {

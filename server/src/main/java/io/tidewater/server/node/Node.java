@@ -201,7 +201,10 @@ public final class Node implements Side {
     @Override
     public void receive(int from, Message message) {
       switch (message) {
-        case ConsensusMessage each -> consensus.receive(from, each);
+        case ConsensusMessage each -> {
+          relays.heardFrom(from, each.acknowledges());
+          consensus.receive(from, each);
+        }
         case RelayMessage.ToRelay each -> relays.receive(from, each);
         case LogMessage each -> log.receive(from, each);
         case ControlMessage each -> control.receive(from, each);

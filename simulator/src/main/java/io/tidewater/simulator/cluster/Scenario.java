@@ -40,13 +40,15 @@ public record Scenario(
     DISPATCHER_LOSSES,
     /** Nodes restart gracefully, one at a time, so no job runs twice. */
     ROLLING_RESTARTS,
+    /** Nodes stand still again and again, each time for under a second, so no job runs twice. */
+    STARVATION,
     /** Any fault. */
     STORM
   }
 
   public static Scenario draw(RandomGenerator random) {
     int die = random.nextInt(14);
-    Weather weather = die < 4 ? Weather.values()[die] : Weather.STORM;
+    Weather weather = die < 5 ? Weather.values()[die] : Weather.STORM;
     boolean apart =
         weather == Weather.RELAY_FAILOVERS
             || weather == Weather.DISPATCHER_LOSSES

@@ -32,6 +32,7 @@ public final class Schedule {
           repeat(List.of(new Fault("dispatcher lost", this::loseDispatcher)), 3_000);
       case ROLLING_RESTARTS ->
           repeat(List.of(new Fault("rolling restart", this::restartOne)), 1_000);
+      case STARVATION -> cluster.nodes().forEach(this::starve);
       case STORM -> startStorm();
     }
     if (stage.scenario.growing()) {
@@ -107,6 +108,17 @@ public final class Schedule {
         stage.restartAfter(millis, leader);
       }
     }
+  }
+
+  private void starve(Host<WatchedNode> host) {
+    long millis = world.random().nextLong(1, stage.anyOf(List.of(100, 300, 800)));
+    stage.thenAfter(
+        world.random().nextLong(150, stage.anyOf(List.of(300, 3_000))),
+        () -> {
+          world.count("fault: node starved");
+          stage.pauseFor(millis, host);
+          stage.thenAfter(millis, () -> starve(host));
+        });
   }
 
   private void restartOne() {
