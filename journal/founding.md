@@ -15,7 +15,8 @@ These were weighed on paper, and the last built.
   leader reports all its voters. No client can have reached it before, so control may drop it at any time for a fresh ID. There
   is no step to get stuck in, and the child of a split is the same thing with a parent.
 
-The control group has nobody to order it, so `init` asks every seed first. Two `init`s at once both see the other and refuse.
+The control group has nobody to order it, so `init` asks every seed first. Of two `init`s at once, the one at the higher address gives way.
+(At first both refused, each saying that the other was founding, and nobody did.)
 No shard takes its range until the control group has grown too, or the founder's death would leave a cluster that runs but can
 never change.
 

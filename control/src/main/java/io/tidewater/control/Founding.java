@@ -84,12 +84,12 @@ final class Founding {
                   + NODES_MAX
                   + ", got "
                   + request.expectedNodes()));
+    } else if (attempt != null) {
+      client.send(new Refusal.Rejected(id, "init_under_way", "another init has not yet ended"));
     } else if (isTaken()) {
       client.send(
           new Refusal.Rejected(
-              id,
-              "already_initialized",
-              "node " + self.id() + " already belongs to a cluster, or is founding one"));
+              id, "already_initialized", "node " + self.id() + " already belongs to a cluster"));
     } else {
       attempt =
           new Attempt(
@@ -102,6 +102,13 @@ final class Founding {
   }
 
   void receive(Probe probe) {
+    if (attempt != null
+        && !attempt.silentSeeds.isEmpty()
+        && probe.address().compareTo(self.address()) < 0) {
+      // Otherwise each of two inits would leave it to the other.
+      refuse(
+          attempt, "init_under_way", "the node at " + probe.address() + " is founding a cluster");
+    }
     // A seed may be this very node under another name.
     boolean taken = isTaken() && (attempt == null || attempt.id != probe.attempt());
     platform

@@ -85,7 +85,7 @@ class FoundingTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void twoInitsAtOnceFoundAtMostOneCluster(long seed) {
+  void twoInitsAtOnceFoundExactlyOneCluster(long seed) {
     TestCluster cluster = unfounded(seed);
     List<Reply> first = cluster.send(1, id -> new Init(id, 3, 3));
     cluster.world.runFor(seed % 20);
@@ -93,7 +93,7 @@ class FoundingTest {
     cluster.world.runFor(6_000);
     assertThat(List.of(first.getFirst(), second.getFirst()))
         .filteredOn(ControlReply.Done.class::isInstance)
-        .hasSizeLessThan(2);
+        .hasSize(1);
     assertThat(cluster.running().stream().map(node -> node.map().clusterId()).distinct())
         .hasSize(1);
   }

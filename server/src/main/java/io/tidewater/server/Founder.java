@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +58,7 @@ public final class Founder implements AutoCloseable {
           problem = "it did not answer in time";
         } else if (rejected.code().equals("already_initialized")) {
           return false;
-        } else if (rejected.code().equals("seed_unreachable")) {
+        } else if (Set.of("seed_unreachable", "init_under_way").contains(rejected.code())) {
           problem = rejected.message();
         } else {
           throw new IOException(rejected.message());
