@@ -43,6 +43,23 @@ class WalTest {
   }
 
   @Seeds
+  void aWriteThatWaitsBehindAnotherCountsOnlyOnceItIsSynced(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 1, 4 << 20);
+    cluster.commit(1, 300, 30_000);
+    cluster.host(1).drive().setLatencyMicros(4_000);
+    cluster.startLoad(1, 40_000);
+    for (int round = 0; round < 12; round++) {
+      cluster.world.runFor(20 + cluster.world.random().nextInt(40));
+      if (round % 2 == 0) {
+        cluster.host(1).drive().refuseNextWriteIn(SegmentFile.FOLDER);
+        cluster.world.runFor(100 + cluster.world.random().nextInt(60));
+      }
+      cluster.reboot(1, _ -> {});
+      cluster.awaitHealthy(1_500);
+    }
+  }
+
+  @Seeds
   void aFailedSyncStopsTheNode(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 1, WAL_BYTES);
     cluster.host(1).drive().failNextSync();

@@ -68,6 +68,7 @@ public final class Drive implements Disk {
   private long latencyNanos = 300_000;
   private long peakBytes;
   private boolean failNextSync;
+  private @Nullable String refusedFolder;
   private int changesUntilCrash;
   private @Nullable Crash armed;
 
@@ -113,6 +114,11 @@ public final class Drive implements Disk {
   /** The next sync of a file fails, and tears the writes that it should have kept. */
   public void failNextSync() {
     failNextSync = true;
+  }
+
+  /** The next write in a folder finds no room, as even an overwrite may on some file systems. */
+  public void refuseNextWriteIn(String folder) {
+    refusedFolder = folder;
   }
 
   /** Calls off a failed sync or an armed crash that has not struck yet. */
@@ -281,6 +287,10 @@ public final class Drive implements Disk {
     public void write(long position, ByteBuffer bytes) throws IOException {
       checkOpen();
       beforeChange();
+      if (folderOf(name).equals(refusedFolder)) {
+        refusedFolder = null;
+        throw new DiskFullException("No space left on device for " + name);
+      }
       if (onDisk) {
         reserve(position + bytes.remaining() - file.size(), name);
       }
