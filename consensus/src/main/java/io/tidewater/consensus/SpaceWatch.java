@@ -2,6 +2,7 @@ package io.tidewater.consensus;
 
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.platform.Platform;
+import io.tidewater.platform.RunningTime;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
