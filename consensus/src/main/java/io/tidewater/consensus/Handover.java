@@ -26,7 +26,9 @@ final class Handover {
   private static final long SLOW_DISK_PATIENCE_MILLIS = 400;
   private static final long CRAMPED_PATIENCE_MILLIS = 2000;
 
-  /** How long a node that was slow or out of room must do well before it gets its group back. */
+  /**
+   * How long a node that was away, slow or out of room must do well before it gets its group back.
+   */
   private static final long PROBATION_MILLIS = 5000;
 
   private final Replica replica;
@@ -140,7 +142,9 @@ final class Handover {
     Peer peer = leadership.peer(preferred);
     if (peer == null || !isFit(peer, own) || !peer.isWithin(CLOSE_BEHIND_MILLIS)) {
       boolean ailing =
-          peer != null && !peer.health().equals(Health.UNKNOWN) && isAiling(peer.health(), own);
+          peer != null
+              && (!peer.isPresent()
+                  || (!peer.health().equals(Health.UNKNOWN) && isAiling(peer.health(), own)));
       preferredTrustedAtMillis =
           Math.max(
               preferredTrustedAtMillis, host.now() + (ailing ? PROBATION_MILLIS : STEADY_MILLIS));

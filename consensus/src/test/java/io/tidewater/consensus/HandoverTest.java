@@ -34,6 +34,17 @@ class HandoverTest {
   }
 
   @Seeds
+  void aNodeThatWasAwayGetsItsGroupBackOnlyAfterSomeSteadySeconds(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    cluster.host(1).pause();
+    cluster.world.runFor(2_000);
+    cluster.host(1).resume();
+    cluster.world.runFor(200);
+    assertThat(cluster.world.runUntil(() -> cluster.leader(1) == 1, 4_000)).isFalse();
+    cluster.await("it leads again", () -> cluster.leader(1) == 1, 2_000);
+  }
+
+  @Seeds
   void aLeaderOutOfRoomHandsOverOnlyWhileAMajorityHasRoom(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 3);
     cluster.machine(2, 1).room = Room.EXHAUSTED;
