@@ -14,6 +14,8 @@ public interface Background {
     LOOKUP,
     /** Reads of payloads and index ranges. Tasks may overlap. */
     READ,
+    /** The same for jobs that are not late yet, which must not queue behind a backlog's. */
+    PROMPT_READ,
     /** Spilling, compaction and scrubbing. Tasks may overlap. */
     MAINTENANCE
   }

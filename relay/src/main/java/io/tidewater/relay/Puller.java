@@ -3,6 +3,7 @@ package io.tidewater.relay;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Position;
 import io.tidewater.log.store.Status;
+import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.StoreReads.Stretch;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.message.RelayMessage.Pull;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Puller {
   private static final int JOBS_PER_READ_MAX = 4_096;
   private static final int JOBS_PER_READ_MIN = 4;
+
+  /** Jobs that have waited less are retries, delays or the remains of a pause, not a backlog. */
+  private static final long PROMPT_WAIT_MILLIS_MAX = 2_000;
 
   /**
    * One of a lane's four ordered lists of jobs. {@code cutShort}: more follow that were not read.
@@ -53,6 +57,7 @@ final class Puller {
   }
 
   private final Relay relay;
+  private final StoreReads reads;
   private final Lane lane;
   private final Pull pull;
   private final @Nullable Session session;
@@ -67,6 +72,9 @@ final class Puller {
     this.session = session;
     relay = lane.queue.relay;
     round = session == null ? 0 : session.round();
+    long now = relay.platform.clock().wallMillis();
+    boolean prompt = now - lane.oldestDueAtMillis(now) < PROMPT_WAIT_MILLIS_MAX;
+    reads = prompt ? relay.leader.reads().promptly() : relay.leader.reads();
   }
 
   static void serve(Lane lane, Pull pull, Session session) {
@@ -89,25 +97,22 @@ final class Puller {
 
   private void read(int count) {
     lane.readAtMillis = relay.platform.clock().monotonicMillis();
-    relay
-        .leader
-        .reads()
-        .scan(
-            lane.name,
-            lane.coldPlain.beginRead(),
-            lane.coldTimed.beginRead(),
-            count,
-            (plain, timed) -> {
-              if (relay.isStopped()) {
-                return;
-              }
-              if (choose(plain, timed)) {
-                // A long stretch of finished jobs, as after a change of leader.
-                read(Math.min(JOBS_PER_READ_MAX, count * 8));
-              } else {
-                finish();
-              }
-            });
+    reads.scan(
+        lane.name,
+        lane.coldPlain.beginRead(),
+        lane.coldTimed.beginRead(),
+        count,
+        (plain, timed) -> {
+          if (relay.isStopped()) {
+            return;
+          }
+          if (choose(plain, timed)) {
+            // A long stretch of finished jobs, as after a change of leader.
+            read(Math.min(JOBS_PER_READ_MAX, count * 8));
+          } else {
+            finish();
+          }
+        });
   }
 
   private boolean isWanted() {
@@ -193,7 +198,7 @@ final class Puller {
         // empty. Nor does a pull stop them: only the dispatcher knows whether they could start.
         lane.held &= more;
       }
-      relay.leader.reads().load(chosen, loaded -> reply(Objects.requireNonNull(session), loaded));
+      reads.load(chosen, loaded -> reply(Objects.requireNonNull(session), loaded));
     }
     lane.pulls.remove();
     lane.changed();

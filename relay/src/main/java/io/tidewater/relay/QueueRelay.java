@@ -161,7 +161,10 @@ final class QueueRelay {
     boolean idle = now - busyAtMillis > IDLE_MILLIS;
     for (Session session : List.copyOf(sessions)) {
       if (!session.tick()) {
-        LOG.atLevel(session.jobs > 0 || session.hasUnknownJobs() || feeds(session) ? Level.INFO : Level.DEBUG)
+        LOG.atLevel(
+                session.jobs > 0 || session.hasUnknownJobs() || feeds(session)
+                    ? Level.INFO
+                    : Level.DEBUG)
             .log(
                 "shard {} has lost touch with the dispatcher on node {}",
                 relay.leader.shard(),

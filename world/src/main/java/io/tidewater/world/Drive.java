@@ -66,6 +66,7 @@ public final class Drive implements Disk {
   private Inode bootFile = new Inode();
   private long capacityBytes = 1L << 40;
   private long latencyNanos = 300_000;
+  long readQueueNanos;
   private long peakBytes;
   private boolean failNextSync;
   private @Nullable String refusedFolder;
@@ -104,6 +105,11 @@ public final class Drive implements Disk {
   /** A write that would take {@link #usedBytes} past this fails. Overwriting always works. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** As if the pool for ordinary reads had this much work ahead of each. */
+  public void setReadQueueMillis(long millis) {
+    readQueueNanos = millis * World.MILLI;
   }
 
   /** The mean time of a background task, 300 at first. */

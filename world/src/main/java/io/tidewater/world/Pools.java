@@ -68,7 +68,8 @@ final class Pools implements Background {
 
     void start() {
       started.add(this);
-      world.afterNanos(waitNanos(), () -> offThread.accept(this::run));
+      long queued = pool == Pool.READ ? drive.readQueueNanos : 0;
+      world.afterNanos(queued + waitNanos(), () -> offThread.accept(this::run));
     }
 
     private void run() {

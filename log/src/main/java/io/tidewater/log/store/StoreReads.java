@@ -31,9 +31,20 @@ public final class StoreReads {
       List<Rows.Stored> plain, List<Rows.Stored> timed, @Nullable SlotRow ahead) {}
 
   private final ShardStore store;
+  private final Pool pool;
 
   public StoreReads(ShardStore store) {
+    this(store, Pool.READ);
+  }
+
+  private StoreReads(ShardStore store, Pool pool) {
     this.store = store;
+    this.pool = pool;
+  }
+
+  /** The same reads, ahead of those of backlogs and of replicas that catch up. */
+  public StoreReads promptly() {
+    return new StoreReads(store, Pool.PROMPT_READ);
   }
 
   /** Those of these jobs that exist, by number. */
@@ -56,7 +67,7 @@ public final class StoreReads {
     // These may leave memory before the read ends, so it must cover them too.
     long[] residents = found.keySet().stream().mapToLong(Long::longValue).toArray();
     store.gate.run(
-        Pool.READ,
+        pool,
         () -> {
           List<Rows.Stored> rows = new ArrayList<>();
           for (long[] candidates : List.of(withStatus.toLongArray(), residents)) {
@@ -121,7 +132,7 @@ public final class StoreReads {
     }
     int countToRead = readTimed ? count : store.readAhead.countToRead(count);
     store.gate.run(
-        Pool.READ,
+        pool,
         () -> {
           List<Rows.Stored> plain =
               readPlain ? store.index.readPlain(lane.number(), from, countToRead) : List.of();
@@ -199,7 +210,7 @@ public final class StoreReads {
       }
     }
     store.gate.run(
-        Pool.READ,
+        pool,
         () -> {
           store.index.locate(sorted(unlocated)).forEach(row -> extents.add(Extent.of(row)));
           return store.reader.read(

@@ -22,6 +22,7 @@ public final class Pools implements Background, AutoCloseable {
     add(Pool.LOOKUP, Math.clamp(cores / 2, 1, 2));
     // Readers mostly wait for the disk, so even one core has use for several.
     add(Pool.READ, Math.clamp(2L * cores, 4, 8));
+    add(Pool.PROMPT_READ, Math.clamp(cores, 2, 4));
     add(Pool.MAINTENANCE, Math.clamp(cores, 2, 4));
   }
 

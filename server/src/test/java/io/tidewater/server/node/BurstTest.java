@@ -59,6 +59,16 @@ class BurstTest {
   }
 
   @Test
+  void whatABurstLeavesInTheLogIsReadAheadOfBacklogs() {
+    startWorker(500);
+    cluster.hosts.forEach(host -> host.drive().setReadQueueMillis(500));
+    enqueue(400);
+    cluster.world.runFor(400);
+    assertThat(delivered).hasSize(401);
+    assertThat(pulled).hasSizeGreaterThan(100);
+  }
+
+  @Test
   void freshJobsPassABacklogThatIdleWorkersWaitFor() {
     enqueue(400);
     cluster.world.runFor(500);
