@@ -93,7 +93,7 @@ public final class Depth {
       drain("shallow_drain", 0);
     }
     backlog.enqueue(shallow);
-    Long memoryBefore = meter.retainedBytes();
+    Long memoryBefore = settledBytes();
     int tenth = (settings.jobs() - shallow) / 10;
     int waiting = shallow + 10 * tenth;
     Long writtenAtHalf = null;
@@ -107,7 +107,7 @@ public final class Depth {
     Long written = meter.writtenBytes();
     int repeats = Math.min(REPEATS, waiting);
     time("deep_repeat", repeats, () -> backlog.repeat(repeats, waiting));
-    Long memoryAfter = meter.retainedBytes();
+    Long memoryAfter = settledBytes();
     ObjectNode report = JsonMapper.shared().createObjectNode();
     report.put("jobs_waiting", waiting).put("payload_bytes", settings.payloadBytes());
     report.put("backlog_bytes", (long) waiting * settings.payloadBytes());
@@ -143,6 +143,17 @@ public final class Depth {
     }
     drain("deep_drain", settings.arrivalsPerSecond());
     return finish(report);
+  }
+
+  /**
+   * A reading shrinks the heap, and the collector takes a moment to give back its tables for it.
+   */
+  private @Nullable Long settledBytes() throws InterruptedException {
+    if (meter.retainedBytes() == null) {
+      return null;
+    }
+    Thread.sleep(2_000);
+    return meter.retainedBytes();
   }
 
   private void drain(String name, int arrivalsPerSecond) throws IOException, InterruptedException {
