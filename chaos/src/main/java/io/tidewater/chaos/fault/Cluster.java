@@ -40,7 +40,7 @@ public final class Cluster implements AutoCloseable {
   private final Thread starvation;
   private final Path directory;
   private final Recorder history;
-  private int nextPort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+  private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 16_000);
 
   public Cluster(Path directory, Recorder history) {
     this.directory = directory;
