@@ -64,8 +64,12 @@ final class Backlog {
     pullable.set(session.index);
   }
 
-  void forget(Session session) {
-    pullable.clear(session.index);
+  void forget(BitSet sessions) {
+    pullable.andNot(sessions);
+  }
+
+  void forgetAll() {
+    pullable.clear();
   }
 
   Pull nextPull(String type, long bufferBytesMax) {

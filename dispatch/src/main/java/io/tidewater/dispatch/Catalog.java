@@ -101,16 +101,18 @@ final class Catalog {
     }
     madeWayAt = now;
     for (JobQueue queue : queues.values()) {
+      boolean missed = false;
       for (JobType type : List.copyOf(queue.types.values())) {
         if (!type.isServed() && !type.backlog.isEmpty()) {
-          for (Session session : queue.sessions.values()) {
-            type.backlog.forget(session);
-            session.missedTypes = true;
-          }
+          type.backlog.forgetAll();
+          missed = true;
         }
         if (type.isIdle() && !type.equals(kept)) {
           forget(type);
         }
+      }
+      for (Session session : queue.sessions.values()) {
+        session.missedTypes |= missed;
       }
     }
   }

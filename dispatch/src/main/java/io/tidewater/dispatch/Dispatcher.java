@@ -22,6 +22,8 @@ import java.util.Map;
 public final class Dispatcher implements Component {
   private static final long TICK = TICK_MILLIS * Nanos.MILLI;
 
+  private static final int CROWD = 128;
+
   private final Clock clock;
   private final long origin;
   private final Memory memory;
@@ -116,6 +118,7 @@ public final class Dispatcher implements Component {
       // After a pause, no job may be offered for a shard that has been silent meanwhile.
       sessions.tick(now);
     }
+    intake.sweepLapsed(now);
     scheduler.run(now);
     outbox.send(poll -> workers.end(poll, now), now);
     intake.limitFresh(now);
@@ -154,8 +157,11 @@ public final class Dispatcher implements Component {
   public Map<String, Long> jobsPerSecond() {
     Map<String, Long> rates = new LinkedHashMap<>();
     for (JobQueue queue : catalog.queues()) {
-      if (queue.loadPerSecond > 0) {
-        rates.put(queue.name, queue.loadPerSecond);
+      // Without workers a queue has no such load, but a crowd of shards makes work by its
+      // heartbeats.
+      long rate = Math.max(queue.loadPerSecond, queue.sessions.size() >= CROWD ? CROWD : 0);
+      if (rate > 0) {
+        rates.put(queue.name, rate);
       }
     }
     return rates;

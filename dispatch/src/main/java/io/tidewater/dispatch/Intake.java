@@ -9,8 +9,10 @@ import io.tidewater.protocol.message.RelayMessage.Relayed;
 import io.tidewater.protocol.message.RelayMessage.Verdict;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what a relay feeds, and undoes it when a round ends. */
@@ -21,6 +23,7 @@ final class Intake {
   private final Agenda agenda;
   private final Leases leases;
   private final Prefetcher prefetcher;
+  private final Set<JobQueue> withLapsedSessions = new LinkedHashSet<>();
 
   /** Fresh jobs since the last flush. */
   private final List<BufferedJob> fresh = new ArrayList<>();
@@ -42,6 +45,9 @@ final class Intake {
 
   /** Returns false if the relay sent what was not asked for, so that the round cannot go on. */
   boolean apply(Session session, Feed feed, long now) {
+    if (session.queue.lapsed.get(session.index)) {
+      sweepLapsed(now);
+    }
     for (Verdict verdict : feed.verdicts()) {
       leases.settle(session, verdict);
     }
@@ -64,7 +70,7 @@ final class Intake {
     if (feed.recall() && !session.recalled) {
       session.recalled = true;
       bufferedOf(session).forEach(prefetcher::giveBack);
-      session.queue.types.values().forEach(type -> type.backlog.forget(session));
+      lapse(session);
     }
     return true;
   }
@@ -85,10 +91,27 @@ final class Intake {
     for (Pull pull : List.copyOf(session.openPulls.values())) {
       closePull(session, pull);
     }
-    for (JobType type : session.queue.types.values()) {
-      type.backlog.forget(session);
-      prefetcher.consider(type, now);
+    lapse(session);
+  }
+
+  private void lapse(Session session) {
+    session.queue.lapsed.set(session.index);
+    withLapsedSessions.add(session.queue);
+  }
+
+  /**
+   * Completes {@link #forgetBacklog}, and must precede any pull. It looks at every type, so it does
+   * so once for all the sessions that a stall has ended.
+   */
+  void sweepLapsed(long now) {
+    for (JobQueue queue : withLapsedSessions) {
+      for (JobType type : queue.types.values()) {
+        type.backlog.forget(queue.lapsed);
+        prefetcher.consider(type, now);
+      }
+      queue.lapsed.clear();
     }
+    withLapsedSessions.clear();
   }
 
   /** The next round's opening will not name them, so the shard will offer them again. */

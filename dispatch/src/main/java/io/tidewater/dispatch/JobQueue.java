@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,9 @@ final class JobQueue {
 
   /** Its types whose limits are shared with other dispatchers. */
   final Set<JobType> sharedLimits = new LinkedHashSet<>();
+
+  /** The indexes of sessions whose rounds have ended, and which types still name. */
+  final BitSet lapsed = new BitSet(0);
 
   Peers peers = Peers.UNKNOWN;
   long permitsAskedAt = Nanos.NEVER;

@@ -19,6 +19,9 @@ final class Patience {
   /** For a dispatcher whose node answers in other matters. */
   private static final long SLOW_MILLIS = 5_000;
 
+  /** A dispatcher that takes a queue over must greet all its shards at once. */
+  private static final long OPENING_MILLIS_A_SHARD = 5;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Platform platform;
@@ -26,9 +29,15 @@ final class Patience {
   private final Long2LongHashMap spokeAtMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap answeredAtMillis = new Long2LongHashMap(NEVER);
 
+  private int shards;
+
   Patience(Platform platform) {
     this.platform = platform;
     time = new RunningTime(platform.clock());
+  }
+
+  void shardsAre(int count) {
+    shards = count;
   }
 
   void tick() {
@@ -49,13 +58,15 @@ final class Patience {
   }
 
   /** For a session that has been silent for this long. */
-  boolean hasRunOut(int node, long silentMillis, boolean mayHoldJobs) {
+  boolean hasRunOut(int node, long silentMillis, boolean mayHoldJobs, boolean opening) {
     long nodeSilentMillis = nowMillis() - spokeAtMillis.get(node);
     if (platform.network().isBroken(node)
         && Math.min(silentMillis, nodeSilentMillis) >= BROKEN_MILLIS) {
       return true;
     }
-    if (silentMillis < RelayMessage.SILENCE_MILLIS) {
+    // If all gave up on one that they had swamped, they would swamp every node in turn.
+    if (silentMillis
+        < Math.max(RelayMessage.SILENCE_MILLIS, opening ? shards * OPENING_MILLIS_A_SHARD : 0)) {
       return false;
     }
     if (!mayHoldJobs || silentMillis >= SLOW_MILLIS) {

@@ -30,6 +30,7 @@ public final class RelayTier implements Component {
 
   public void topologyChanged(Topology newTopology) {
     topology = newTopology;
+    patience.shardsAre(topology.map().shards().size());
     relays.values().forEach(Relay::topologyChanged);
   }
 

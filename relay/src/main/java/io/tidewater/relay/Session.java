@@ -275,7 +275,8 @@ final class Session {
       }
     }
     long silentMillis = relay.patience.nowMillis() - heardAtMillis;
-    return !relay.patience.hasRunOut(holder.node(), silentMillis, jobs > 0 || hasUnknownJobs);
+    return !relay.patience.hasRunOut(
+        holder.node(), silentMillis, jobs > 0 || hasUnknownJobs, phase == Phase.OPENING);
   }
 
   private void heard() {

@@ -3,9 +3,13 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +44,31 @@ class ManyShardsTest {
     traffic.stopProducing();
 
     world.await("all rest", () -> nodes.stream().allMatch(Node::isAtRest), 20_000);
+  }
+
+  @Test
+  void aCrowdOfShardsWaitsForASwampedDispatcherAndIsThenSpreadOverTwo() {
+    Node first = form(300).getFirst();
+    int dispatcher = first.topology().dispatchersOf("default", 0).getFirst();
+    Set<Integer> asked = new TreeSet<>();
+    world
+        .network()
+        .tap((_, to, message) -> {
+          if (message instanceof RelayMessage.Open) {
+            asked.add(to);
+          }
+          return true;
+        });
+    Host<?> swamped = Objects.requireNonNull(world.host(dispatcher));
+    Traffic withoutWorkers = new Traffic(world, FIRST_CLIENT, List.of("1"), 1, 0);
+    swamped.pause();
+    world.runFor(1_200);
+    assertThat(asked).containsExactly(dispatcher);
+
+    swamped.resume();
+    withoutWorkers.stopProducing();
+
+    world.await("the queue widens", () -> first.topology().widthOf("default") == 2, 10_000);
   }
 
   private List<Node> form(int count) {

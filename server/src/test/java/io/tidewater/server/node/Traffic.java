@@ -48,7 +48,7 @@ final class Traffic {
     this.world = world;
     this.seeds = seeds;
     Host<Client> producer = startClient(firstHost);
-    IntStream.range(firstHost + 1, firstHost + 5)
+    IntStream.range(firstHost + 1, firstHost + (slots > 0 ? 5 : 1))
         .forEach(id -> startClient(id).execute(Client::work));
     world.runFor(500);
     produce(producer);
