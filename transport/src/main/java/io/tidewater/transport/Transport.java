@@ -15,6 +15,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -145,6 +146,11 @@ public final class Transport implements AutoCloseable {
             .group(group)
             .channel(serverChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
+            // At Netty's 16 a round, a busy thread lets the listen queue overflow when a fleet
+            // dials.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1_024))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
