@@ -188,7 +188,7 @@ public final class LogTier implements Component {
     return replicas.values().stream().map(Replica::stats).toList();
   }
 
-  /** One entry for each type of each shard that this node leads. */
+  /** Rows to be summed by type, from the shards that this node leads. */
   public List<NodeStats.LogType> typeStats() {
     return replicas.values().stream().flatMap(replica -> replica.typeStats().stream()).toList();
   }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node with only consensus and the log tier, whose relay takes nothing. */
@@ -85,9 +86,7 @@ final class LogNode implements Program {
     }
 
     @Override
-    public long oldestDueAtMillis(TypeName name) {
-      return 0;
-    }
+    public void forEachOldestDue(ObjLongConsumer<TypeName> visitor) {}
 
     @Override
     public void recallBuffered() {}

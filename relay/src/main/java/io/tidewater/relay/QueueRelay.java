@@ -6,6 +6,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,6 +58,10 @@ final class QueueRelay {
 
   Lane lane(String type) {
     return lanes.computeIfAbsent(type, _ -> new Lane(this, new TypeName(name, type)));
+  }
+
+  Collection<Lane> lanes() {
+    return lanes.values();
   }
 
   @Nullable Lane existingLane(String type) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -190,9 +191,16 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
-  public long oldestDueAtMillis(TypeName name) {
-    Lane lane = existingLane(name);
-    return lane == null ? 0 : lane.oldestDueAtMillis(platform.clock().wallMillis());
+  public void forEachOldestDue(ObjLongConsumer<TypeName> visitor) {
+    long now = platform.clock().wallMillis();
+    for (QueueRelay queue : queues.values()) {
+      for (Lane lane : queue.lanes()) {
+        long oldest = lane.oldestDueAtMillis(now);
+        if (oldest > 0) {
+          visitor.accept(lane.name, oldest);
+        }
+      }
+    }
   }
 
   @Override

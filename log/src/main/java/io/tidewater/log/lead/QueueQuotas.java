@@ -29,10 +29,8 @@ final class QueueQuotas {
     if (now >= recountAtMillis) {
       recountAtMillis = now + RECOUNT_MILLIS;
       usedBytes.clear();
-      leader
-          .store
-          .tallyByType()
-          .forEach((name, tally) -> usedBytes.merge(name.queue(), tally.bytes(), Long::sum));
+      leader.store.forEachTally(
+          (name, tally) -> usedBytes.merge(name.queue(), tally.bytes(), Long::sum));
     }
     Changes.Range range = Objects.requireNonNull(leader.proposals.range());
     double share = (double) (range.lastHash() - range.firstHash()) / (double) Long.MAX_VALUE;

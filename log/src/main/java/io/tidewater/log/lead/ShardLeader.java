@@ -9,12 +9,11 @@ import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreListener;
 import io.tidewater.log.store.StoreReads;
-import io.tidewater.log.store.Tally;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Link;
@@ -24,10 +23,10 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -49,9 +48,9 @@ public final class ShardLeader {
     boolean refer(JobRef job, Outcome outcome, Consumer<Outcome.Status> done);
 
     /**
-     * When the oldest job that waits in the log fell due; 0 if there is none or it is not known.
+     * Visits each type with the time when its oldest job that waits in the log fell due, if known.
      */
-    long oldestDueAtMillis(TypeName name);
+    void forEachOldestDue(ObjLongConsumer<TypeName> visitor);
 
     /** Asks dispatchers to return the jobs that they have not started. */
     void recallBuffered();
@@ -211,29 +210,43 @@ public final class ShardLeader {
     proposals.flush();
   }
 
-  public List<NodeStats.LogType> typeStats() {
-    Map<TypeName, Tally> tallies = store.tallyByType();
-    counters.all().keySet().forEach(name -> tallies.putIfAbsent(name, Tally.ZERO));
-    Map<TypeName, Long> due = store.dueByType();
-    Counters.Counts none = new Counters.Counts();
-    List<NodeStats.LogType> stats = new ArrayList<>(tallies.size());
-    tallies.forEach((name, tally) -> {
-      Counters.Counts counts = counters.all().getOrDefault(name, none);
-      long oldest = relay().oldestDueAtMillis(name);
-      stats.add(
-          new NodeStats.LogType(
-              name,
-              tally.unfinished(),
-              tally.timed() - due.getOrDefault(name, 0L),
-              tally.dead(),
-              tally.bytes(),
-              oldest,
-              counts.enqueued,
-              counts.completed,
-              counts.failed,
-              counts.removed));
-    });
-    return stats;
+  /**
+   * Several rows for a type, to be summed. Matching thousands of names would hold up this thread
+   * for tens of milliseconds, so that is left to the background.
+   */
+  public List<LogType> typeStats() {
+    List<LogType> rows = new ArrayList<>();
+    store.forEachTally((name, tally) ->
+        rows.add(
+            new LogType(
+                name,
+                tally.unfinished(),
+                tally.timed(),
+                tally.dead(),
+                tally.bytes(),
+                0,
+                0,
+                0,
+                0,
+                0)));
+    store.forEachDueCount((name, due) -> rows.add(new LogType(name, 0, -due, 0, 0, 0, 0, 0, 0, 0)));
+    relay().forEachOldestDue((name, at) -> rows.add(new LogType(name, 0, 0, 0, 0, at, 0, 0, 0, 0)));
+    counters
+        .all()
+        .forEach((name, counts) ->
+            rows.add(
+                new LogType(
+                    name,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    counts.enqueued,
+                    counts.completed,
+                    counts.failed,
+                    counts.removed)));
+    return rows;
   }
 
   public int shard() {

@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import io.tidewater.log.store.HotJobs.HotJob;
+import io.tidewater.platform.Background.Pool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("ReferenceEquality") // A changed job has a new JobRef.
 final class CheckpointAdoption {
+  private static final int STATUSES_PER_TURN = 512;
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointAdoption.class);
 
   private final ShardStore store;
@@ -62,12 +64,6 @@ final class CheckpointAdoption {
       cold.add(merged);
       cold.dirty.add(merged);
     }
-    for (JobRef flushed : plan.statuses()) {
-      if (cold.unflushed.get(flushed.sequence()) == flushed) {
-        cold.unflushed.remove(flushed.sequence());
-        evicted(flushed);
-      }
-    }
     if (written.spilled != null) {
       adoptSpilled(written.spilled);
     }
@@ -110,6 +106,29 @@ final class CheckpointAdoption {
       file.setState(ref.sequence(), ref.state(), job.statusIndex());
       cold.unflushed.put(ref.sequence(), ref);
       cold.dirty.add(file);
+    }
+  }
+
+  /**
+   * Lets go of the statuses that the index now has, a few in each turn of this thread. Until then a
+   * job is described twice, which does no harm.
+   */
+  void evictStatuses(int from, Runnable done) {
+    int to = Math.min(plan.statuses().size(), from + STATUSES_PER_TURN);
+    for (JobRef flushed : plan.statuses().subList(from, to)) {
+      if (cold.unflushed.get(flushed.sequence()) == flushed) {
+        cold.unflushed.remove(flushed.sequence());
+        evicted(flushed);
+      }
+    }
+    if (to == plan.statuses().size()) {
+      done.run();
+    } else {
+      store
+          .storage
+          .platform()
+          .background()
+          .run(Pool.READ, () -> to, next -> evictStatuses(next, done));
     }
   }
 

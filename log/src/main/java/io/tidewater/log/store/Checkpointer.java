@@ -236,14 +236,16 @@ public final class Checkpointer {
     long droppedBytes = written.dropped.stream().mapToLong(file -> file.bytes).sum();
     store.writingBytes = 0;
     store.deletingBytes += droppedBytes;
-    store.gate.afterReadsInFlight(() -> {
-      adoption.forgetLooseRecords();
-      release(written.shardRow.checkpoint(), installing);
-      if (droppedBytes > 0) {
-        delete(written.dropped, droppedBytes);
-      }
-      end();
-    });
+    Runnable cleanUp =
+        () -> {
+          adoption.forgetLooseRecords();
+          release(written.shardRow.checkpoint(), installing);
+          if (droppedBytes > 0) {
+            delete(written.dropped, droppedBytes);
+          }
+          end();
+        };
+    adoption.evictStatuses(0, () -> store.gate.afterReadsInFlight(cleanUp));
   }
 
   /** The next checkpoint does not wait for this. Stopping does, as for a read. */

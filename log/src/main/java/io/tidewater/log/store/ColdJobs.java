@@ -32,6 +32,7 @@ final class ColdJobs {
   private final List<SpillFile> ordered = new ArrayList<>();
   private long[] firsts = new long[8];
 
+  private List<Rows.Lane> lanes = List.of();
   private long fileBytes;
   private Tally total = Tally.ZERO;
 
@@ -99,7 +100,13 @@ final class ColdJobs {
   }
 
   void recount() {
-    total = lanesByNumber.values().stream().map(Rows.Lane::tally).reduce(Tally.ZERO, Tally::plus);
+    lanes = List.copyOf(lanesByNumber.values());
+    total = lanes.stream().map(Rows.Lane::tally).reduce(Tally.ZERO, Tally::plus);
+  }
+
+  /** As of the last checkpoint. Any thread may keep the list. */
+  List<Rows.Lane> lanes() {
+    return lanes;
   }
 
   /** As of the last checkpoint. */

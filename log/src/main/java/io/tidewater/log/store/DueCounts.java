@@ -3,10 +3,9 @@ package io.tidewater.log.store;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,7 @@ final class DueCounts {
     private final long nowMillis = store.storage.platform().clock().wallMillis();
 
     Step() {
-      for (Rows.Lane lane : store.cold.lanesByNumber.values()) {
+      for (Rows.Lane lane : store.cold.lanes()) {
         if (before != null
             && lane.tally().timed() > 0
             && markOf(lane.number()).nextMillis() <= nowMillis) {
@@ -117,16 +116,12 @@ final class DueCounts {
     return new Step();
   }
 
-  /** Of hot jobs too. */
-  Map<TypeName, Long> byType() {
-    Map<TypeName, Long> counts = new HashMap<>();
-    if (marks != null) {
-      marks.forEachInt((lane, mark) ->
-          counts.put(
-              Objects.requireNonNull(store.cold.lanesByNumber.get(lane)).name(), mark.count()));
+  void forEach(ObjLongConsumer<TypeName> visitor) {
+    for (Rows.Lane lane : store.cold.lanes()) {
+      Mark mark = marks == null ? null : marks.get(lane.number());
+      if (mark != null && mark.count() > 0) {
+        visitor.accept(lane.name(), mark.count());
+      }
     }
-    store.hot.forEachDue(
-        store.storage.platform().clock().wallMillis(), name -> counts.merge(name, 1L, Long::sum));
-    return counts;
   }
 }

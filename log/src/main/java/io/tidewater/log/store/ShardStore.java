@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's state, as of the entries applied so far. */
@@ -201,20 +202,25 @@ public final class ShardStore {
 
   /** As of the last checkpoint, which is also when resident jobs last left memory. */
   public void forEachColdType(BiConsumer<TypeName, Tally> visitor) {
-    cold.lanesByNumber.values().forEach(lane -> visitor.accept(lane.name(), lane.tally()));
+    cold.lanes().forEach(lane -> visitor.accept(lane.name(), lane.tally()));
   }
 
-  /** Changes to cold jobs show here after the next checkpoint, about a second later. */
-  public Map<TypeName, Tally> tallyByType() {
-    Map<TypeName, Tally> tallies = new LinkedHashMap<>();
-    forEachColdType(tallies::put);
-    hot.lanes.forEach((name, tally) -> tallies.merge(name, tally, Tally::plus));
-    return tallies;
+  /**
+   * A type's cold and hot jobs come apart. Changes to cold jobs show here after the next
+   * checkpoint, about a second later.
+   */
+  public void forEachTally(BiConsumer<TypeName, Tally> visitor) {
+    forEachColdType(visitor);
+    hot.lanes.forEach(visitor);
   }
 
-  /** How many of each type's timed jobs have fallen due. Only a leader counts the cold ones. */
-  public Map<TypeName, Long> dueByType() {
-    return due.byType();
+  /** How many timed jobs have fallen due, in parts likewise. Only a leader counts the cold ones. */
+  public void forEachDueCount(ObjLongConsumer<TypeName> visitor) {
+    due.forEach(visitor);
+    Map<TypeName, Long> ofHot = new LinkedHashMap<>();
+    hot.forEachDue(
+        storage.platform().clock().wallMillis(), name -> ofHot.merge(name, 1L, Long::sum));
+    ofHot.forEach(visitor::accept);
   }
 
   public long unfinishedCount() {

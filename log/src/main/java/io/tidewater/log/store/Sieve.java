@@ -28,6 +28,7 @@ public final class Sieve {
   private final int countMax;
   private final LongArrayList found = new LongArrayList();
 
+  /** {@code types} is also asked in the background. */
   public Sieve(ShardStore store, Sequences.Kind kind, Predicate<TypeName> types, int countMax) {
     this.store = store;
     this.kind = kind;
@@ -37,19 +38,13 @@ public final class Sieve {
 
   /** Lists a bounded stretch from the start of a range. To be called once. */
   public void list(long from, long to, Consumer<Listed> done) {
-    IntHashSet lanes = new IntHashSet();
-    for (Rows.Lane lane : store.cold.lanesByNumber.values()) {
-      if (types.test(lane.name())) {
-        lanes.add(lane.number());
-      }
-    }
     List<Candidates> files = new ArrayList<>();
     long coldEnd = from;
     for (SpillFile file : store.cold.filesFrom(from)) {
       if (file.first >= to || files.size() == FILES_PER_CALL) {
         break;
       }
-      RoaringBitmap bits = lanes.isEmpty() ? new RoaringBitmap() : kind.in(file);
+      RoaringBitmap bits = kind.in(file);
       if (file.last >= from && !bits.isEmpty()) {
         long end = Math.min(to, file.last + 1) - file.first;
         files.add(new Candidates(file, bits.selectRange(Math.max(0, from - file.first), end)));
@@ -60,7 +55,18 @@ public final class Sieve {
     if (files.isEmpty()) {
       done.accept(listHot(end, to));
     } else {
-      store.gate.run(Pool.READ, () -> listCold(files, lanes, end), done);
+      List<Rows.Lane> lanes = store.cold.lanes();
+      long afterCold = Math.min(to, store.cold.filesByFirst.lastEntry().getValue().last + 1);
+      store.gate.run(
+          Pool.READ,
+          () -> {
+            IntHashSet wanted = new IntHashSet();
+            lanes.stream()
+                .filter(lane -> types.test(lane.name()))
+                .forEach(lane -> wanted.add(lane.number()));
+            return wanted.isEmpty() ? upTo(afterCold) : listCold(files, wanted, end);
+          },
+          done);
     }
   }
 
