@@ -19,7 +19,7 @@ final class Host {
   Host(Platform platform, long walBytesMax) throws IOException {
     this.platform = platform;
     self = platform.self();
-    time = new RunningTime(platform.clock());
+    time = new RunningTime(platform.clock(), platform.network()::lagMillis);
     outbox = new Outbox(platform.network());
     wal = new Wal(platform, time, walBytesMax);
   }

@@ -94,8 +94,8 @@ final class Catalog {
     return type;
   }
 
-  /** Forgets the types that have nothing to run, for the sake of one that has. */
-  private void makeWay(@Nullable JobType kept, long now) {
+  /** Forgets the types that have nothing to run, for the sake of work that has come. */
+  void makeWay(@Nullable JobType kept, long now) {
     if (now - madeWayAt < MAKE_WAY_EVERY) {
       return;
     }

@@ -150,7 +150,7 @@ final class Sessions {
       }
       return;
     }
-    Session session = known != null ? known : add(open);
+    Session session = known != null ? known : add(open, now);
     if (session == null) {
       return;
     }
@@ -166,7 +166,10 @@ final class Sessions {
   }
 
   /** Null if memory is short. The relay then tries again, or tries another dispatcher. */
-  private @Nullable Session add(Open open) {
+  private @Nullable Session add(Open open, long now) {
+    if (memory.recordRoomBytes() < JobQueue.BYTES + Session.BYTES) {
+      catalog.makeWay(null, now);
+    }
     JobQueue queue = catalog.queue(open.queue());
     if (queue == null || !catalog.tryRecord(Session.BYTES)) {
       LOG.warn("No dispatch memory is left for another queue of shard {}", open.shard());

@@ -33,7 +33,7 @@ final class Patience {
 
   Patience(Platform platform) {
     this.platform = platform;
-    time = new RunningTime(platform.clock());
+    time = new RunningTime(platform.clock(), platform.network()::lagMillis);
   }
 
   void shardsAre(int count) {
