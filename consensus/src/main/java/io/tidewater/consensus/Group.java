@@ -50,6 +50,12 @@ public interface Group {
   void aimFor(List<Integer> voters, int preferredLeader);
 
   /**
+   * It begins no change of voters in a later term than this, for its aim may be older than what
+   * another leader has done since. At first there is no such limit.
+   */
+  void trustAimThrough(long term);
+
+  /**
    * A replica that returns as the only voter has no peer to ask whether its disk is old. While it
    * is given a reason here, it waits instead of trusting that disk.
    */

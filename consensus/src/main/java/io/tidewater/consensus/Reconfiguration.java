@@ -53,7 +53,7 @@ final class Reconfiguration {
 
   private @Nullable Membership announcement(List<Integer> voters) {
     List<Integer> aim = replica.aim();
-    if (aim.isEmpty() || aim.equals(voters)) {
+    if (aim.isEmpty() || aim.equals(voters) || !replica.trustsAim()) {
       return null;
     }
     TreeSet<Integer> widened = new TreeSet<>(voters);

@@ -25,6 +25,7 @@ final class Replica implements Group {
 
   private @Nullable Leadership leadership;
   private List<Integer> aim = List.of();
+  private long aimTrustedThrough = Long.MAX_VALUE;
   private int preferredLeader;
   private long unreadableThrough;
   private long lastBeat;
@@ -210,6 +211,10 @@ final class Replica implements Group {
     return aim;
   }
 
+  boolean trustsAim() {
+    return term() <= aimTrustedThrough;
+  }
+
   int preferredLeader() {
     return preferredLeader;
   }
@@ -345,6 +350,11 @@ final class Replica implements Group {
     aim = List.copyOf(new TreeSet<>(voters));
     this.preferredLeader = preferredLeader;
     stir();
+  }
+
+  @Override
+  public void trustAimThrough(long term) {
+    aimTrustedThrough = term;
   }
 
   @Override

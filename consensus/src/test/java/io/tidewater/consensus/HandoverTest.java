@@ -45,6 +45,18 @@ class HandoverTest {
   }
 
   @Seeds
+  void aLeaderChangesNoVotersByAnAimFromBeforeItsTerm(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    Group leader = cluster.replica(1);
+    leader.trustAimThrough(leader.term() - 1);
+    leader.aimFor(List.of(1, 2), 1);
+    cluster.world.runFor(2_000);
+    assertThat(leader.voters()).containsExactly(1, 2, 3);
+    leader.trustAimThrough(leader.term());
+    cluster.await("the voters change", () -> leader.voters().size() == 2, 2_000);
+  }
+
+  @Seeds
   void aLeaderOutOfRoomHandsOverOnlyWhileAMajorityHasRoom(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 3);
     cluster.machine(2, 1).room = Room.EXHAUSTED;

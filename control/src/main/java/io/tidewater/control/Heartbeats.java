@@ -96,6 +96,7 @@ final class Heartbeats {
       dueAtMillis = sentAtMillis + intervalMillis(cache.map());
       if (!behind) {
         cache.confirm();
+        replicas.confirm();
       }
     } else if (leader == from) {
       leader = 0;

@@ -31,10 +31,10 @@ record Identity(int node, long clusterId) {
       try {
         FILE.write(disk, cached == null ? 1 : cached.map().formatVersion(), identity);
       } catch (DiskFullException e) {
-        if (cached == null) {
+        if (cached == null && !FILE.exists(disk)) {
           throw e;
         }
-        // The map names the node, and a full disk must not keep it from starting and draining.
+        // The map or the settings name the node, and a full disk must not keep it from starting.
       }
     }
     return identity;

@@ -36,6 +36,7 @@ final class Replicas {
   private long seenVersion = -1;
   private long seenDurableVersion = -1;
   private boolean founded;
+  private boolean confirmed;
 
   Replicas(Platform platform, Consensus consensus, Tiers tiers, MapCache cache, long boot)
       throws IOException {
@@ -94,8 +95,22 @@ final class Replicas {
     }
   }
 
+  /** The control group's leader has nothing later than this node's map. */
+  void confirm() {
+    confirmed = true;
+  }
+
   /** Nearly free unless the map has changed. */
   void reconcile() {
+    followMap();
+    if (confirmed) {
+      confirmed = false;
+      // A leader on an old map would undo a move, and make a voter of a node that has left.
+      open.values().forEach(group -> group.trustAimThrough(group.term()));
+    }
+  }
+
+  private void followMap() {
     if (seenVersion != cache.version()) {
       seenVersion = cache.version();
       listed = groupsHere(cache.map());
@@ -187,7 +202,9 @@ final class Replicas {
     if (id != CONTROL_GROUP) {
       boolean founds = cache.map().forming().contains(new ClusterMap.Forming(shard, boot));
       unopened.remove(id);
-      open.put(id, founds ? tiers.foundShard(id) : tiers.openShard(id));
+      Group group = founds ? tiers.foundShard(id) : tiers.openShard(id);
+      group.trustAimThrough(0);
+      open.put(id, group);
     } else if (formerControl != null && formerControl.isWriting()) {
       seenDurableVersion = -1;
     } else {

@@ -95,7 +95,7 @@ final class Quota implements Storage.Space {
       if (!ballast.isHeld()) {
         ballast.take();
       }
-    } else if (roomWanted && !filling) {
+    } else if ((roomWanted || usableBytes < sizes.indexRoomBytes() / 8) && !filling) {
       pinched = true;
       if (ballast.isHeld()) {
         ballast.release();

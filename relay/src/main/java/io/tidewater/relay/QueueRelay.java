@@ -76,6 +76,10 @@ final class QueueRelay {
         .orElse(null);
   }
 
+  boolean hasUnknownJobs() {
+    return sessions.stream().anyMatch(Session::hasUnknownJobs);
+  }
+
   boolean feeds(Session session) {
     return session.equals(active);
   }
@@ -219,7 +223,7 @@ final class QueueRelay {
         }
       }
     }
-    if (sessions.stream().noneMatch(Session::hasUnknownJobs)) {
+    if (!hasUnknownJobs()) {
       sessions.stream()
           .filter(session ->
               session.isOpen()

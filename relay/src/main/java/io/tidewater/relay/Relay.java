@@ -210,6 +210,9 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public boolean hasShortLeasesFrom(long hash) {
+    if (queues.values().stream().anyMatch(QueueRelay::hasUnknownJobs)) {
+      return true;
+    }
     return select(out ->
             out.job == null || (out.job.hash() >= hash && out.job.state() != Status.State.LEASED))
             .length
