@@ -24,6 +24,14 @@ Both are final. The worker gets `ok` instead of a wait, its slot is freed, and t
 Writing the rule down showed a second case. A recorded lease past its end was called stale by reading the clock, and a leader with a slower
 clock would have honoured it. The refusal now commits the expiry.
 
+## Stale for an outcome that had worked
+
+The chaos run on a starved machine with full disks had flagged 124 cases of `attempts`, and its history was lost. With 120 busy loops on four cores, one of two
+such runs flagged 19. In both cases that the check printed, a release had reached a slow dispatcher and taken effect. The worker had meanwhile given up on that dispatcher and
+resent it to the shard, which keeps no trace of a release and said `stale`. The job then ran again at the same attempt, as it should after a release and not
+after a stale one. The leader now remembers the last 16,000 or more failures and releases. Writing each release to the log was the other way, but it would make a plain job
+a timed one, and still forget at the job's next change.
+
 ## Cost
 
 One round trip between nodes, only for outcomes that took the detour. Referrals are two new messages and not fields of `Feed` and

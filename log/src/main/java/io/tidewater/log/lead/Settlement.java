@@ -52,6 +52,7 @@ public final class Settlement {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final Endings endings = new Endings();
   private boolean reading;
 
   Settlement(ShardLeader leader) {
@@ -101,8 +102,12 @@ public final class Settlement {
   private void decide(Waiting next, @Nullable JobRef job) {
     JobKey key = next.outcome().lease().key();
     boolean completes = next.outcome().action() == Outcome.Action.COMPLETE;
+    Outcome.Action ending = completes ? null : endings.of(next.outcome().lease());
     Outcome.Status result;
-    if (!proposals.owns(key.hash())) {
+    if (ending != null) {
+      boolean resent = next.source().mayRepeat() && ending == next.outcome().action();
+      result = resent ? Outcome.Status.OK : Outcome.Status.STALE;
+    } else if (!proposals.owns(key.hash())) {
       result = Outcome.Status.ELSEWHERE;
     } else if (job == null) {
       result =
@@ -214,6 +219,7 @@ public final class Settlement {
       }
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");
     }
+    endings.accepted(outcome);
     return true;
   }
 

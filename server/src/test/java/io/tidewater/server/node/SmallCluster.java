@@ -99,9 +99,13 @@ final class SmallCluster {
 
   /** As a worker does that has never reached the lease's dispatcher. */
   Outcome.Status tellShard(Outcome outcome) {
+    return tellShard(outcome, false);
+  }
+
+  Outcome.Status tellShard(Outcome outcome, boolean resent) {
     return askShard(
             outcome.lease().key().hash(),
-            shard -> new ShardRequest.Settle(1, shard, false, List.of(outcome)),
+            shard -> new ShardRequest.Settle(1, shard, resent, List.of(outcome)),
             WorkerReply.Settled.class)
         .results()
         .getFirst();

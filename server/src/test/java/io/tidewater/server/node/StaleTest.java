@@ -46,6 +46,15 @@ class StaleTest {
   }
 
   @Test
+  void aResentReleaseIsConfirmedThoughTheJobHasSinceFinished() {
+    Outcome release = Outcome.of(leaseOne(60_000), RELEASE);
+    assertThat(cluster.tellDispatcher(release)).isEqualTo(OK);
+    cluster.tellDispatcher(Outcome.of(cluster.lease(60_000).getFirst(), Outcome.Action.COMPLETE));
+    assertThat(cluster.tellShard(release, true)).isEqualTo(OK);
+    assertThat(cluster.tellShard(release, false)).isEqualTo(STALE);
+  }
+
+  @Test
   void anUnrecordedLeaseIsStaleOnceItsDispatcherIsWrittenOff() {
     LeaseToken lease = leaseOne(60_000);
     cluster.host(lease.dispatcher()).crash();
