@@ -66,7 +66,7 @@ public final class Control implements Component {
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
     forwarder = new Forwarder(platform, cache, heartbeats);
     watchers = new MapWatchers(platform, cache, replicas);
-    statsTree = new StatsTree(platform, tiers);
+    statsTree = new StatsTree(platform, tiers, cache);
     inquiries = new Inquiries(platform, cache, statsTree);
   }
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /**
@@ -80,10 +81,11 @@ final class Inquiries {
 
   private void gather(Scope scope, List<Question> questions) {
     waiting.put(scope, new ArrayList<>());
-    List<Integer> others =
-        nodesIn(scope).stream().filter(node -> node != platform.self() && !isDown(node)).toList();
+    Set<Integer> asked = new TreeSet<>(nodesIn(scope));
+    asked.removeIf(this::isDown);
+    asked.add(platform.self());
     tree.gather(
-        others,
+        List.copyOf(asked),
         scope.withTypes(),
         figures -> {
           questions.forEach(question -> question.client().send(question.answer().apply(figures)));

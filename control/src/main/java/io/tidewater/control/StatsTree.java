@@ -23,6 +23,7 @@ final class StatsTree {
   private static final long LEVEL_MILLIS = 300;
   private static final long RESEND_MILLIS = 150;
   private static final long SILENCE_MILLIS = 600;
+  private static final long SILENCE_MILLIS_A_NODE = 5;
 
   /** One node's part in one gathering. */
   private static final class Sum {
@@ -55,17 +56,24 @@ final class StatsTree {
 
   private final Platform platform;
   private final Tiers tiers;
+  private final MapCache cache;
   private final Map<Long, Branch> branches = new LinkedHashMap<>();
   private final Set<Long> serving = new HashSet<>();
 
-  StatsTree(Platform platform, Tiers tiers) {
+  StatsTree(Platform platform, Tiers tiers, MapCache cache) {
+    this.cache = cache;
     this.platform = platform;
     this.tiers = tiers;
   }
 
-  /** Later hands over this node's figures, summed with those of the others that answer. */
-  void gather(List<Integer> others, boolean withTypes, Consumer<Figures> done) {
-    start(others, withTypes, BUDGET_MILLIS, done);
+  /**
+   * Later hands over the summed figures of those nodes that answer. This one must be among them.
+   */
+  void gather(List<Integer> nodes, boolean withTypes, Consumer<Figures> done) {
+    // A deep tree has the same shape whoever asks, so its connections are made only once.
+    boolean deep = nodes.size() > FAN_OUT + 1;
+    List<Integer> asked = nodes.stream().filter(node -> deep || node != platform.self()).toList();
+    start(asked, !deep, withTypes, BUDGET_MILLIS, done);
   }
 
   void receive(int from, Gather request) {
@@ -73,6 +81,7 @@ final class StatsTree {
     if (serving.add(request.id())) {
       start(
           request.others(),
+          /* withOwn= */ true,
           request.withTypes(),
           request.budgetMillis(),
           figures -> {
@@ -108,7 +117,7 @@ final class StatsTree {
       boolean broken =
           waitedMillis >= RESEND_MILLIS && platform.network().isBroken(branch.nodes.getFirst());
       boolean late = nowMillis >= branch.sum.deadlineMillis;
-      if (late || broken || waitedMillis >= SILENCE_MILLIS) {
+      if (late || broken || waitedMillis >= silenceMillisMax()) {
         branches.remove(entry.getKey());
         if (!late) {
           // Silent nodes often come in runs, such as a zone, so the rest fan out afresh.
@@ -121,12 +130,26 @@ final class StatsTree {
     }
   }
 
+  /**
+   * A node that is only slow gathers its branch too, beside those that take its place. In a deep
+   * tree that multiplies at each level, and makes every node slower still.
+   */
+  private long silenceMillisMax() {
+    return Math.max(SILENCE_MILLIS, SILENCE_MILLIS_A_NODE * cache.map().members().size());
+  }
+
   private void start(
-      List<Integer> others, boolean withTypes, long budgetMillis, Consumer<Figures> done) {
+      List<Integer> others,
+      boolean withOwn,
+      boolean withTypes,
+      long budgetMillis,
+      Consumer<Figures> done) {
     Sum sum = new Sum(withTypes, platform.clock().monotonicMillis() + budgetMillis, done);
     sum.branchesOpen++;
     fanOut(sum, others);
-    sum.parts.add(Figures.of(tiers.stats(withTypes)));
+    if (withOwn) {
+      sum.parts.add(Figures.of(tiers.stats(withTypes)));
+    }
     closeBranch(sum);
   }
 

@@ -10,7 +10,9 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +62,31 @@ class LargeClusterTest {
     System.out.printf(
         "%d nodes, simulated: formed in %d ms; a policy spread in %d ms; idle messages a second: median %d, most %d (among 10: %d, %d)%n",
         NODES, formedMillis, policyMillis, large[NODES / 2], large[NODES - 1], small[5], small[9]);
+  }
+
+  @Test
+  void statsTakeTheSamePathsWhoeverAsksAndWaitForASlowNode() {
+    TestCluster cluster = TestCluster.founded(1, 150);
+    Set<List<Integer>> paths = new HashSet<>();
+    cluster
+        .world
+        .network()
+        .tap((from, to, message) -> {
+          if (message instanceof ControlMessage.Gather) {
+            paths.add(List.of(from, to));
+          }
+          return true;
+        });
+    cluster.ask(150, id -> new ControlRequest.GetStats(id, true, false));
+    int pathsAtFirst = paths.size();
+
+    cluster.machine(1).pause();
+    cluster.world.afterMillis(700, cluster.machine(1)::resume);
+    var stats =
+        (ControlReply.Stats) cluster.ask(3, id -> new ControlRequest.GetStats(id, true, false));
+
+    assertThat(stats.nodes()).hasSize(150);
+    assertThat(paths).hasSizeLessThanOrEqualTo(pathsAtFirst + StatsTree.FAN_OUT);
   }
 
   /** Sent and received by each node, sorted. */
