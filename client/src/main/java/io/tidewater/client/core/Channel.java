@@ -27,6 +27,7 @@ final class Channel implements Dialer.Listener {
     long requestId = cluster.nextRequestId();
     call.sentOn(this, requestId);
     calls.put(requestId, call);
+    cluster.channels.busy(this);
     promptCalls += call.expectsPromptAnswer() ? 1 : 0;
     send(call.request(requestId));
   }
@@ -38,14 +39,17 @@ final class Channel implements Dialer.Listener {
     if (link == null) {
       cluster.channels.makeRoom();
       link = cluster.dial(peer, this);
+      cluster.channels.dialled(this);
     }
-    cluster.channels.used(this);
     link.send(message);
   }
 
   void forget(long requestId) {
     Call call = calls.remove(requestId);
     promptCalls -= call != null && call.expectsPromptAnswer() ? 1 : 0;
+    if (isIdle() && isDialled()) {
+      cluster.channels.idle(this);
+    }
   }
 
   boolean awaitsPromptAnswer() {

@@ -1,7 +1,7 @@
 package io.tidewater.client.core;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -10,34 +10,42 @@ import java.util.Set;
  * to dispatchers, and probes, may go past it.
  */
 final class ChannelPool {
-  private final Set<Channel> byLastUse = new LinkedHashSet<>();
+  private final Set<Channel> dialled = new HashSet<>();
+  private final Set<Channel> idleLongestFirst = new LinkedHashSet<>();
   private int channelsMax = ClientCore.CONNECTIONS_DEFAULT;
 
   void limit(int count) {
     channelsMax = count;
   }
 
-  void used(Channel channel) {
-    byLastUse.remove(channel);
-    byLastUse.add(channel);
+  void dialled(Channel channel) {
+    dialled.add(channel);
+  }
+
+  void busy(Channel channel) {
+    idleLongestFirst.remove(channel);
+  }
+
+  void idle(Channel channel) {
+    idleLongestFirst.add(channel);
   }
 
   void ended(Channel channel) {
-    byLastUse.remove(channel);
+    dialled.remove(channel);
+    idleLongestFirst.remove(channel);
   }
 
   boolean isFull() {
-    return byLastUse.size() >= channelsMax;
+    return dialled.size() >= channelsMax;
   }
 
   /** Returns whether another connection now fits. */
   boolean makeRoom() {
     while (isFull()) {
-      Optional<Channel> idle = byLastUse.stream().filter(Channel::isIdle).findFirst();
-      if (idle.isEmpty()) {
+      if (idleLongestFirst.isEmpty()) {
         return false;
       }
-      idle.get().close();
+      idleLongestFirst.iterator().next().close();
     }
     return true;
   }

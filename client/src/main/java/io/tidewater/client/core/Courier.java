@@ -50,7 +50,7 @@ abstract class Courier<T extends Errand> implements Part {
     this.kind = kind;
     this.searchRoundMillis = searchRoundMillis;
     routedBy = cluster.topology();
-    cluster.leaders.listen(this::stirAll);
+    cluster.leaders.listen(this::stir);
   }
 
   abstract long hashOf(T errand);
@@ -124,6 +124,13 @@ abstract class Courier<T extends Errand> implements Part {
   public void abandon(String code, String reason) {
     ledger.abandon(code, reason);
     unrouted.clear();
+  }
+
+  private void stir(int shard) {
+    Lane lane = lanes.get(shard);
+    if (lane != null) {
+      lane.stir();
+    }
   }
 
   private void stirAll() {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,28 +26,29 @@ final class Leaders {
   private static final int SLOW_ROUND_FACTOR = 5;
 
   private final class Route {
-    private final Scheduler.Alarm nextRound = cluster.scheduler.alarm(Leaders.this::announce);
+    private final Scheduler.Alarm nextRound;
     private int leader;
     private int setbacks;
     private long searchingSinceMillis = Scheduler.NEVER;
     private long askedAtMillis = Long.MIN_VALUE;
     private long pausedUntilMillis = Long.MIN_VALUE;
 
-    Route(int leader) {
+    Route(int shard, int leader) {
+      nextRound = cluster.scheduler.alarm(() -> announce(shard));
       this.leader = leader;
     }
   }
 
   private final Cluster cluster;
   private final Map<Integer, Route> routes = new HashMap<>();
-  private final List<Runnable> listeners = new ArrayList<>();
+  private final List<IntConsumer> listeners = new ArrayList<>();
 
   Leaders(Cluster cluster) {
     this.cluster = cluster;
   }
 
-  /** The listener hears whenever {@link #find} is worth another try. */
-  void listen(Runnable listener) {
+  /** The listener hears of each shard for which {@link #find} is worth another try. */
+  void listen(IntConsumer listener) {
     listeners.add(listener);
   }
 
@@ -98,7 +100,7 @@ final class Leaders {
             cluster.scheduler.now() + PAUSE_MILLIS * Math.min(route.setbacks, PAUSES_MAX);
       }
     }
-    announce();
+    announce(shard);
   }
 
   /** A working leader is given up only on its own word. */
@@ -110,11 +112,11 @@ final class Leaders {
         return;
       }
       if (route == null) {
-        routes.put(id, new Route(leader));
+        routes.put(id, new Route(id, leader));
       } else if (route.leader != leader
           && (route.leader == teller || (shard.replicas().contains(teller) && !works(route)))) {
         route.leader = leader;
-        announce();
+        announce(id);
       }
     });
   }
@@ -141,13 +143,13 @@ final class Leaders {
   private Route routeOf(ClusterMap.Shard shard) {
     Route route = routes.get(shard.id());
     if (route == null) {
-      route = new Route(shard.preferredLeader());
+      route = new Route(shard.id(), shard.preferredLeader());
       routes.put(shard.id(), route);
     }
     return route;
   }
 
-  private void announce() {
-    listeners.forEach(Runnable::run);
+  private void announce(int shard) {
+    listeners.forEach(listener -> listener.accept(shard));
   }
 }
