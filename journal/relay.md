@@ -18,6 +18,24 @@ Credit, holds, pulls and outcomes could each have had its own acknowledgement an
 A gap or a silence ends the round, and the next one opens with the dispatcher listing what it holds. A lost connection, a restarted
 dispatcher, a new leader and a recall all take that one path.
 
+## A pause is not a backlog
+
+On real nodes a 230 ms stall of enqueues was followed by waits of 750 ms for healthy types. The model showed the same once its shards paused and
+its reads were slow (`Workloads.strained`: pauses of up to 300 ms, a p99 of 665 ms). Three things added up.
+
+| What happened | Change | Healthy p99 in the model |
+|---|---|---|
+| The first pull that left anything behind held the type, so all its traffic then went through pulls | Only the dispatcher holds a type | 482 ms |
+| What was committed at once outran the credit, and a thousand types each needed pulls of four jobs, then eight | Up to twice the credit waits in line at the relay, payloads in hand | 14 ms |
+| In 8 MB, a held type's pulls barely matched its arrivals, and it stayed 15 s behind (`Workloads.takeover`) | A pull ends a hold unless it is repeated, which it is not for a type that has run dry | |
+
+The third lets fresh jobs pass old ones, but only where workers would otherwise idle. The line takes only jobs of up to a sixteenth of the credit: with
+larger ones it stood until the next heartbeat, since the dispatcher did not see the credit as low. A line of references, loaded when credit comes,
+would need no memory but a read; it was not built.
+
+Pulls of jobs that are under 2 s late also have their own threads. They had queued behind backlogs, and behind the reads for a replica that catches up.
+Limiting the backlog's open pulls instead was rejected on paper: a recovery of 4,000 types needs thousands of pulls a second.
+
 ## The dispatcher owns nothing
 
 If the control group chose a queue's dispatcher, losing a node would cost a control election, then detection, then 3,000 workers

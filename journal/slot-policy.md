@@ -83,6 +83,24 @@ The last change has a price: in brownout.json 187,000 of 10 million jobs are evi
 
 Tried twice and dropped: letting a few second tries jump the reserve. It moved the misses at scale 0.02 about, and raised the p99.
 
+## On real clusters
+
+Eight of the workloads first ran at full scale on real nodes after all of the above, and seven passed. The rest of this table came from long-jobs.json, from
+resize.json, and from making the model's nodes pause.
+
+| Seen | Cause | Change |
+|---|---|---|
+| long-jobs.json: quick jobs waited 1.6 s | A type may double its slots and stay blameless, and the first lane may take any slot. Long jobs that usually held 40% took all | Long jobs have lanes of their own, which leave the last slots |
+| The same with 80 slots: 2 s | Rare quick types stood in a later lane, behind long jobs that could not start | A slot that long jobs must leave goes to later lanes |
+| resize.json: 2 s | Long jobs kept the free slots below what a trial needs | Once long jobs are known to be the cause, a quick job from before the shortage counts as proof |
+| A heavy-tailed healthy type waited 1.1 s with 4,500 slots free | Running jobs are mostly the long ones, so their age looked like a slowdown, and more so once no new ones started | The threshold allows for the usual age, from the mean square of run times |
+| The same | Its usual slots were a third of the truth, as the mean starts from zero | The mean is divided by its weight so far |
+| A new dispatcher gave a busy healthy type one share among 700 | It has no history, and in a recovery the backlog's jobs are hardly slower | A type under a second behind may hold eight shares |
+
+Wrong turns. With "long" at 100 ms, a fleet that was 70% full of healthy 50 ms jobs waited 125 to 175 ms, so it is 500 ms. Trusting old evidence whenever no
+slowdown had been seen let the rare slow types take the last slots in a slowdown's first half second. Correcting the mean made the creeping
+database worse (up to 44 ms, from 1): the bias had been helping, but only a dispatcher under a minute old.
+
 ## What still misses
 
 On three fresh seeds of 21 workloads, 57 of 63 runs pass.

@@ -13,6 +13,25 @@ wait at one dispatcher while a worker idles at another. Three cures were weighed
 In the model, brownout.json on three dispatchers waits no longer than on one (healthy p99 1 ms, worst type 4 ms against 8). A lone
 worker among five dispatchers gets every job within a second. The cost is that a type which nobody handles is named for ever.
 
+## A dispatcher that gave everything away
+
+That rule was wrong, and the model had hidden it by never changing a queue's width. In one run of brownout.json in three, healthy types
+waited 5 s in the database's recovery. That was when the rate passed the threshold, so the queue went from one dispatcher to two and then three.
+
+The first guess was that a new dispatcher, with no history, took healthy types for slow ones. Widening the queue in the model gave a worst wait
+of 204 ms, so that was not it. The per-second log then showed waits growing by a second a second, while completions fell by just one
+dispatcher's share of healthy jobs: a dispatcher with no workers. A shard leaves an unranked dispatcher at once, but waits 2 s before it leaves
+the standby. So for 2 s one dispatcher had no shard, was idle, and gave away a quarter of its workers every 50 ms. Its peers had backlogs, were
+never idle, and gave back one worker, for the types that had none. With those 2 s added, the model waited 7.1 s and 13 s.
+
+Closing the 2 s gap would have left the trap: a dispatcher that finishes its backlog first is idle too. So a hungry dispatcher now says how many
+workers it has for each shard, and peers with more send a part of the difference, busy or not. Every shard has the same mix, so each dispatcher is then
+a scale model of a single one. Idle workers still go beyond that, but not within a second of their own dispatcher's hunger, and half as many
+slots as are running stay behind. The same two runs then waited 100 ms and 11 ms.
+
+A new message would have been tidier, but a node of the last release closes the connection on one, and this is sent twenty times a second.
+So the number replaced the last field of `Hunger`, where an older node takes it for a count of idle slots to send.
+
 ## Limits
 
 Dividing a limit by the width fails for a concurrency of one, and wastes the shares of dispatchers that have no jobs. So the first
