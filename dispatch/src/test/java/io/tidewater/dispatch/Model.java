@@ -102,8 +102,10 @@ final class Model {
     rig.readNanosPerJob = fleet.strain().readNanosPerJob();
     if (fleet.strain().pauseMillisMax() > 0) {
       // What a shard could not commit meanwhile comes all at once. Waits count from then.
-      pauseNowAndThen(millis -> commitsAt = rig.now + millis * Nanos.MILLI);
-      rig.nodes.forEach(node -> pauseNowAndThen(millis -> node.pauseMillis(millis / 4)));
+      pauseNowAndThen(
+          fleet.strain().pauseMillisMax(), millis -> commitsAt = rig.now + millis * Nanos.MILLI);
+      rig.nodes.forEach(
+          node -> pauseNowAndThen(fleet.strain().dispatcherPauseMillisMax(), node::pauseMillis));
     }
     rig.every(100 * Nanos.MILLI, this::sample);
   }
@@ -137,14 +139,14 @@ final class Model {
     workers.forEach(worker -> rig.after(rig.random.nextLong(50 * Nanos.MILLI), worker::followMap));
   }
 
-  private void pauseNowAndThen(LongConsumer pauseMillis) {
+  private void pauseNowAndThen(int millisMax, LongConsumer pauseMillis) {
     rig.after(
         rig.random.nextLong(Nanos.SECOND, 3 * Nanos.SECOND),
         () -> {
           // Most pauses are short.
           double share = Math.pow(rig.random.nextDouble(), 4);
-          pauseMillis.accept((long) (share * workload.fleet().strain().pauseMillisMax()));
-          pauseNowAndThen(pauseMillis);
+          pauseMillis.accept((long) (share * millisMax));
+          pauseNowAndThen(millisMax, pauseMillis);
         });
   }
 

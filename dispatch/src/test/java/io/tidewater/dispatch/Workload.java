@@ -94,7 +94,11 @@ record Workload(
   }
 
   /** How far the servers are from ideal. Each stands still about every other second. */
-  record Strain(int pauseMillisMax, long readNanosPerJob) {
+  record Strain(int pauseMillisMax, int dispatcherPauseMillisMax, long readNanosPerJob) {
+    Strain(int pauseMillisMax, long readNanosPerJob) {
+      this(pauseMillisMax, pauseMillisMax / 4, readNanosPerJob);
+    }
+
     static final Strain NONE = new Strain(0, 10_000);
   }
 

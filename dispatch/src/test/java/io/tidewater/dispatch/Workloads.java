@@ -220,6 +220,26 @@ final class Workloads {
             new DownstreamUse("index", 30, 60, 0.9)));
   }
 
+  /** A backlog that neither grows nor drains, from the start, on nodes that pause for long. */
+  static Workload standing(double k) {
+    var rate = new Steps(0, 15_000, 10, 45_000).times(k);
+    var handler = new Lognormal(3, 30, 300);
+    return new Workload(
+        "standing-" + k,
+        80,
+        (long) (256_000_000 * k),
+        List.of(
+            new Group("live", 3_500, 1, rate.times(0.67), handler).withPayloads(128, 384),
+            new Group("behind", 500, 1, rate.times(0.33), handler, "db").withPayloads(128, 384)),
+        Map.of("db", new Steps(0, 1_500, 25, 14_850).times(k)),
+        new Fleet((int) (150 * k), 40)
+            .onThreeNodes(new Steps(0, 1, 15, 3), new Strain(500, 500, (long) (20_000 / k))),
+        List.of(
+            new Wait(Set.of("live"), 25, 80, 99, false, 500),
+            new Wait(Set.of("live"), 25, 80, 100, false, 1_500),
+            new DownstreamUse("db", 25, 80, 0.9)));
+  }
+
   /** Two backlogs, one with jobs a hundred times as long as the other's. */
   static Workload twoBacklogs() {
     return new Workload(
@@ -322,6 +342,7 @@ final class Workloads {
         longHealthy(),
         busyFleet(),
         burst(),
+        standing(0.2),
         takeover(0),
         takeover(600),
         longJobs(1_200),
@@ -338,6 +359,7 @@ final class Workloads {
   static List<Workload> large() {
     return List.of(
         shifting(0.3),
+        standing(1),
         brownout(0.1),
         brownout(1),
         brownout(1).with("brownout-wide", new Fleet(3_000, 4, false, 3)),

@@ -23,6 +23,7 @@ final class Feeds {
   private static final long RETRY_WHEN_FULL_MILLIS = 5_000;
   private static final long RATION_MILLIS = 1_000;
   private static final long RATION_REVIEW_MILLIS = 10;
+  private static final long IDLE_AFTER_MILLIS = 10_000;
   private static final String MEMORY_FULL = "dispatch_memory_full";
 
   interface Owner {
@@ -60,6 +61,8 @@ final class Feeds {
   private List<Integer> ranking = List.of();
   private int referral;
   private int source;
+  private long busyUntilMillis = Long.MIN_VALUE;
+  private boolean lingering;
   private boolean stopping;
 
   Feeds(Cluster cluster, Demand demand, Owner owner) {
@@ -85,8 +88,10 @@ final class Feeds {
       ranking = present;
       referral = 0;
     }
+    List<Peer> kept = stopping ? List.of() : keptWhileIdle();
+    lingering = !kept.isEmpty();
     List<Peer> wanted =
-        stopping ? List.of() : cluster.liveDispatchersOf(demand.queue(), spread, referral);
+        stopping || lingering ? kept : cluster.liveDispatchersOf(demand.queue(), spread, referral);
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.
       if (!wanted.contains(feed.peer) && (stopping || feed.peer.health() == Peer.Health.UP)) {
@@ -109,6 +114,22 @@ final class Feeds {
         open(peer, slots);
       }
     }
+  }
+
+  /**
+   * An idle worker stays where it is when its queue widens, or thousands would connect at once for
+   * nothing. A dispatcher that has a job for it asks its peers to send it over.
+   */
+  private List<Peer> keptWhileIdle() {
+    int width = cluster.topology().widthOf(demand.queue());
+    if (width == 1 || referral != 0 || cluster.scheduler.now() < busyUntilMillis) {
+      return List.of();
+    }
+    List<Integer> peers = ranking.subList(0, Math.min(width + 1, ranking.size()));
+    List<Peer> present = feeds.stream().filter(f -> f.slots > 0).map(f -> f.peer).toList();
+    return present.stream().allMatch(p -> peers.contains(p.id) && p.isUsable())
+        ? present
+        : List.of();
   }
 
   void ration(int dispatcher) {
@@ -198,6 +219,10 @@ final class Feeds {
           feeds.forEach(feed -> feed.peer.probeIfQuiet());
         }
         owner.delivered(got.jobs());
+        busyUntilMillis = cluster.scheduler.now() + IDLE_AFTER_MILLIS;
+        if (lingering) {
+          reconcile();
+        }
         return;
       }
       boolean wanted = slots > 0;

@@ -202,6 +202,17 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void anIdleWorkerStaysWhereItIsWhenItsQueueWidensUntilItGetsAJob() {
+    subscribe();
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
+    cluster.run(70_000);
+    assertThat(cluster.take(Subscribe.class)).isEmpty();
+    deliver(first, 1);
+    cluster.run(10);
+    assertThat(cluster.take(Subscribe.class)).anyMatch(ask -> ask.message().slots() == 0);
+  }
+
+  @Test
   void aForbiddenWorkerFailsButOneWithoutRoomAsksAgain() {
     subscribe();
     Arrival<Subscribe> feed = feeds.get(standby);
