@@ -10,6 +10,7 @@ final class Claim {
   private static final double USUAL_SPAN = 20.0 * Nanos.SECOND;
   private static final long USUAL_SPAN_MIN = 2 * Nanos.SECOND;
   private static final long STALE_AFTER = 5 * Nanos.SECOND;
+  private static final int RUNS_MANY = 50;
   private static final int RUNS_AVERAGED = 8;
 
   final JobType type;
@@ -103,7 +104,8 @@ final class Claim {
   }
 
   boolean hasPast() {
-    return calmFor >= USUAL_SPAN_MIN && usualFinishesPerNano > 0;
+    return calmFor >= (finished < RUNS_MANY ? USUAL_SPAN_MIN : USUAL_SPAN_MIN / 4)
+        && usualFinishesPerNano > 0;
   }
 
   /** Whether its jobs take several times as long as they used to, by Little's law. */

@@ -15,6 +15,7 @@ final class Diagnosis {
 
   private static final long CALM_AFTER = Nanos.SECOND;
   private static final long FAR_BEHIND = 5 * Nanos.SECOND;
+  private static final long LONG_RUN_MIN = 200 * Nanos.MILLI;
   private static final int QUICK_FACTOR = 4;
   private static final int STRAGGLERS_MAX = 3;
 
@@ -24,6 +25,7 @@ final class Diagnosis {
   private int runningLate;
 
   private int runningFavoured;
+  private int runningTrials;
 
   /** Slots held by types that have slowed down, however they got them. */
   private int runningSlowed;
@@ -44,6 +46,11 @@ final class Diagnosis {
 
   int runningBacklog() {
     return Math.max(runningLate, runningSlowed);
+  }
+
+  /** Trials have a few slots of their own, or types that are keeping up could crowd them out. */
+  boolean owesTrial() {
+    return runningTrials < pool.slots() / 32 && !pool.key.polled();
   }
 
   /** Whether slots are going to slower handlers, as opposed to more jobs. */
@@ -82,7 +89,7 @@ final class Diagnosis {
         (!checkSlowed(claim, now) && (claim.running + 1 <= usualMax || isQuick(claim, now)))
             || (claim.running < usualMax + STRAGGLERS_MAX && hasOnlyStragglers(claim, now));
     if (blameless && !behind) {
-      return claim.isLong(now) ? Lane.PROMPT_LONG : Lane.PROMPT;
+      return isLong(claim, now) ? Lane.PROMPT_LONG : Lane.PROMPT;
     }
     // Favours are bounded, so that lasting backlogs share slot time whatever their jobs' lengths.
     int slots = pool.slots();
@@ -90,14 +97,23 @@ final class Diagnosis {
       return Lane.FAIR;
     }
     if (blameless) {
-      Lane lane = claim.isLong(now) ? Lane.CATCHING_UP_LONG : Lane.CATCHING_UP;
-      return runningFavoured < slots / 2 ? lane : Lane.FAIR;
+      // Long jobs cannot use up the favours, or a quick type would find none after a pause.
+      if (isLong(claim, now)) {
+        return runningFavoured < slots * 3L / 8 ? Lane.CATCHING_UP_LONG : Lane.FAIR;
+      }
+      return runningFavoured < slots / 2 ? Lane.CATCHING_UP : Lane.FAIR;
     }
     return switch (strikes(claim, now)) {
       case 0 -> Lane.TRIAL;
       case 1 -> Lane.RETRIAL;
       default -> Lane.FAIR;
     };
+  }
+
+  /** Whether its slots come back seldom, or hardly sooner than those of the types that wait. */
+  private boolean isLong(Claim claim, long now) {
+    double runTime = claim.runTime(now);
+    return runTime > Math.clamp(waitersRunTime / QUICK_FACTOR, LONG_RUN_MIN, Claim.LONG_RUN);
   }
 
   /** Whether its next job would go ahead of the backlog. */
@@ -176,6 +192,7 @@ final class Diagnosis {
   private void count(Lane lane, int change) {
     runningLate += lane.isPrompt() ? 0 : change;
 
+    runningTrials += lane == Lane.TRIAL ? change : 0;
     runningFavoured += lane.isCatchingUp() ? change : 0;
   }
 }

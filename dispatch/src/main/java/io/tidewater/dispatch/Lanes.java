@@ -79,6 +79,13 @@ final class Lanes {
 
   /** The claim that should have the next free slot; null if the slot should stay free. */
   @Nullable Claim next(long now) {
+    SequencedSet<Claim> trials = claimsIn(Lane.TRIAL);
+    while (!trials.isEmpty() && pool.diagnosis.owesTrial()) {
+      Claim claim = trials.getFirst();
+      if (confirm(claim, now)) {
+        return claim;
+      }
+    }
     int index = 0;
     while (waiting > 0 && index < IN_ORDER.size()) {
       Lane lane = IN_ORDER.get(index++);

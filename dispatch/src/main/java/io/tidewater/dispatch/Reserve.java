@@ -57,7 +57,7 @@ final class Reserve {
     int last =
         pool.diagnosis.hasSlowedLately(now)
             ? narrow / 4
-            : Math.max(narrow / 2, Math.min(narrow, LAST_SLOTS_MIN));
+            : Math.max(narrow * 3 / 4, Math.min(narrow, LAST_SLOTS_MIN));
     if (backlog < pool.slots() / 8) {
       return spare >= last || !claim.isLong(now);
     }

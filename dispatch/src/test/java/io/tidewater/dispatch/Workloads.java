@@ -220,24 +220,72 @@ final class Workloads {
             new DownstreamUse("index", 30, 60, 0.9)));
   }
 
-  /** A backlog that neither grows nor drains, from the start, on nodes that pause for long. */
+  /**
+   * A lasting backlog whose jobs were always this slow, on nodes that pause for long. Once the
+   * queue has widened, its types hold no more slots at the first dispatcher than they used to.
+   */
   static Workload standing(double k) {
     var rate = new Steps(0, 15_000, 10, 45_000).times(k);
     var handler = new Lognormal(3, 30, 300);
     return new Workload(
         "standing-" + k,
-        80,
+        60,
         (long) (256_000_000 * k),
         List.of(
             new Group("live", 3_500, 1, rate.times(0.67), handler).withPayloads(128, 384),
-            new Group("behind", 500, 1, rate.times(0.33), handler, "db").withPayloads(128, 384)),
-        Map.of("db", new Steps(0, 1_500, 25, 14_850).times(k)),
+            new Group("behind", 500, 1, rate.times(0.33), new Lognormal(380, 450, 480))
+                .withPayloads(128, 384)),
+        Map.of(),
         new Fleet((int) (150 * k), 40)
             .onThreeNodes(new Steps(0, 1, 15, 3), new Strain(500, 500, (long) (20_000 / k))),
         List.of(
-            new Wait(Set.of("live"), 25, 80, 99, false, 500),
-            new Wait(Set.of("live"), 25, 80, 100, false, 1_500),
-            new DownstreamUse("db", 25, 80, 0.9)));
+            new Wait(Set.of("live"), 20, 60, 99, false, 500),
+            new Wait(Set.of("live"), 20, 60, 100, false, 1_500),
+            new SlotShare("behind", 20, 60, 0.6)));
+  }
+
+  /** workloads/many-types.json: each of three dispatchers has more slow types to try than slots. */
+  static Workload manyTypes(double k) {
+    Steps rate = new Steps(0, 15_000, 4, 45_000).times(k);
+    int types = (int) (1_000 * k);
+    Set<String> healthy = Set.of("push", "previews", "other");
+    return new Workload(
+        "many-types-" + k,
+        22,
+        NODE_MEMORY,
+        List.of(
+            new Group("push", 2 * types, 1.1, rate.times(0.35), new Lognormal(3, 30, 500)),
+            new Group("previews", 3 * types, 1, rate.times(0.1), new Lognormal(40, 800, 5_000)),
+            new Group("search", 5 * types, 1, rate.times(0.25), SHORT, "db"),
+            new Group(
+                "billing", 2 * types, 0.8, rate.times(0.05), new Lognormal(20, 200, 2_000), "db"),
+            new Group("other", 28 * types, 1, rate.times(0.25), new Lognormal(4, 100, 5_000))),
+        Map.of("db", new Steps(0, 27_000, 10, 2_700, 20, 27_000).times(k)),
+        new Fleet(3 * types, 4).onThreeNodes(new Steps(0, 1, 7, 3), Strain.NONE),
+        List.of(
+            new Wait(healthy, 10, 20, 99, false, 100),
+            new Wait(healthy, 10, 22, 99, true, 10_000),
+            new DownstreamUse("db", 12, 20, 0.9)));
+  }
+
+  /**
+   * As retries do in workloads/retry-storm.json, types that are each within bounds fill the fleet.
+   */
+  static Workload swelling() {
+    var rate = new Steps(0, 7_000, 12, 13_000, 20, 7_000);
+    return new Workload(
+        "swelling",
+        30,
+        32_000_000,
+        List.of(
+            new Group("healthy", 1_000, 1, Steps.of(3_000), new Lognormal(3, 30, 300)),
+            new Group("webhooks", 400, 0.9, rate.times(0.5), new Lognormal(60, 400, 2_000))),
+        Map.of(),
+        new Fleet(120, 4),
+        List.of(
+            new Wait(Set.of("healthy"), 5, 30, 99, false, 100),
+            new Wait(Set.of("healthy"), 5, 30, 99, true, 1_000),
+            new SlotShare("webhooks", 14, 20, 0.7)));
   }
 
   /** Two backlogs, one with jobs a hundred times as long as the other's. */
@@ -342,7 +390,7 @@ final class Workloads {
         longHealthy(),
         busyFleet(),
         burst(),
-        standing(0.2),
+        swelling(),
         takeover(0),
         takeover(600),
         longJobs(1_200),
@@ -359,6 +407,7 @@ final class Workloads {
   static List<Workload> large() {
     return List.of(
         shifting(0.3),
+        manyTypes(1),
         standing(1),
         brownout(0.1),
         brownout(1),
