@@ -140,9 +140,11 @@ public final class Dispatcher implements Component {
    * Whether any job here is buffered, running, or has an outcome that its shard has not confirmed.
    */
   public boolean holdsJobs() {
-    return catalog.queues().stream()
-        .flatMap(queue -> queue.types.values().stream())
-        .anyMatch(type -> type.buffered + type.leases > 0);
+    // A shard that has not yet heard that this node is leaving may send a job at any moment.
+    return sessions.isAnyInRound()
+        || catalog.queues().stream()
+            .flatMap(queue -> queue.types.values().stream())
+            .anyMatch(type -> type.buffered + type.leases > 0);
   }
 
   /** The types that have jobs here or waiting in the log, or had some lately. */

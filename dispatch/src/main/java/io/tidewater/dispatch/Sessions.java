@@ -117,6 +117,10 @@ final class Sessions {
     return all.isEmpty();
   }
 
+  boolean isAnyInRound() {
+    return all.stream().anyMatch(session -> session.inRound);
+  }
+
   void trim() {
     for (Session session : all) {
       LongMaps.trim(session.jobs);

@@ -22,11 +22,21 @@ final class Patience {
   /** A dispatcher that takes a queue over must greet all its shards at once. */
   private static final long OPENING_MILLIS_A_SHARD = 5;
 
+  /** For one that has itself lost touch, which took it 600 ms, and then does not answer. */
+  private static final long DEAF_MILLIS = 850;
+
+  /** A node that speaks more often than this is running. */
+  private static final long SPEAKING_MILLIS = 300;
+
+  /** The longest that a failed leader is silent before its successor turns to its dispatcher. */
+  private static final long ELECTION_MILLIS = 1_500;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Platform platform;
   private final RunningTime time;
   private final Long2LongHashMap spokeAtMillis = new Long2LongHashMap(NEVER);
+  private final Long2LongHashMap lostTouchAtMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap answeredAtMillis = new Long2LongHashMap(NEVER);
 
   private int shards;
@@ -57,6 +67,14 @@ final class Patience {
     }
   }
 
+  void heardFrom(int node, RelayMessage.ToRelay message) {
+    boolean lostTouch = message instanceof RelayMessage.Reopen;
+    heardFrom(node, !lostTouch);
+    if (lostTouch) {
+      lostTouchAtMillis.put(node, nowMillis());
+    }
+  }
+
   /** For a session that has been silent for this long. */
   boolean hasRunOut(int node, long silentMillis, boolean mayHoldJobs, boolean opening) {
     long nodeSilentMillis = nowMillis() - spokeAtMillis.get(node);
@@ -72,7 +90,25 @@ final class Patience {
     if (!mayHoldJobs || silentMillis >= SLOW_MILLIS) {
       return true;
     }
-    long deafMillis = Math.min(silentMillis, nowMillis() - answeredAtMillis.get(node));
-    return node != platform.self() && Math.max(nodeSilentMillis, deafMillis) >= NODE_SILENCE_MILLIS;
+    return node != platform.self()
+        && (isGone(nodeSilentMillis, silentMillis) || isDeaf(node, nodeSilentMillis, silentMillis));
+  }
+
+  /** An older silence only shows that the two nodes had nothing to say to each other. */
+  private static boolean isGone(long nodeSilentMillis, long silentMillis) {
+    boolean wasInTouch = nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
+    return (wasInTouch ? nodeSilentMillis : silentMillis) >= NODE_SILENCE_MILLIS;
+  }
+
+  private boolean isDeaf(int node, long nodeSilentMillis, long silentMillis) {
+    long unansweredMillis = nowMillis() - answeredAtMillis.get(node);
+    if (nodeSilentMillis < SPEAKING_MILLIS && unansweredMillis >= NODE_SILENCE_MILLIS) {
+      return true;
+    }
+    boolean lostTouch =
+        lostTouchAtMillis.get(node) >= answeredAtMillis.get(node)
+            && nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
+    return Math.min(silentMillis, unansweredMillis)
+        >= (lostTouch ? DEAF_MILLIS : NODE_SILENCE_MILLIS);
   }
 }

@@ -40,7 +40,7 @@ public final class RelayTier implements Component {
   }
 
   public void receive(int from, RelayMessage.ToRelay message) {
-    patience.heardFrom(from, !(message instanceof RelayMessage.Reopen));
+    patience.heardFrom(from, message);
     Relay relay = relays.get(message.shard());
     if (relay != null) {
       relay.receive(from, message);

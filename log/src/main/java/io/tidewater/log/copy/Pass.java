@@ -57,6 +57,11 @@ final class Pass {
     }
   }
 
+  /** Its page came and could not be used. */
+  void askAgainWithin(long millis) {
+    retryAtMillis = Math.min(retryAtMillis, platform.clock().monotonicMillis() + millis);
+  }
+
   boolean awaits(Page page) {
     return page.id() == requestId;
   }

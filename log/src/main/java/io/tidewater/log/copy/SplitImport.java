@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SplitImport {
   private static final long SHORT_PASS_MILLIS = 300;
+  private static final long HURRIED_ASK_MILLIS = 50;
   private static final int PASSES_BEFORE_GIVING_AWAY_MAX = 20;
   private static final Logger LOG = LoggerFactory.getLogger(SplitImport.class);
 
@@ -71,6 +72,10 @@ public final class SplitImport {
     if (!stopped && !child.majorityHasRoom()) {
       // Once the parent has stopped, its jobs cannot drain until they are here, so they use the
       // reserve.
+      heardAtMillis = platform.clock().monotonicMillis();
+      if (giveAway) {
+        pass.askAgainWithin(HURRIED_ASK_MILLIS);
+      }
       return;
     }
     parentHasStopped &= stopped;

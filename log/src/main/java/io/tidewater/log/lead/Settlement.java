@@ -213,9 +213,10 @@ public final class Settlement {
       }
       case EXPIRE -> {
         // The recorded end binds, even if the dispatcher's clock is ahead.
-        if (!recorded || status.atMillis() <= now + EXPIRY_SLACK_MILLIS) {
-          fail(job, attempt, 0, "the lease expired", Outcome.BY_POLICY, false);
+        if (recorded && status.atMillis() > now + EXPIRY_SLACK_MILLIS) {
+          return false;
         }
+        fail(job, attempt, 0, "the lease expired", Outcome.BY_POLICY, false);
       }
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");
     }

@@ -147,7 +147,7 @@ public final class Checkpointer {
   }
 
   private Spill chooseSpill(int jobsMax) {
-    boolean all = toInstall != null || isCrowded();
+    boolean all = toInstall != null || (isCrowded() && !store.storage.space().isPinched());
     return store.hot.choose((chosen, sequence, addedIndex, length) -> {
       boolean aged = all || addedIndex <= spillThroughIndex || sequence < spillBelowSequence;
       boolean fits =
@@ -286,7 +286,7 @@ public final class Checkpointer {
   }
 
   private void whenQuiet(Runnable action) {
-    store.gate.afterReadsInFlight(() -> deletions.afterReadsInFlight(action));
+    store.gate.whenIdle(() -> deletions.whenIdle(action));
   }
 
   private void noteFull(IOException failure) {

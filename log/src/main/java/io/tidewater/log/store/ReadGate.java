@@ -42,6 +42,15 @@ final class ReadGate {
     release();
   }
 
+  /** Also waits for the reads that those in flight lead to. */
+  void whenIdle(Runnable action) {
+    if (inFlight.isEmpty()) {
+      action.run();
+    } else {
+      afterReadsInFlight(() -> whenIdle(action));
+    }
+  }
+
   private void release() {
     while (!waiters.isEmpty()
         && (inFlight.isEmpty() || inFlight.first() >= waiters.element().ticket())) {

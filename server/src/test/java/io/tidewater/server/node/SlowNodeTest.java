@@ -69,6 +69,13 @@ class SlowNodeTest {
   }
 
   @Test
+  void everyShardOffersADeafNodesJobsElsewhereWithinTheBudget() {
+    cluster.hosts.forEach(
+        other -> cluster.world.network().cutOneWay(other.id(), dispatcher().id()));
+    cluster.world.await("all three shards have moved on", () -> relayedAgain >= 3, 1_450);
+  }
+
+  @Test
   void everyShardOffersAPausedNodesJobsElsewhereWithinTheBudget() {
     dispatcher().pause();
     cluster.world.await("all three shards have moved on", () -> relayedAgain >= 3, 1_300);
