@@ -152,7 +152,9 @@ final class Claim {
     if (calm && changedAt != Nanos.NEVER) {
       long elapsed = now - changedAt;
       // A slowdown becomes the usual only if it lasts for minutes without causing a shortage.
-      double span = elapsed + (hasSlowed(now) ? 16 * USUAL_SPAN : USUAL_SPAN);
+      // A short past must not be outweighed any sooner, nor while the slowdown is setting in.
+      boolean slowing = hasPast() && runTime(now) > slowRun() / 2;
+      double span = elapsed + (slowing ? 16 * USUAL_SPAN / usualWeight : USUAL_SPAN);
       usualRunning += (running - usualRunning) * elapsed / span;
       usualFinishesPerNano += ((run > 0 ? 1 : 0) - usualFinishesPerNano * elapsed) / span;
       usualRunSquaresPerNano += (run * run - usualRunSquaresPerNano * elapsed) / span;

@@ -391,6 +391,7 @@ final class Workloads {
         busyFleet(),
         burst(),
         swelling(),
+        manyTypes(0.2),
         takeover(0),
         takeover(600),
         longJobs(1_200),
