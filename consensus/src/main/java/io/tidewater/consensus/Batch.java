@@ -26,6 +26,10 @@ final class Batch {
     return recordBytes;
   }
 
+  long end() {
+    return position + BatchHeader.padded(recordBytes);
+  }
+
   /** Whether something was left out for lack of room. */
   boolean overflowed() {
     return overflowed;

@@ -21,10 +21,6 @@ public sealed interface Handshake extends Message {
       return new Hello(PROTOCOL_VERSION, clusterId, 0, toNode, Traffic.URGENT, token);
     }
 
-    public static Hello ofPeer(long clusterId, int fromNode, int toNode, Traffic channel) {
-      return new Hello(PROTOCOL_VERSION, clusterId, fromNode, toNode, channel, "");
-    }
-
     /** Leaves out the token, which is a secret. */
     @Override
     public String toString() {
