@@ -52,11 +52,11 @@ Relay messages went into that queue at first, heartbeats among them. When an ove
 suspect. Moving them back cut the reruns from 8,501 to 5,552 on 12 cores, so it was not the whole cause: with threads that starved,
 consensus lost its majority too. They stay out of it all the same. The recovery figure above predates that move.
 
-## 4. What is left
+## 4. What was left
 
 The node's thread is the limit. Its profile is flat: no part takes more than 1.4 of its 24 us a job, and nearly all of it is cache
 misses in look-ups by type, sender and connection. With 3,000 workers a dispatcher's node saturates near 60,000 jobs/s, so a queue
 now widens at 50,000 rather than 80,000. Flat out, the limit looks like the one disk: 120,000 jobs/s is 1.9 GB/s of synced writes.
 
-Not tried: a second state-machine thread for the dispatcher, encoding a job's record on the I/O thread, overlapping the log's
-encoding with its previous sync, and io_uring for the workers' sockets.
+[two-threads.md](two-threads.md) and [log-writes.md](log-writes.md) go on from here. Still not tried: encoding a job's record on the
+I/O thread, overlapping the log's encoding with its previous sync, and io_uring for the workers' sockets.

@@ -42,3 +42,34 @@ Buffered. O_DIRECT had the best single run, but its other two were no better tha
 one difference beyond the noise is against it: 30 to 39 GB of reads, half as much again as the disk had to write. A tail cache
 could remove them, but jobs spill when half of the ring is in use, so it would have to hold up to a gigabyte a node. The page cache
 does that already, with no code, and gives the memory back when something else needs it.
+
+## Later: both, by turns
+
+Flat out with nothing to read back, the log wrote 2.2 GB/s to a disk on which bare replication had done 3.6. A C program with three
+writers, each syncing 4 MB at a time, showed what the disk gives:
+
+| Writes | GB/s in all | CPU of each writer |
+|---|---|---|
+| Buffered, into pages never used before | 0.9 | 74% |
+| Buffered | 2.9 | 31% |
+| O_DIRECT | 3.1 | 6% |
+| O_DIRECT from huge pages | 4.3 | 2% |
+
+So the log now passes the cache by while it writes over 400 MB/s and reads back less than an eighth of that, and a backlog switches
+it back. Followers write their spill files that way too, since only a leader reads them.
+
+That alone changed nothing: 144,000 jobs/s against 143,000. Timing the writer showed why. For about 1 ms of every 3 to 5 it had no batch,
+because word of the last write had to come round through the node's thread first. Batches of 15 MB gave 167,000 in one run, at the price
+of longer waits. Instead the next batch is now laid out while one is being written, once a megabyte is waiting. It is still written
+only after the first is synced, so recovery is unchanged. The tests at the time did not notice a mutant that counted both as durable
+when the first was, and one was added that does.
+
+On an otherwise idle machine, alternately, with this, [two threads](two-threads.md) and large frames read straight into place:
+
+| | Flat out, jobs/s | CPU µs a job |
+|---|---|---|
+| 0.1.0 | 105,000, 113,500, 100,700 | 89, 72, 80 |
+| Now | 158,000, 130,000, 122,600 | 56, 59, 62 |
+| Now, with huge pages for native buffers | 149,700, 131,900, 123,100 | 58, 59, 58 |
+
+Huge pages were worth 40% to the C program and nothing here, so they are not used.

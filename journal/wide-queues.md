@@ -38,3 +38,14 @@ Dividing a limit by the width fails for a concurrency of one, and wastes the sha
 dispatcher issues permits for terms of 50 ms, and a request gives up the permits before it. The issuer is chosen by the map alone.
 Choosing it by who seems alive would allow two issuers in a partition; as it is, a limited type in a wide queue stops while its
 issuer is dead and not yet marked down. A new account grants nothing for 200 ms, so that it hears what already runs.
+
+## When to widen
+
+The first rule gave a queue a dispatcher for each 50,000 jobs a second. At 45,000 that meant one in calm, and a second and third in the
+middle of each recovery. At 67,000 it meant two, one with twice the other's shards, and then three. Thousands of workers moved at the
+worst moment, to a node whose dispatcher had never been compiled: in one run enqueues stalled for 700 ms. And while everything was
+slow the starts fell, so the queue narrowed just before it needed the width again.
+
+Now a queue widens at 30,000, takes all the nodes once it needs more than half, and counts its load as unchanged while jobs wait. With
+every node active, a shard feeds its own, and the payload skips the network. Being wide at 45,000 jobs/s costs about 5 µs a job (95
+against 91), as three dispatchers wake where one did.
