@@ -42,13 +42,13 @@ class RunningTimeTest implements Clock {
     networkLagMillis = 300;
     assertThat(tick(200, 10)).isEqualTo(250);
     networkLagMillis = 0;
-    assertThat(tick(100, 10)).isLessThan(200);
+    assertThat(tick(100, 10)).isLessThan(400);
   }
 
   @Test
   void aStarvedNodeIsPatientUntilItHasRunWellForSomeSeconds() {
     tick(30, 200);
-    assertThat(tick(100, 10)).isBetween(125L, 200L);
+    assertThat(tick(100, 10)).isBetween(250L, 500L);
     tick(1_000, 10);
     assertThat(tick(100, 10)).isEqualTo(1_000);
   }

@@ -15,8 +15,8 @@ public final class RunningTime {
   /** One hold-up, however long, stays below what slows time down. */
   private static final long STRAIN_MILLIS_PER_STEP_MAX = 100;
 
-  private static final double STRAIN_MILLIS_BORNE = 200;
-  private static final double STRAIN_MEMORY_MILLIS = 5_000;
+  private static final double STRAIN_MILLIS_BORNE = 400;
+  private static final double STRAIN_MEMORY_MILLIS = 3_000;
   private static final double SLOWDOWN_MAX = 8;
 
   private final Clock clock;

@@ -12,16 +12,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a {@link Sweep} one bounded step further, across as many shards as that needs. */
 final class Sweeps {
   private static final Codec<Position> POSITIONS = Codec.of(Position.class);
+  private static final String PREFIX = "2.";
   private static final byte[] START = {};
   private static final int REQUESTS_PER_STEP_MAX = 256;
   private static final long BYTES_PER_STEP_MAX = 4 << 20;
 
-  /** {@code hash} is the first that is left to do, and {@code cursor} that shard's own. */
+  /**
+   * From {@code hash} up to the next position's, jobs are done as far as a shard's own {@code
+   * cursor}. Jobs keep their numbers in a split, so a child goes on where its parent had got to.
+   */
   private record Position(long hash, byte[] cursor) {}
 
   private final Cluster cluster;
@@ -33,25 +39,45 @@ final class Sweeps {
   }
 
   CompletableFuture<Sweep.Page> step(Sweep sweep, int limit, @Nullable String cursor) {
-    Position position = cursor == null || cursor.isEmpty() ? new Position(0, START) : parse(cursor);
-    if (position == null || limit < 1) {
+    List<Position> left =
+        cursor == null || cursor.isEmpty() ? List.of(new Position(0, START)) : parse(cursor);
+    if (left == null || limit < 1) {
       String problem =
           limit < 1
               ? "limit must be at least 1, got " + limit
               : "cursor is not from an earlier page";
       return CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false));
     }
-    Step step = new Step(sweep, limit);
-    return position.cursor.length == 0 ? step.fromHash(position.hash) : step.from(position);
+    return new Step(sweep, limit).fromHash(left.get(0).hash, left);
   }
 
-  private static @Nullable Position parse(String cursor) {
+  private static String print(List<Position> left) {
+    Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
+    return left.stream()
+        .map(position -> encoder.encodeToString(POSITIONS.encode(position)))
+        .collect(Collectors.joining(".", PREFIX, ""));
+  }
+
+  private static @Nullable List<Position> parse(String cursor) {
+    if (!cursor.startsWith(PREFIX)) {
+      return null;
+    }
     try {
-      Position position = POSITIONS.decode(Base64.getUrlDecoder().decode(cursor));
-      return position.hash < 0 ? null : position;
+      List<Position> left =
+          Stream.of(cursor.substring(PREFIX.length()).split("\\.", -1))
+              .map(part -> POSITIONS.decode(Base64.getUrlDecoder().decode(part)))
+              .toList();
+      return left.get(0).hash < 0 ? null : left;
     } catch (MalformedException | IllegalArgumentException e) {
       return null;
     }
+  }
+
+  /** What is left from this hash on. */
+  private static List<Position> skipTo(long hash, List<Position> left) {
+    List<Position> rest = new ArrayList<>(left.stream().filter(next -> next.hash > hash).toList());
+    rest.add(0, new Position(hash, left.get(left.size() - rest.size() - 1).cursor));
+    return rest;
   }
 
   private final class Step {
@@ -76,24 +102,24 @@ final class Sweeps {
     }
 
     /** With keys, shards that have none of them are passed over. */
-    CompletableFuture<Sweep.Page> fromHash(long hash) {
+    CompletableFuture<Sweep.Page> fromHash(long hash, List<Position> left) {
       return keys.isEmpty()
-          ? from(new Position(hash, START))
+          ? from(skipTo(hash, left))
           : keys.stream()
               .filter(key -> key.hash() >= hash)
               .findFirst()
-              .map(key -> from(new Position(key.hash(), START)))
+              .map(key -> from(skipTo(key.hash(), left)))
               .orElseGet(() -> page(null));
     }
 
-    CompletableFuture<Sweep.Page> from(Position position) {
+    private CompletableFuture<Sweep.Page> from(List<Position> left) {
       if (count >= limit || bytes >= BYTES_PER_STEP_MAX || requests++ >= REQUESTS_PER_STEP_MAX) {
-        return page(
-            Base64.getUrlEncoder().withoutPadding().encodeToString(POSITIONS.encode(position)));
+        return page(print(left));
       }
+      Position position = left.get(0);
       return shards
           .ask(position.hash, (requestId, shard) -> request(requestId, shard, position))
-          .thenCompose(page -> after(position, page));
+          .thenCompose(page -> after(left, page));
     }
 
     private ShardRequest request(long requestId, int shard, Position position) {
@@ -122,7 +148,7 @@ final class Sweeps {
           lastHash);
     }
 
-    private CompletableFuture<Sweep.Page> after(Position position, ShardReply.Page page) {
+    private CompletableFuture<Sweep.Page> after(List<Position> left, ShardReply.Page page) {
       long pageBytes =
           page.jobs().stream()
               .mapToLong(view -> view.job().weightBytes() + view.job().plainBytes())
@@ -131,15 +157,20 @@ final class Sweeps {
           && pageBytes > 4 * BYTES_PER_STEP_MAX) {
         // A shard bounds a page by its stored size, and compressed jobs may expand far past that.
         jobsPerRequestMax = (int) Math.max(1, page.jobs().size() * BYTES_PER_STEP_MAX / pageBytes);
-        return from(position);
+        return from(left);
       }
       count += page.count();
       jobs.addAll(page.jobs());
       bytes += pageBytes;
       if (page.cursor().length > 0) {
-        return from(new Position(position.hash, page.cursor()));
+        List<Position> rest = new ArrayList<>();
+        rest.add(new Position(left.get(0).hash, page.cursor()));
+        if (lastHash != Long.MAX_VALUE) {
+          rest.addAll(skipTo(lastHash + 1, left));
+        }
+        return from(rest);
       }
-      return lastHash == Long.MAX_VALUE ? page(null) : fromHash(lastHash + 1);
+      return lastHash == Long.MAX_VALUE ? page(null) : fromHash(lastHash + 1, left);
     }
 
     private CompletableFuture<Sweep.Page> page(@Nullable String cursor) {

@@ -46,6 +46,7 @@ final class AdministrationTest {
     page(parent, 3, List.of(), new byte[0]);
     Arrival<ShardRequest.Sweep> child = cluster.expect(ShardRequest.Sweep.class, 10);
     assertThat(List.of(child.message().shard(), child.message().limit())).containsExactly(2, 7);
+    assertThat(child.message().cursor()).containsExactly(42);
     page(child, 4, List.of(), new byte[0]);
     assertThat(two).isCompletedWithValue(new Sweep.Page(7, List.of(), null));
   }

@@ -96,7 +96,12 @@ final class HostFaults {
   private void takeLastByte() {
     if (stage.fillsForGood()) {
       stage.cluster.audits().quota().diskFullFor(Integer.MAX_VALUE);
-      stage.cluster.nodes().forEach(host -> fill(host, stage.anyOf(List.of(1, 30))));
+      // A disk that was full a moment ago has given up its ballast, and this would take that too.
+      stage.cluster.nodes().stream()
+          .filter(host ->
+              host.drive().fileSizes().getOrDefault("ballast", 0) > 0
+                  && host.drive().usableBytes() > stage.scenario.quotaBytes() / 12)
+          .forEach(host -> fill(host, stage.anyOf(List.of(1, 30))));
     }
   }
 
