@@ -76,7 +76,10 @@ final class Catalog {
     if (served && moreBytes > memory.typeRoomBytes()) {
       makeWay(type, now);
     }
-    boolean fits = served ? moreBytes <= memory.typeRoomBytes() : !memory.isShortOfRecords();
+    // In a wide queue, only a type that is noted here can call a worker from another dispatcher.
+    boolean callsWorkers = queue.peers.wide() && !policy.paused();
+    boolean fits =
+        served || callsWorkers ? moreBytes <= memory.typeRoomBytes() : !memory.isShortOfRecords();
     if (!fits || !memory.tryTake(Use.RECORDS, moreBytes)) {
       session.missedTypes = true;
       session.missedWork |= served;

@@ -35,6 +35,9 @@ final class Sessions {
   /** Ending one that holds no job makes no job travel twice. */
   private static final long EMPTY_ROUND_MIN = 250 * Nanos.MILLI;
 
+  /** A type that went unnoted calls no worker here, so the shard is made to name it again. */
+  private static final long STRANDED_MAX = 10 * Nanos.SECOND;
+
   private final Network network;
   private final Memory memory;
   private final Catalog catalog;
@@ -139,8 +142,12 @@ final class Sessions {
   }
 
   private void tend(Session session, long now) {
+    boolean mayBeStranded =
+        session.missedTypes && session.queue.peers.wide() && now - session.openedAt > STRANDED_MAX;
     long roundMin = session.missedWork && session.jobs.isEmpty() ? EMPTY_ROUND_MIN : ROUND_MIN;
-    if (now - session.openedAt > roundMin && (session.missedWork || credit.isHoarding(session))) {
+    if (mayBeStranded
+        || (now - session.openedAt > roundMin
+            && (session.missedWork || credit.isHoarding(session)))) {
       endRound(session, now);
     } else if (now - session.spokeAt >= HEARTBEAT || credit.isLow(session)) {
       session.speak();

@@ -199,7 +199,11 @@ final class Workers {
     }
     Worker worker = byLink.get(link);
     int bytes = Taker.BYTES + (worker == null ? Worker.BYTES : 0);
-    prefetcher.makeRoom(bytes + (pool == null ? JobQueue.BYTES + key.bytes() : 0), now);
+    long allBytes = bytes + (pool == null ? JobQueue.BYTES + key.bytes() : 0);
+    if (allBytes > memory.recordRoomBytes()) {
+      catalog.makeWay(null, now);
+    }
+    prefetcher.makeRoom(allBytes, now);
     if (pool == null) {
       pool = addPool(queueName, key, now);
     }
