@@ -79,7 +79,7 @@ final class Catalog {
     // In a wide queue, only a type that is noted here can call a worker from another dispatcher.
     boolean callsWorkers = queue.peers.wide() && !policy.paused();
     boolean fits =
-        served || callsWorkers ? moreBytes <= memory.typeRoomBytes() : !memory.isShortOfRecords();
+        (served || callsWorkers) ? moreBytes <= memory.typeRoomBytes() : !memory.isShortOfRecords();
     if (!fits || !memory.tryTake(Use.RECORDS, moreBytes)) {
       session.missedTypes = true;
       session.missedWork |= served;
