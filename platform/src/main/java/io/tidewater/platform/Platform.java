@@ -3,7 +3,7 @@ package io.tidewater.platform;
 import io.tidewater.protocol.Clock;
 import java.util.random.RandomGenerator;
 
-/** One life of one node. Everything here is used from the node's one state-machine thread. */
+/** One life of one node. The dispatcher may use the clock and the network from a thread of its own. */
 public record Platform(
     int self,
     Clock clock,

@@ -26,7 +26,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Stands between one client and the node, and lets through only what the client's token allows, in
- * both directions. HTTP and SQS requests come this way too. For the state-machine thread.
+ * both directions. HTTP and SQS requests come this way too. For the thread of one side.
  */
 public final class Guard implements Link {
   /** What a client has shown at the door. */

@@ -10,7 +10,8 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Binds a lease to its job's queue. An outcome names no queue, and a job's key can be guessed, so
- * without this a worker of one queue could finish the jobs of any other. Not thread-safe.
+ * without this a worker of one queue could finish the jobs of any other. Thread-safe, as a
+ * client reaches both sides of a node.
  */
 final class LeaseSeals {
   private static final String ALGORITHM = "HmacSHA256";
@@ -35,7 +36,7 @@ final class LeaseSeals {
     return lease.seal() == sealOf(lease.key(), queue);
   }
 
-  private long sealOf(JobKey key, String queue) {
+  private synchronized long sealOf(JobKey key, String queue) {
     mac.update(keyBytes.clear().putLong(key.hash()).putLong(key.sequence()).array());
     return ByteBuffer.wrap(mac.doFinal(queue.getBytes(StandardCharsets.UTF_8))).getLong();
   }

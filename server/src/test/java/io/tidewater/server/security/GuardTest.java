@@ -35,6 +35,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +129,17 @@ class GuardTest {
         .containsExactly(
             Outcome.Status.STALE, Outcome.Status.OK, Outcome.Status.STALE, Outcome.Status.STALE);
     assertThat(client.heard.get(1)).isInstanceOf(Refusal.Rejected.class);
+  }
+
+  @Test
+  void aLeaseKeepsItsSealWhileAnotherThreadSealsOthers() {
+    var seals = new LeaseSeals(SECRET);
+    Stream<LeaseToken> sealed =
+        LongStream.range(0, 100_000)
+            .parallel()
+            .mapToObj(i -> seals.seal(new LeaseToken(new JobKey(i, i), 1, 2, 3), "mail"));
+
+    assertThat(sealed.filter(lease -> !seals.isOf(lease, "mail")).count()).isZero();
   }
 
   @Test
