@@ -267,6 +267,10 @@ final class Checker {
     if (!failure.confirmed() || failure.attempt() >= workload.attemptsMax()) {
       return false;
     }
+    // A worker that wakes may start what it was sent long ago. That is an extra run, not a retry.
+    if (run.attempt() < failure.attempt()) {
+      return false;
+    }
     int wait = Ticks.ofSeconds(workload.retrySeconds().get(Math.max(0, failure.attempt() - 1)));
     return (run.attempt() > failure.attempt()
             || run.startedAt() - skewTicks > failure.confirmedAt())

@@ -29,6 +29,7 @@ class CheckerTest {
           "/about", "'<script>alert(1)</script>'",
           "/duration_s", "0.15",
           "/drain_s", "600",
+          "/retry_s", "[0.05, 0.05]",
           "/groups/0/poison", "0.04",
           "/groups/0/delay", "{'share': 0.1, 'for_s': 86400}",
           "/groups/0/repeat", "{'share': 0.2, 'copies': 2, 'after_ms': 1}",
@@ -85,6 +86,12 @@ class CheckerTest {
     Verdict verdict = runAgainst(Fault.RUNS_A_JOB_TWICE);
     assertThat(verdict.tally().count(Kind.EXTRA_RUNS)).isEqualTo(1);
     assertThat(verdict.conditions()).noneMatch(Verdict.Measured::ok);
+  }
+
+  @Test
+  void anOldLeaseThatStartsDuringALaterWaitIsNoEarlyRetry() throws Exception {
+    Verdict verdict = runAgainst(Fault.HAS_A_WORKER_START_AN_OLD_LEASE);
+    assertThat(verdict.rules()).allMatch(Verdict.Rule::ok);
   }
 
   @Test

@@ -24,6 +24,7 @@ final class FaultyQueue implements Broker, Leftovers {
     RUNS_A_JOB_TWICE,
     STARTS_A_JOB_EARLY,
     RETRIES_EARLY,
+    HAS_A_WORKER_START_AN_OLD_LEASE,
     GIVES_UP_EARLY,
     CORRUPTS_A_PAYLOAD,
     REFUSES_A_JOB
@@ -98,6 +99,10 @@ final class FaultyQueue implements Broker, Leftovers {
           dead.add(found(job, workload.attemptsMax()));
         }
         return;
+      }
+      if (attempt == 2 && once(Fault.HAS_A_WORKER_START_AN_OLD_LEASE)) {
+        Thread.sleep(1);
+        fails(job, 1);
       }
       if (fault != Fault.RETRIES_EARLY) {
         Thread.sleep(Math.round(workload.retrySeconds().get(attempt - 1) * 1_000) + 1);
