@@ -3,7 +3,9 @@ package io.tidewater.platform;
 import io.tidewater.protocol.Clock;
 import java.util.random.RandomGenerator;
 
-/** One life of one node. The dispatcher may use the clock and the network from a thread of its own. */
+/**
+ * One life of one node. The dispatcher may use the clock and the network from a thread of its own.
+ */
 public record Platform(
     int self,
     Clock clock,

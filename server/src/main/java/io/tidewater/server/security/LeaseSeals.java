@@ -10,8 +10,8 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Binds a lease to its job's queue. An outcome names no queue, and a job's key can be guessed, so
- * without this a worker of one queue could finish the jobs of any other. Thread-safe, as a
- * client reaches both sides of a node.
+ * without this a worker of one queue could finish the jobs of any other. Thread-safe, as a client
+ * reaches both sides of a node.
  */
 final class LeaseSeals {
   private static final String ALGORITHM = "HmacSHA256";
