@@ -20,7 +20,10 @@ public interface Group {
   /** Bulk proposals should wait: too much is uncommitted, or the log is short of space. */
   boolean isCongested();
 
-  /** The best that a majority of voters has. A silent voter counts as {@code RECLAIMING}. */
+  /**
+   * The best that a majority of voters has. A silent voter counts as {@code RECLAIMING} for some
+   * seconds, and then not at all.
+   */
   Room majorityRoom();
 
   /** The leader as far as is known, or 0. */

@@ -14,6 +14,10 @@ final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final List<Room> ROOMS = List.of(Room.values());
   private static final long SILENCE_MILLIS = 500;
+
+  /** Until then a silent follower may be about to offer its room, and enqueues wait for it. */
+  private static final long ROOMLESS_AFTER_MILLIS = 3_000;
+
   private static final long QUIET_AFTER_MILLIS = 2000;
   private static final int BEATS_PER_QUIET_BEAT = 4;
   private static final long QUIET_GRACE_MILLIS = 400;
@@ -198,6 +202,9 @@ final class Leadership {
 
   private Room roomAt(int node, Room own) {
     Peer peer = peer(node);
+    if (peer != null && peer.silentMillis() >= ROOMLESS_AFTER_MILLIS) {
+      return Room.OVERRUN;
+    }
     return node == host.self ? own : (peer == null ? Health.UNKNOWN : peer.health()).room();
   }
 }

@@ -66,8 +66,12 @@ final class Peer {
     return received;
   }
 
+  long silentMillis() {
+    return host.now() - heardMillis;
+  }
+
   boolean isPresent() {
-    return host.now() - heardMillis < leadership.silenceLimitMillis();
+    return silentMillis() < leadership.silenceLimitMillis();
   }
 
   Health health() {

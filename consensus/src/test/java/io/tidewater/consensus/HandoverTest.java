@@ -57,6 +57,17 @@ class HandoverTest {
   }
 
   @Seeds
+  void aDeadFollowerSoonCountsAsNoRoom(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    cluster.machine(2, 1).room = Room.EXHAUSTED;
+    cluster.host(3).crash();
+    cluster.world.runFor(1_000);
+    assertThat(cluster.replica(1).majorityRoom()).isEqualTo(Room.RECLAIMING);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.replica(1).majorityRoom()).isEqualTo(Room.EXHAUSTED);
+  }
+
+  @Seeds
   void aLeaderOutOfRoomHandsOverOnlyWhileAMajorityHasRoom(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 3);
     cluster.machine(2, 1).room = Room.EXHAUSTED;
