@@ -25,6 +25,7 @@ public final class Depth {
   public static final int SHALLOW_JOBS = 50_000;
   private static final int SHALLOW_ROUNDS = 6;
   private static final int REPEATS = 300_000;
+  private static final long QUIET_CPU_MICROS = 500_000;
   private static final Duration STALL_MAX = Duration.ofSeconds(60);
 
   /**
@@ -105,6 +106,8 @@ public final class Depth {
               .formatted(shallow + part * tenth, cost.jobs() * 1e9 / cost.nanos()));
     }
     Long written = meter.writtenBytes();
+    Cost settling = measure(this::awaitQuiet);
+    costs.merge("fill", new Cost(0, 0, settling.cpuMicros()), Cost::plus);
     int repeats = Math.min(REPEATS, waiting);
     time("deep_repeat", repeats, () -> backlog.repeat(repeats, waiting));
     Long memoryAfter = settledBytes();
@@ -123,6 +126,7 @@ public final class Depth {
                 ((written - writtenAtHalf)
                     / (5.0 * tenth * settings.payloadBytes())
                     / inspector.copies()));
+    report.put("settle_s", settling.nanos() / 1e9);
     report.put("server_rss_bytes", meter.rssBytes());
     report.put(
         "memory_bytes_per_job_per_replica",
@@ -154,6 +158,17 @@ public final class Depth {
     }
     Thread.sleep(2_000);
     return meter.retainedBytes();
+  }
+
+  /** A fill at full speed runs ahead of spilling, which must not be charged to what follows. */
+  private void awaitQuiet() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + STALL_MAX.toNanos();
+    long beforeMicros;
+    do {
+      beforeMicros = cpuMicros();
+      Thread.sleep(1_000);
+    } while (cpuMicros() - beforeMicros > QUIET_CPU_MICROS
+        && System.nanoTime() - deadlineNanos < 0);
   }
 
   private void drain(String name, int arrivalsPerSecond) throws IOException, InterruptedException {

@@ -19,6 +19,13 @@ final class HashChains {
   /** Pairs of hash and number. */
   private final LongArrayList stale = new LongArrayList();
 
+  private int peakSize;
+
+  /** The most hashes that it has held. Its tables never shrink. */
+  int peakSize() {
+    return peakSize;
+  }
+
   /** A spill's removals would each miss the cache, so they are spread over the next additions. */
   void removeLater(long hash, long sequence) {
     stale.addLong(hash);
@@ -30,6 +37,7 @@ final class HashChains {
       long staleSequence = stale.removeAt(stale.size() - 1);
       remove(stale.removeAt(stale.size() - 1), staleSequence);
     }
+    peakSize = Math.max(peakSize, first.size());
     if (first.putIfAbsent(hash, sequence) != ABSENT) {
       others.computeIfAbsent(hash, (long _) -> new LongArrayList()).addLong(sequence);
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HotJobs {
   private static final int BYTES_PER_STATUS = 200;
+  private static final int FEW_JOBS = 60_000;
 
   /** One job, copied out. */
   record HotJob(JobRef ref, byte[] id, long addedIndex, long walPosition, long statusIndex) {
@@ -118,6 +119,10 @@ final class HotJobs {
 
   void dropEmptyPages(long throughSequence) {
     pages.subList(0, pageOf(throughSequence) + 1).removeIf(page -> page.live == 0 && page.isFull());
+    // Once spilling has caught up with a burst, a new index is quick to make and far smaller.
+    if (byHash != null && byHash.peakSize() > 4 * FEW_JOBS && lanes.total().jobs() <= FEW_JOBS) {
+      indexIds(true);
+    }
   }
 
   private void clear(HotPage page, int row) {
