@@ -1,7 +1,7 @@
 # Looking up an ID that is not there
 
 Every enqueue asks the index whether its ID is taken, and the answer is nearly always no. The budget was a microsecond or two,
-at any depth up to 150 million jobs.
+at any depth up to 150 million jobs. The first two designs kept a row for each ID. The one in use does not, and is in [depth.md](depth.md).
 
 ## First: RocksDB's prefix filters
 
@@ -33,7 +33,7 @@ At 150 million the filters had reached their cap, half of the index's memory, be
 third of its shards stays under it. Building all twelve from the smallest size took 78 s in the background at that depth, and 24 s at 50 million.
 Writes cost 2 to 3 us a key in the first design, and about 3 in the second.
 
-## Why it was kept
+## Why the second was kept for 0.1.0
 
 Besides being some twenty times faster at 10 million, the filter never blocks. The state-machine thread asks it directly, and most enqueues skip two thread
 hand-offs. With it RocksDB's cache could also shrink to 64 MB; before, the cache grew towards its cap on false positives alone.

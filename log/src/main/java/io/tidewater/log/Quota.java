@@ -16,8 +16,8 @@ final class Quota implements Storage.Space {
   private static final long MEASURE_EVERY_MILLIS = 250;
   private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
 
-  /** About what a cold job takes in the index. */
-  private static final long INDEX_BYTES_PER_JOB = 160;
+  /** A cold job takes about 50 in the index. One with a status takes more, which is measured. */
+  private static final long INDEX_BYTES_PER_JOB = 64;
 
   private record Measured(long usableBytes, long indexBytes) {}
 
