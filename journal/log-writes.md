@@ -50,7 +50,7 @@ writers, each syncing 4 MB at a time, showed what the disk gives:
 
 | Writes | GB/s in all | CPU of each writer |
 |---|---|---|
-| Buffered, into pages never used before | 0.9 | 74% |
+| Buffered, on the first pass over the files | 0.9 | 74% |
 | Buffered | 2.9 | 31% |
 | O_DIRECT | 3.1 | 6% |
 | O_DIRECT from huge pages | 4.3 | 2% |

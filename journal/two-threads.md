@@ -23,14 +23,15 @@ Figures are single runs on 24 cores of a machine whose other 8 were busy. Like r
 | With two, that do not pause between rounds while they have little to do | 94 | No |
 | With three, and with two, on a narrow queue | 91, 84 | Two |
 
-The split saved no CPU. What it bought is room: `steady.json` at 90,000 jobs/s went from falling behind to an enqueue p99 of 13 ms.
+The split saved no CPU. What it bought is room: `steady.json` had fallen behind at 90,000 jobs/s, and now 22 s of it
+held an enqueue p99 of 13 ms (with rounds of 1 ms).
 
 **Huge pages were the first guess, and wrong.** The profile is flat and full of misses (`Long.equals` alone took 3.9 µs a job in the
 client), and ZGC's heap gets only small pages here. Huge ones changed nothing, so the misses are of caches that go cold while a
 thread sleeps, not of the TLB.
 
-**Refilling.** Workers had been served longest-idle first, so all 3,000 were always cold, and a confirmation had a write of its own
-six times in ten. Now, above 5,000 jobs/s, a worker that is three quarters empty goes first again, for a turn of 64 jobs. Writes to
+**Refilling.** Workers had been served longest-idle first, so all 3,000 were always cold, and a confirmation seldom had a
+delivery to share a write with. Now, above 5,000 jobs/s, a worker that is three quarters empty goes first again, for a turn of 64 jobs. Writes to
 workers fell to 0.32 a job, confirmations included. A slower queue still spreads its jobs evenly, as anyone watching would expect.
 
 **Fewer I/O threads are cheaper,** since each wakes for every round however little it finds. One of each kind saves 13 µs but could not
@@ -55,7 +56,7 @@ under load found that Netty forgets a write that is waiting for room, so a conne
 
 ## The spill's share
 
-Sampling the node's thread whenever a round passed 4 ms put a quarter of the samples in choosing and adopting spill files: 20,000 jobs
+Sampling the node's thread whenever a round passed 4 ms put over a third of the samples in choosing and adopting spill files: 20,000 jobs
 at a time, each an object and several look-ups, for 10 to 30 ms. Smaller files would have shortened the runs that a drain reads.
 Adopting in slices would have left jobs both hot and cold. So a spill now names rows in place, the relay moves one cursor for each type,
 and the leader's ID table sheds its entries two at a time as new ones come.
