@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
@@ -19,6 +20,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -86,6 +88,24 @@ final class TransportTest {
         }
       }
     }
+  }
+
+  @Test
+  void framesThatSpanReadsLeaveNoMemoryBehind() throws Exception {
+    listen(PLAIN);
+    Connection connection = dial(HELLO, PLAIN);
+    var pool = PooledByteBufAllocator.DEFAULT.metric();
+    long before = pool.usedDirectMemory();
+    Random random = new Random(1);
+    for (int round = 0; round < 500; round++) {
+      for (int i = 0; i < 8; i++) {
+        connection.send(page(0, i, random.nextInt(1 << (11 + i))));
+      }
+      for (int i = 0; i < 8; i++) {
+        assertThat(((ShardReply.Page) server.messages.take()).count()).isEqualTo(i);
+      }
+    }
+    assertThat(pool.usedDirectMemory() - before).isLessThan(24 << 20);
   }
 
   @Test
