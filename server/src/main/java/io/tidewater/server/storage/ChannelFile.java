@@ -20,6 +20,14 @@ final class ChannelFile implements DiskFile {
   /** The alignment that writes past the page cache need, on any usual disk. */
   private static final int BLOCK_BYTES = 4096;
 
+  /**
+   * Given a heap buffer for such a write, the JDK drops its thread's native one without freeing it
+   * if that is not aligned. A thread that also writes through the cache would leak one each time.
+   */
+  private static final ThreadLocal<ByteBuffer> ALIGNED =
+      ThreadLocal.withInitial(
+          () -> ByteBuffer.allocateDirect(STEP_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+
   private final Path path;
   private final FileChannel channel;
   private @Nullable FileChannel uncached;
@@ -39,8 +47,17 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void writeUncached(long position, ByteBuffer bytes) throws IOException {
-    boolean aligned = (position | bytes.remaining()) % BLOCK_BYTES == 0;
-    write(aligned ? uncached() : channel, position, bytes);
+    if ((position | bytes.remaining()) % BLOCK_BYTES != 0) {
+      write(position, bytes);
+      return;
+    }
+    ByteBuffer aligned = ALIGNED.get();
+    for (long at = position; bytes.hasRemaining(); at += aligned.limit()) {
+      int length = Math.min(bytes.remaining(), STEP_BYTES);
+      aligned.clear().put(0, bytes, bytes.position(), length).limit(length);
+      write(uncached(), at, aligned);
+      bytes.position(bytes.position() + length);
+    }
   }
 
   private synchronized FileChannel uncached() throws IOException {

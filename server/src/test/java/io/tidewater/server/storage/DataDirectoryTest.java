@@ -13,10 +13,44 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
   @TempDir Path folder;
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void writingThroughTheCacheAndPastItInTurnLeaksNoMemory(@TempDir Path root) throws IOException {
+    byte[] bytes = new byte[512 << 10];
+    try (DataDirectory disk = DataDirectory.lock(root);
+        DiskFile file = disk.open("wal/0")) {
+      long before = residentBytes();
+      for (int i = 0; i < 600; i++) {
+        file.write(4096, ByteBuffer.wrap(bytes));
+        file.writeUncached(0, ByteBuffer.wrap(bytes, 0, 4096));
+      }
+      assertThat(residentBytes() - before).isLessThan(150 << 20);
+    }
+  }
+
+  private static long residentBytes() throws IOException {
+    return 4096 * Long.parseLong(Files.readString(Path.of("/proc/self/statm")).split(" ", -1)[1]);
+  }
+
+  @Test
+  void aLongWritePastTheCacheReadsBackWhole(@TempDir Path root) throws IOException {
+    byte[] written = new byte[300 * 4096];
+    new Random(1).nextBytes(written);
+    try (DataDirectory disk = DataDirectory.lock(root);
+        DiskFile file = disk.open("wal/0")) {
+      file.writeUncached(4096, ByteBuffer.wrap(written));
+      ByteBuffer read = ByteBuffer.allocate(written.length);
+      file.read(4096, read);
+      assertThat(read.array()).isEqualTo(written);
+    }
+  }
 
   @Test
   void aSharedFileOutlastsItsPlaceInTheListButNotItsDeletion(@TempDir Path root)
