@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** One seed's run: found a cluster, load it under faults, let it recover, and audit the result. */
 public final class Simulation {
   private static final long RECOVERY_MILLIS_MAX = 60_000;
+  private static final long RESUME_MILLIS = 3_000;
   private static final long POLL_MILLIS = 100;
 
   private final World world;
@@ -74,6 +75,16 @@ public final class Simulation {
     if (faults.keepsDisksFull()) {
       await(Check.DRAINS_ON_A_FULL_DISK, this::leadersHaveNoJobs);
       faults.freeDisks();
+      // Shards may hold enqueues whose clients have given up, and will now save them.
+      world.runFor(RESUME_MILLIS);
+    }
+    if (scenario.smallFileSystem() && scenario.growing()) {
+      // Dead letters may fill such disks, and a split rightly waits for room.
+      await(Check.EVERY_JOB_FINISHES, this::leadersHaveNoJobs);
+      if (!world.runUntil(() -> cluster.map().forming().isEmpty(), 10_000)) {
+        world.count("a split needed larger disks");
+        cluster.nodes().forEach(host -> host.drive().setCapacityBytes(2 * scenario.quotaBytes()));
+      }
     }
     await(Check.CLUSTER_RECOVERS, cluster::isSettled);
     await(Check.EVERY_CALL_ANSWERED, load::isQuiet);

@@ -183,9 +183,10 @@ public final class Node implements Side {
     return stopping && !consensus.leadsAny() && !(hasOtherDispatcher() && dispatcher.holdsJobs());
   }
 
+  /** One that the map shows as down may be back already. */
   private boolean hasOtherDispatcher() {
     return topology().map().members().stream()
-        .anyMatch(member -> member.id() != self && member.dispatch() && member.takesWork());
+        .anyMatch(member -> member.id() != self && member.dispatch() && member.duty() == ClusterMap.Duty.ACTIVE);
   }
 
   private static String nameOf(Message message) {
