@@ -173,7 +173,9 @@ final class Handover {
   }
 
   private static boolean relievesDisk(Peer peer, Health own) {
-    return own.hasMuchSlowerDiskThan(peer.health()) && isFit(peer, own);
+    // Where every disk is full, one whose log still moves can at least drain.
+    boolean drains = own.isOutOfRoom() && isWilling(peer);
+    return own.hasMuchSlowerDiskThan(peer.health()) && (drains || isFit(peer, own));
   }
 
   private static boolean isFit(Peer peer, Health own) {

@@ -186,7 +186,8 @@ public final class Node implements Side {
   /** One that the map shows as down may be back already. */
   private boolean hasOtherDispatcher() {
     return topology().map().members().stream()
-        .anyMatch(member -> member.id() != self && member.dispatch() && member.duty() == ClusterMap.Duty.ACTIVE);
+        .anyMatch(member ->
+            member.id() != self && member.dispatch() && member.duty() == ClusterMap.Duty.ACTIVE);
   }
 
   private static String nameOf(Message message) {
