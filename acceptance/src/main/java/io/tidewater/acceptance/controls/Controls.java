@@ -39,6 +39,10 @@ public final class Controls {
   }
 
   public static void main(String[] args) throws InterruptedException {
+    if (args.length < 4 || (args.length < 5 && !args[3].equals("fill"))) {
+      System.err.println("usage: Controls LAUNCHER SERVERS JOBS (fill | ROUND RATE [STEPS])");
+      System.exit(2);
+    }
     List<String> servers = List.of(args[1].split(",", -1));
     Stock stock = new Stock(Integer.parseInt(args[2]));
     Tidewater client = Tidewater.connect(args[1]);
