@@ -96,8 +96,15 @@ resize.json, and from making the model's nodes pause.
 | A heavy-tailed healthy type waited 1.1 s with 4,500 slots free | Running jobs are mostly the long ones, so their age looked like a slowdown, and more so once no new ones started | The threshold allows for the usual age, from the mean square of run times |
 | The same | Its usual slots were a third of the truth, as the mean starts from zero | The mean is divided by its weight so far |
 | A new dispatcher gave a busy healthy type one share among 700 | It has no history, and in a recovery the backlog's jobs are hardly slower | A type under a second behind may hold eight shares |
+| retry-storm.json on a slow machine: 300 rare healthy types waited 2 s | Retries kept many types just within bounds, and together they held the pool below what a trial needs. In the model (`swelling`), 5.5 s | Trials have a thirty-second of the pool of their own; now 6 ms |
+| many-types.json: p99 of 1.2 s, once queues widened 3 s before the incident | A past of one second was outweighed by the slowdown's first second, so none was seen | Half a second and 50 jobs make a past, and learning slows from half the threshold |
 
-Wrong turns. With "long" at 100 ms, a fleet that was 70% full of healthy 50 ms jobs waited 125 to 175 ms, so it is 500 ms. Trusting old evidence whenever no
+The retry storm's cause came from a build that printed the diagnosis of any quick type that was late, after two guesses had failed in the model. One was that
+long jobs had used up the half of the pool for catching up; they are now limited to three eighths all the same. A run with a standing backlog on
+separate machines had healthy waits of up to 11 s that fit both causes. That episode was never reproduced, in the model (`standing`) or on real nodes.
+
+Wrong turns. For many-types.json, squeezing the backlog to an eighth of the pool for a slowdown's first 10 s was tried before the cause was known. It raised
+the worst type's wait from 1.9 to 8.7 s. With "long" at 100 ms, a fleet that was 70% full of healthy 50 ms jobs waited 125 to 175 ms, so it is 500 ms. Trusting old evidence whenever no
 slowdown had been seen let the rare slow types take the last slots in a slowdown's first half second. Correcting the mean made the creeping
 database worse (up to 44 ms, from 1): the bias had been helping, but only a dispatcher under a minute old.
 

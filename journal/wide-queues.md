@@ -32,6 +32,13 @@ slots as are running stay behind. The same two runs then waited 100 ms and 11 ms
 A new message would have been tidier, but a node of the last release closes the connection on one, and this is sent twenty times a second.
 So the number replaced the last field of `Hunger`, where an older node takes it for a count of idle slots to send.
 
+## Idle workers
+
+10,000 idle workers cost a drain nothing until it made the queue widen. Then a third of them dialled the new dispatcher at once. On separate machines the
+load generator's kernel spent 20 s at 70% of its cores, the busy workers' own connections waited behind those, and 2 million jobs took 26 s in
+place of 5. An idle worker now keeps its subscriptions until it gets a job, which made it 6.5 s. The rest is a dip of about a second, when
+every worker is sent the new map. A random delay before moving would need the fleet's size, which a worker does not know.
+
 ## Limits
 
 Dividing a limit by the width fails for a concurrency of one, and wastes the shares of dispatchers that have no jobs. So the first
