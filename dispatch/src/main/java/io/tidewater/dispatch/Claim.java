@@ -104,8 +104,9 @@ final class Claim {
   }
 
   boolean hasPast() {
-    return calmFor >= (finished < RUNS_MANY ? USUAL_SPAN_MIN : USUAL_SPAN_MIN / 4)
-        && usualFinishesPerNano > 0;
+    // A short time will do for many jobs, each far shorter than it.
+    boolean ample = finished >= RUNS_MANY && 20 * usualRunning / usualFinishesPerNano < calmFor;
+    return calmFor >= (ample ? USUAL_SPAN_MIN / 4 : USUAL_SPAN_MIN) && usualFinishesPerNano > 0;
   }
 
   /** Whether its jobs take several times as long as they used to, by Little's law. */
