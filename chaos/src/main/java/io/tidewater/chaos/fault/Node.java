@@ -53,11 +53,12 @@ final class Node {
   void start(List<String> serverCommand) throws IOException {
     List<String> command = new ArrayList<>(serverCommand);
     command.addAll(flags);
-    process =
+    ProcessBuilder server =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-            .start();
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    server.environment().putIfAbsent("MALLOC_ARENA_MAX", "2"); // As the launcher starts a node.
+    process = server.start();
   }
 
   OptionalLong pid() {
@@ -65,11 +66,11 @@ final class Node {
     return running == null ? OptionalLong.empty() : OptionalLong.of(running.pid());
   }
 
-  /** Without page cache. */
+  /** Without page cache. Some collectors keep the heap in shared memory. */
   long residentBytes() {
     try (Stream<String> lines = Files.lines(Path.of("/proc/" + pid().orElse(0) + "/status"))) {
       return lines
-          .filter(line -> line.startsWith("RssAnon:"))
+          .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
           .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
           .sum();
     } catch (IOException e) {
