@@ -1,0 +1,39 @@
+# Checking promises from outside
+
+`tidewater chaos` is written from the design and the manual alone. This entry records where it was blind, and what was done about it.
+
+## Rules that need calm see nothing on a busy machine
+
+The first rule for long leases needed two calm seconds after a grant, and counted any starved process as a fault. On a busy machine it had no case, and
+passed the planted bug `long-lease-not-kept` twice.
+
+| Tried | Result with the bug planted, on one core |
+|---|---|
+| Look the job up while it runs. `leased` proves that the lease is recorded, so it must last until the end that the look-up gives | 201 cases, none broken |
+| The same, but the lease must also last as long as was granted | 6 of 110 broken, and 104 untrue look-ups |
+
+The first try trusted the system for the limit that it was checked against. The history showed leases that were recorded with an end already past.
+The report now also lists each check that had no case.
+
+## `stale`, then `ok`
+
+Partitions hold bytes and close nothing, so no worker was ever unable to dial its dispatcher. The fault `refuse` closes the listener for under a second, and
+some workers extend in their first second and go on whatever they are told. Without the fix, 22 of 26 cases broke `stale-is-final`.
+
+## Reruns in a relay failover
+
+Clients cannot see relays, but a lease's token names its dispatcher. A rerun is excused only if the fault hit that node. Java workers see no token, so
+eight queues have pollers only.
+
+## Wrong guesses
+
+- **Limits.** The first rule flagged 11 cases two seconds after a fault, while a queue moved back to its first dispatcher. The manual allows each
+  dispatcher the whole limit then, so the rule multiplies it by the dispatchers that tokens show. A dispatcher that serves only Java workers stays unseen,
+  so the rule may still raise a false alarm there.
+- **A full disk.** With 218 MB left and a 6 GB quota, the nodes refused at once, so nothing was drained. With 340 MB and a 1.2 GB quota, the flood was too slow to
+  fill them. The run now leaves about 180 MB, and fails unless it is refused.
+- **Memory.** Counting only anonymous memory passed for as long as the collector kept the heap in shared memory. The check now counts both.
+  With the heap in view, nodes started without the launcher's limit on malloc arenas passed their 1 GB by a tenth. With the limit, one run stayed within it.
+- **Stalls at 45,000 jobs/s.** Enqueues stalled for 300 to 600 ms every few seconds with no fault. On the nodes, probes of sleep, sync and a round trip never took
+  100 ms, but the generator's machine had 3,239 TCP timeouts in twelve minutes. On one machine the worst calm enqueue was 51 ms. The stalls were still
+  useful: after them healthy types waited up to 11 s.
