@@ -36,6 +36,7 @@ final class Patience {
   private final Platform platform;
   private final RunningTime time;
   private final Long2LongHashMap spokeAtMillis = new Long2LongHashMap(NEVER);
+  private final Long2LongHashMap replicatedAtMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap lostTouchAtMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap answeredAtMillis = new Long2LongHashMap(NEVER);
 
@@ -61,6 +62,11 @@ final class Patience {
 
   /** {@code answers}: the message shows that the node also hears this one. */
   void heardFrom(int node, boolean answers) {
+    replicatedAtMillis.put(node, nowMillis());
+    spoke(node, answers);
+  }
+
+  private void spoke(int node, boolean answers) {
     spokeAtMillis.put(node, nowMillis());
     if (answers) {
       answeredAtMillis.put(node, nowMillis());
@@ -69,7 +75,7 @@ final class Patience {
 
   void heardFrom(int node, RelayMessage.ToRelay message) {
     boolean lostTouch = message instanceof RelayMessage.Reopen;
-    heardFrom(node, !lostTouch);
+    spoke(node, !lostTouch);
     if (lostTouch) {
       lostTouchAtMillis.put(node, nowMillis());
     }
@@ -91,12 +97,14 @@ final class Patience {
       return true;
     }
     return node != platform.self()
-        && (isGone(nodeSilentMillis, silentMillis) || isDeaf(node, nodeSilentMillis, silentMillis));
+        && (isGone(node, nodeSilentMillis, silentMillis)
+            || isDeaf(node, nodeSilentMillis, silentMillis));
   }
 
-  /** An older silence only shows that the two nodes had nothing to say to each other. */
-  private static boolean isGone(long nodeSilentMillis, long silentMillis) {
-    boolean wasInTouch = nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
+  /** Only a fellow replica speaks all the time. Another node may have had nothing to say. */
+  private boolean isGone(int node, long nodeSilentMillis, long silentMillis) {
+    boolean wasInTouch =
+        nowMillis() - replicatedAtMillis.get(node) <= silentMillis + ELECTION_MILLIS;
     return (wasInTouch ? nodeSilentMillis : silentMillis) >= NODE_SILENCE_MILLIS;
   }
 
