@@ -30,7 +30,8 @@ a scale model of a single one. Idle workers still go beyond that, but not within
 slots as are running stay behind. The same two runs then waited 100 ms and 11 ms.
 
 A new message would have been tidier, but a node of the last release closes the connection on one, and this is sent twenty times a second.
-So the number replaced the last field of `Hunger`, where an older node takes it for a count of idle slots to send.
+So the number replaced the last field of `Hunger`, where an older node takes it for a count of idle slots to send. It counts down from the largest
+int. Counting up, an older node's few hundred buffered jobs read as almost no workers, and its upgraded peer gave it nearly all of its own.
 
 ## Idle workers
 

@@ -101,10 +101,10 @@ final class Balancer {
       }
     }
     if (!stranded.isEmpty()) {
-      tellPeers(queue, new Hunger(queue.name, List.of(), nextPartOf(stranded), 0));
+      tellPeers(queue, Hunger.of(queue.name, List.of(), nextPartOf(stranded), 0));
     }
     bySupply.forEach((supply, types) ->
-        tellPeers(queue, new Hunger(queue.name, nextPartOf(types), List.of(), supply)));
+        tellPeers(queue, Hunger.of(queue.name, nextPartOf(types), List.of(), supply)));
   }
 
   private List<String> nextPartOf(List<String> types) {

@@ -3,6 +3,7 @@ package io.tidewater.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.DispatchMessage.Hunger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -167,6 +168,22 @@ class SharingTest {
     slotMillis.clear();
     rig.runMillis(2_000);
     assertThat(slotMillis.get("101")).isGreaterThan(360 * 2_000L * 4 / 10);
+    assertThat(slotMillis.get("100")).isGreaterThan(360 * 2_000L * 4 / 10);
+  }
+
+  /** The first release sends a count of its buffered jobs, and gives no busy worker back. */
+  @Test
+  void aPeerThatHasYetToBeUpgradedGetsNoBusyWorker() {
+    start(2);
+    addWorkers(90);
+    enqueue("100", 50_000);
+    rig.runMillis(1_000);
+    rig.node(2).pauseMillis(10_000);
+    var hunger = new Hunger(Rig.QUEUE, List.of("100"), List.of(), 200);
+    rig.every(50 * Nanos.MILLI, () -> rig.node(1).handle(node -> node.receive(2, hunger)));
+    rig.runMillis(2_000);
+    slotMillis.clear();
+    rig.runMillis(2_000);
     assertThat(slotMillis.get("100")).isGreaterThan(360 * 2_000L * 4 / 10);
   }
 

@@ -12,13 +12,21 @@ public sealed interface DispatchMessage extends Message {
    *
    * @param types those that its own workers are too few for
    * @param stranded those that none of its workers handles
-   * @param supply the workers that it has for each of the types, per {@link #SHARDS} shards that
-   *     feed it
+   * @param need counts down from the largest int, so that a small one takes only idle workers
    */
   @Tag(180)
-  record Hunger(String queue, List<String> types, List<String> stranded, int supply)
+  record Hunger(String queue, List<String> types, List<String> stranded, int need)
       implements DispatchMessage {
     public static final int SHARDS = 1_000;
+
+    public static Hunger of(String queue, List<String> types, List<String> stranded, int supply) {
+      return new Hunger(queue, types, stranded, Integer.MAX_VALUE - supply);
+    }
+
+    /** The sender's workers for each of the types, per {@link #SHARDS} shards that feed it. */
+    public int supply() {
+      return Integer.MAX_VALUE - need;
+    }
   }
 
   /** To the queue's issuer of permits. The sender has given up all its earlier ones. */
