@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the client knows of the cluster: its map, and its nodes as peers. */
@@ -147,6 +148,15 @@ final class Cluster {
       seekMap();
     }
     return live;
+  }
+
+  /** Every dispatcher of a wide queue, or the one that stands in for it. */
+  List<Peer> fedDispatchersOf(String queue) {
+    return IntStream.range(0, topology.widthOf(queue))
+        .boxed()
+        .flatMap(spread -> liveDispatchersOf(queue, spread, 0).stream())
+        .distinct()
+        .toList();
   }
 
   void learn(Reply reply) {

@@ -16,7 +16,7 @@ import java.util.Set;
 
 /**
  * A worker's subscriptions at dispatchers. Each may fill all its slots, since as a rule only one of
- * them has jobs.
+ * them has jobs. In a wide queue all have, so a large worker gives each a share.
  */
 final class Feeds {
   private static final long RETRY_MILLIS = 200;
@@ -24,6 +24,7 @@ final class Feeds {
   private static final long RATION_MILLIS = 1_000;
   private static final long RATION_REVIEW_MILLIS = 10;
   private static final long IDLE_AFTER_MILLIS = 10_000;
+  private static final int SHARE_SLOTS_MIN = 16;
   private static final String MEMORY_FULL = "dispatch_memory_full";
 
   interface Owner {
@@ -88,24 +89,32 @@ final class Feeds {
       ranking = present;
       referral = 0;
     }
-    List<Peer> kept = stopping ? List.of() : keptWhileIdle();
+    int width = cluster.topology().widthOf(demand.queue());
+    boolean shares = !stopping && width > 1 && demand.count() >= SHARE_SLOTS_MIN * width;
+    List<Peer> kept = stopping || shares ? List.of() : keptWhileIdle();
     lingering = !kept.isEmpty();
     List<Peer> wanted =
-        stopping || lingering ? kept : cluster.liveDispatchersOf(demand.queue(), spread, referral);
+        shares
+            ? cluster.fedDispatchersOf(demand.queue())
+            : stopping || lingering
+                ? kept
+                : cluster.liveDispatchersOf(demand.queue(), spread, referral);
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.
       if (!wanted.contains(feed.peer) && (stopping || feed.peer.health() == Peer.Health.UP)) {
         feed.resize(0);
       }
     }
-    if (cluster.topology().widthOf(demand.queue()) > 1) {
+    if (width > 1 && !shares) {
       // The worker has left the dispatchers of any other jobs that it runs, however long they take.
       wanted.forEach(peer -> ration(peer.id));
     }
     rationed.keySet().removeIf(node -> owner.busyUnknownTo(node) == 0);
     for (Peer peer : wanted) {
-      int slots =
+      int free =
           demand.count() - (rationed.containsKey(peer.id) ? owner.busyUnknownTo(peer.id) : 0);
+      int slots =
+          shares ? Math.min(free, (demand.count() + wanted.indexOf(peer)) / wanted.size()) : free;
       Feed feed =
           feeds.stream().filter(f -> f.slots > 0 && f.peer.equals(peer)).findAny().orElse(null);
       if (feed != null) {

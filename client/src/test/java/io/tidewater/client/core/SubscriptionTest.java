@@ -202,6 +202,19 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aLargeWorkerOfAWideQueueDividesItsSlotsAndComesBackWhenSentAway() {
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
+    cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 50, 0), this);
+    cluster.run(20);
+    List<Arrival<Subscribe>> asks = cluster.take(Subscribe.class);
+    assertThat(asks).extracting(Arrival::node).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(asks).extracting(ask -> ask.message().slots()).containsExactlyInAnyOrder(16, 17, 17);
+    Arrival<Subscribe> ask = asks.get(0);
+    ask.answer(new WorkerReply.Move(ask.message().subscription(), ask.node() % 3 + 1));
+    assertThat(cluster.expect(Subscribe.class, 5).node()).isEqualTo(ask.node());
+  }
+
+  @Test
   void anIdleWorkerStaysWhereItIsWhenItsQueueWidensUntilItGetsAJob() {
     subscribe();
     cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
