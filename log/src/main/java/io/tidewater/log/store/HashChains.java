@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import java.util.stream.LongStream;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -13,13 +14,17 @@ final class HashChains {
 
   private static final long ABSENT = -1;
 
-  private final Long2LongHashMap first = new Long2LongHashMap(ABSENT);
+  private final Long2LongHashMap first;
   private final Long2ObjectHashMap<LongArrayList> others = new Long2ObjectHashMap<>();
 
   /** Pairs of hash and number. */
   private final LongArrayList stale = new LongArrayList();
 
   private int peakSize;
+
+  HashChains(int expectedHashes) {
+    first = new Long2LongHashMap(expectedHashes * 8 / 5, Hashing.DEFAULT_LOAD_FACTOR, ABSENT);
+  }
 
   /** The most hashes that it has held. Its tables never shrink. */
   int peakSize() {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.ObjIntConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -209,17 +210,27 @@ final class HotJobs {
     }
   }
 
+  void forEach(Consumer<JobRef> visitor) {
+    forEachRow((page, row) -> visitor.accept(ref(page, row)));
+  }
+
+  /** A new leader does this twice while enqueues wait, so it looks nothing up. */
+  private void forEachRow(ObjIntConsumer<HotPage> visitor) {
+    for (HotPage page : pages) {
+      for (int row = 0; row < page.rows; row++) {
+        if (page.get(row, LENGTH) != 0) {
+          visitor.accept(page, row);
+        }
+      }
+    }
+  }
+
   /** Only a leader looks jobs up by ID, so only a leader pays for the index. */
   void indexIds(boolean indexed) {
-    HashChains chains = indexed ? new HashChains() : null;
+    HashChains chains =
+        indexed ? new HashChains(pages.stream().mapToInt(page -> page.live).sum()) : null;
     if (chains != null) {
-      forEachFrom(
-          0,
-          sequence -> {
-            HotPage page = pages.get(pageOf(sequence));
-            chains.add(page.get(page.rowOf(sequence), HASH), sequence);
-            return true;
-          });
+      forEachRow((page, row) -> chains.add(page.get(row, HASH), page.get(row, SEQUENCE)));
     }
     byHash = chains;
   }

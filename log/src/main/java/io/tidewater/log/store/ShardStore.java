@@ -192,12 +192,7 @@ public final class ShardStore {
 
   public void forEachResident(Consumer<JobRef> visitor) {
     cold.unflushed.values().forEach(visitor);
-    hot.forEachFrom(
-        0,
-        sequence -> {
-          visitor.accept(Objects.requireNonNull(hot.ref(sequence)));
-          return true;
-        });
+    hot.forEach(visitor);
   }
 
   /** As of the last checkpoint, which is also when resident jobs last left memory. */
