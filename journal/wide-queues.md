@@ -57,3 +57,8 @@ slow the starts fell, so the queue narrowed just before it needed the width agai
 Now a queue widens at 30,000, takes all the nodes once it needs more than half, and counts its load as unchanged while jobs wait. With
 every node active, a shard feeds its own, and the payload skips the network. Being wide at 45,000 jobs/s costs about 5 µs a job (95
 against 91), as three dispatchers wake where one did.
+
+The lower threshold exposed a worse case. Timing the Java client showed one worker of 4,000 slots falling from 95,000 jobs/s to 45,000 the
+moment that its queue widened, with waits of 200 ms: it was being sent round three dispatchers in turn. "Every worker subscribes
+everywhere" had been rejected for thousands of small workers, but it suits a large one. A worker with 16 slots or more for each
+dispatcher now divides them among all. With 256 blocking producers of 5 KB jobs, delivery p99 went from 183 ms to 7.
