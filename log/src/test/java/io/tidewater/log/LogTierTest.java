@@ -172,6 +172,20 @@ class LogTierTest {
   }
 
   @Test
+  void anUpgradeOfTheIndexOnAFullDiskUsesTheRoomOfTheOldIds() throws IOException {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0.2);
+    Host<LogNode> host = cluster.host(2);
+    host.crash();
+    Indexes.downgrade(host.drive().index());
+    host.drive().index().addFormatOneIds(60L * live.size());
+    host.drive().setCapacityBytes(host.drive().usedBytes() + 4_096);
+    host.start();
+    assertThat(host.isUp()).isTrue();
+    assertHoldsExactlyTheLiveJobs(cluster, 2);
+  }
+
+  @Test
   void aPurgeOfARareTypeTakesNoStepsOverTheOthers() {
     LogCluster cluster = new LogCluster(1, 4 * QUOTA_BYTES);
     for (int part = 0; part < 10; part++) {

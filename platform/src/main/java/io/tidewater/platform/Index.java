@@ -45,6 +45,9 @@ public interface Index {
     hop(from, toExclusive, row -> visitor.test(row) ? NEXT : null);
   }
 
+  /** Frees the table in which format 1 kept IDs, if there is one. */
+  default void dropFormatOneIds() throws IOException {}
+
   /** All that the index occupies on disk. */
   long diskBytes() throws IOException;
 }

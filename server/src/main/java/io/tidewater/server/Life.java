@@ -110,7 +110,6 @@ final class Life implements Component, AutoCloseable {
       node =
           new Node(
               new Platform(book.self(), clock, random, peers, pools, disk, index), settings, book);
-      index.dropFormatOneIds();
       doorman.startServing();
       LOG.info("Node {} listens on {} and {}", book.self(), config.advertise(), config.httpUrl());
     } catch (IOException | RuntimeException e) {

@@ -18,6 +18,7 @@ public final class MemoryIndex implements Index {
 
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private long bytes;
+  private long formatOneIdBytes;
   private boolean damaged;
 
   MemoryIndex(Drive drive) {
@@ -34,10 +35,22 @@ public final class MemoryIndex implements Index {
   }
 
   public void clear() {
-
+    formatOneIdBytes = 0;
     rows.clear();
     bytes = 0;
     damaged = false;
+  }
+
+  /** Takes up room until {@link #dropFormatOneIds}. */
+  public void addFormatOneIds(long idBytes) {
+    formatOneIdBytes += idBytes;
+    bytes += idBytes;
+  }
+
+  @Override
+  public void dropFormatOneIds() {
+    bytes -= formatOneIdBytes;
+    formatOneIdBytes = 0;
   }
 
   public int rowCount() {
@@ -105,7 +118,6 @@ public final class MemoryIndex implements Index {
   }
 
   void restore(Tables tables) {
-
     rows.putAll(tables.rows);
     bytes = tables.bytes;
   }

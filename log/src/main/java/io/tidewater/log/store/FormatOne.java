@@ -39,6 +39,8 @@ final class FormatOne {
               store.index.put(store.durable),
               new Index.DeleteRange(keys.of(Keys.FORMAT_1_RUN), keys.after(Keys.FORMAT_1_RUN))));
     }
+    // No version that reads them opens this index now, and their room is more than the rest needs.
+    index.dropFormatOneIds();
     long[] firstLeft = {Long.MAX_VALUE};
     index.scan(
         keys.of(Keys.FORMAT_1_SLOTS),

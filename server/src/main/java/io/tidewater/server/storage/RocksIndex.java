@@ -128,7 +128,7 @@ public final class RocksIndex implements Index, Closeable {
     call(open -> open.hop(from, toExclusive, visitor));
   }
 
-  /** Frees what format 1 kept for IDs. Call it once every shard has been upgraded. */
+  @Override
   public void dropFormatOneIds() throws IOException {
     call(RocksStore::dropFormatOneIds);
   }
