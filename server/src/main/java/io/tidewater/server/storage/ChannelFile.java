@@ -51,6 +51,10 @@ final class ChannelFile implements DiskFile {
       write(position, bytes);
       return;
     }
+    if (bytes.isDirect() && bytes.alignmentOffset(bytes.position(), BLOCK_BYTES) == 0) {
+      write(uncached(), position, bytes);
+      return;
+    }
     ByteBuffer aligned = ALIGNED.get();
     for (long at = position; bytes.hasRemaining(); at += aligned.limit()) {
       int length = Math.min(bytes.remaining(), STEP_BYTES);
