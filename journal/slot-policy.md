@@ -110,15 +110,13 @@ database worse (up to 44 ms, from 1): the bias had been helping, but only a disp
 
 ## What still misses
 
-On three fresh seeds of 21 workloads, 57 of 63 runs pass.
+On three seeds of 29 workloads, 78 of 87 runs pass. One of the seeds had by then shown a fault that was fixed.
 
-- **shifting.json at scale 0.3** misses on every seed, with a p99 of 315 to 353 ms against 100. It passes at scale 1. Seven hundred
+- **shifting.json at scale 0.3** misses on every seed, with a p99 of 305 to 324 ms against 100. It passes at scale 1. Seven hundred
   equally rare types go slow on 300 slots, and trying each once takes three seconds of the database's time. An untried healthy type
   waits in the same line.
-- **The worst single type** passed 1 s in three runs (1.1, 1.7 and 3.3 s). At scale 0.02 it does so on about one seed in three,
-  though not on these. In the cases traced, a rare healthy type had a job that happened to take about as long as the slow ones,
-  and then waited its turn among them. `IsolationTest` runs seed 1, so a change to the policy can tip it either way.
-
-Before the changes in the last table, on three real processes at scale 0.1, on a machine with a load of 40 to 68 on 32 cores, every wait and downstream condition of
-brownout.json held: healthy p99 of 70 ms with enqueue included, worst type 397 ms, audit p90 1.4 s. The run still failed, on
-enqueue latency (p99 71 ms) and on one backlog sample (1,626 against 1,000).
+- **The worst single type** passed 1 s in four runs (1.2 to 4.2 s), and is why many-types.json fails on real nodes. In the cases traced, a rare
+  healthy type had a job that happened to take about as long as the slow ones, and then waited its turn among them. `IsolationTest` runs seed 1,
+  so a change to the policy can tip it either way.
+- **many-types** missed its p99 in two runs (110 and 318 ms). Each dispatcher of a wide queue tries every slow type for itself, with only its share of
+  the slots, so this grows with the width. On one dispatcher the real p99 was 27 ms. Telling peers which types were found slow is the next thing to try.
