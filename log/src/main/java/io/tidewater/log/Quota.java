@@ -19,6 +19,11 @@ final class Quota implements Storage.Space {
   /** A cold job takes about 50 in the index. One with a status takes more, which is measured. */
   private static final long INDEX_BYTES_PER_JOB = 64;
 
+  /**
+   * Small files, such as the map, need room too, but can wait out a program that is still trying.
+   */
+  private static final int MEASURES_WITH_NO_ROOM_MAX = 12;
+
   private record Measured(long usableBytes, long indexBytes) {}
 
   private final Platform platform;
@@ -31,6 +36,7 @@ final class Quota implements Storage.Space {
   private long measureAtMillis = Long.MIN_VALUE;
   private Room room = Room.RECLAIMING;
   private long lastUsableBytes;
+  private long measuresWithNoRoom;
   private long walBytesAtMeasure;
   private boolean pinched;
   private boolean roomWanted;
@@ -90,12 +96,13 @@ final class Quota implements Storage.Space {
   private void adjustBallast(long usableBytes) {
     boolean filling = lastUsableBytes - usableBytes > sizes.indexRoomBytes() / 8;
     lastUsableBytes = usableBytes;
+    measuresWithNoRoom = usableBytes < sizes.indexRoomBytes() / 8 ? measuresWithNoRoom + 1 : 0;
     if (isPlenty(usableBytes)) {
       pinched = false;
       if (!ballast.isHeld()) {
         ballast.take();
       }
-    } else if ((roomWanted || usableBytes < sizes.indexRoomBytes() / 8) && !filling) {
+    } else if ((roomWanted || measuresWithNoRoom >= MEASURES_WITH_NO_ROOM_MAX) && !filling) {
       pinched = true;
       if (ballast.isHeld()) {
         ballast.release();
