@@ -42,6 +42,4 @@ If the control group chose a queue's dispatcher, losing a node would cost a cont
 reconnecting, against a budget of 1.5 s. Instead each shard feeds the first dispatcher that answers, and workers are already
 subscribed at the first two. The cost is a second idle connection for each worker.
 
-A dispatcher that is silent for 600 ms is written off, and its short leases run again. The fault check met this with no fault
-injected, on a freshly started node that was starved of CPU. Waiting longer would hide that case but miss the 1.5 s, so it stays:
-a stall that long counts as a pause.
+When a silent dispatcher is written off has its own entry: [slow-nodes.md](slow-nodes.md).

@@ -47,6 +47,13 @@ One could lose saved jobs, two gave a wrong answer, and most left a node or a sh
 | 5750 | A cluster stuck after one flipped bit | A node with a damaged map waited for a control group that was waiting for it |
 | 42315 | A node that never rejoined | With its identity damaged too, it took itself for a founder |
 | 132207 | An offer after 2.1 s with no fault | Sessions and idle types had used up a 64 KB dispatcher's records, so a waiting type went unnoted until a new round. Starting that round sooner alone still gave 1.6 s. Types with work now evict those without, and have room that sessions cannot take |
+| 6709 | A shard without a leader for good | A leader with an old map undid a move, and made a voter of a node that had deleted its replica. A leader now changes voters only after hearing from control in its own term |
+| 312799 | Dead letters listed twice | A split overtook the listing, and the child was walked from its start |
+| 401437 | Jobs waiting for ever | A dispatcher short of memory noted no type that had no worker there, and so called none |
+| 1455, 21159, 601113 | Needless reruns | A range given away before an inherited dispatcher had answered; a removed or stopping dispatcher that left while it could still be fed |
+| 18104 | An attempt not charged | An expiry that a clock jump had made void was confirmed |
+| 304169 | Disk never freed | A read that outlived its replica made a deleted file anew |
+| 3886, 9210, 1029650 | Stalls on a full disk | The ballast was kept though the map could not be saved; a damaged identity file blocked a start; a stuck leader would not hand over to full peers |
 | 5564 | Disk never freed | A replica removed on a full disk waited for a retry that nothing ran |
 
 Most fixes change a seed's path, so its passing afterwards proves little; the evidence is that the symptom did not come back in later
@@ -89,3 +96,26 @@ About 28,000 seeds ran while the simulator itself was changing. Then seeds 100,0
 latest commit: 36,000 seeds and 156 simulated hours, with 7 failures, all named above. The aim of 100,000 on one late commit was missed.
 A seed costs about 0.25 s of a core, so that run needs 7 core-hours.
 Another 1,500 seeds passed with the last fix.
+
+After 0.1.0 the simulator gained a starvation weather, disks that stay full, and clients cut off from one node. Over 100,000 seeds ran while the bugs above were fixed.
+The model was wrong four more times. It expected prompt offers from a dispatcher with less memory than promise 5 asks for (32080), and a split on disks that dead letters had filled (604923).
+It took a disk's last byte twice running (401084), and audited while a shard still held an enqueue that its client had given up on (607248).
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| febb4c3 | 1,000,000 to 1,099,999 | 16, of which 9 pass with later fixes applied to that commit |
+| f0e74db | 2,000,000 to 2,099,999 | 7 |
+
+Neither run lost a job. At 59ff889 all 13 planted bugs were caught, each within the first 80 seeds.
+
+## Still open
+
+These seeds are not among the tests.
+
+| Seeds | Commit | Seen as | Cause |
+|---|---|---|---|
+| 2001168, 2052580 | f0e74db | Jobs of a wide queue wait for a minute | In the first, their only worker stays at a node that no longer dispatches the queue, where no call for workers reaches it |
+| 2092604, 2095165 | f0e74db | The quota is passed, by 1% in the first | Not traced. The index's reserve for a job had just been cut from 160 to 64 bytes |
+| 2054521 | f0e74db | A late offer while nodes join | Not traced |
+| 1019576, 1020080, 1052974, 1076466, 1090302; 2027478, 2096549 | febb4c3; f0e74db | A full disk does not drain | Where we looked, a log of eight files had shrunk to its four, on some nodes with no byte left |
+| 1021400, 1098537 | febb4c3 | Jobs wait for ever | In the first, twelve shards' sessions fill a 64 KB dispatcher, which turns workers away |

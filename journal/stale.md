@@ -29,7 +29,7 @@ clock would have honoured it. The refusal now commits the expiry.
 The chaos run on a starved machine with full disks had flagged 124 cases of `attempts`, and its history was lost. With 120 busy loops on four cores, one of two
 such runs flagged 19. In both cases that the check printed, a release had reached a slow dispatcher and taken effect. The worker had meanwhile given up on that dispatcher and
 resent it to the shard, which keeps no trace of a release and said `stale`. The job then ran again at the same attempt, as it should after a release and not
-after a stale one. The leader now remembers the last 16,000 or more failures and releases. Writing each release to the log was the other way, but it would make a plain job
+after a stale one. A later run on the fixed code passed. The leader now remembers the last 16,000 or more failures and releases. Writing each release to the log was the other way, but it would make a plain job
 a timed one, and still forget at the job's next change.
 
 ## Cost
