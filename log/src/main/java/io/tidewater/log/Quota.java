@@ -16,8 +16,11 @@ final class Quota implements Storage.Space {
   private static final long MEASURE_EVERY_MILLIS = 250;
   private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
 
-  /** A cold job takes about 50 in the index. One with a status takes more, which is measured. */
+  /** A cold job takes about 50 in the index. */
   private static final long INDEX_BYTES_PER_JOB = 64;
+
+  /** Room for statuses and small rows, until it is as large as the reserve. */
+  private static final long SPARE_INDEX_BYTES_PER_JOB = 96;
 
   /**
    * Small files, such as the map, need room too, but can wait out a program that is still trying.
@@ -127,10 +130,12 @@ final class Quota implements Storage.Space {
 
   void update() {
     Usage used = usage.get();
+    long spareBytes = Math.min(used.jobs() * SPARE_INDEX_BYTES_PER_JOB, sizes.reserveBytes());
     // The index sheds deleted rows at its own pace, which the reserve covers up to a point.
     long indexBytes =
         Math.max(
-            used.jobs() * INDEX_BYTES_PER_JOB, measured.indexBytes() - sizes.reserveBytes() / 4);
+            used.jobs() * INDEX_BYTES_PER_JOB + spareBytes,
+            measured.indexBytes() - sizes.reserveBytes() / 4);
     long withinQuota =
         sizes.quotaBytes()
             - sizes.reserveBytes()
