@@ -42,4 +42,6 @@ A producer with given IDs sooner or later needs every leader. The design's sketc
 The client bounds its connections instead, at 512, and the longest idle makes way. Generated IDs keep to the leaders that are connected:
 against 1,000 fake nodes with a bound of 256, 5,000 jobs took fewer than 276 dials. Given IDs past the bound pay for a new connection on
 a share of 1 - bound / leaders of their batches, at the first row's price and more with TLS. Such a producer should raise the bound.
-This has not been measured on real machines, and a client that cannot reach a leader at all has no way round except HTTP.
+On 1,008 real nodes, ten such producers at the default bound kept up with 2,000 jobs/s, at an enqueue p99 of 235 ms on shared cores; no run separated what the dials cost.
+That was after two costs that grew with the square of the cluster were removed: every search stirred every shard, and each looked through every connection.
+A client that cannot reach a leader at all has no way round except HTTP.
