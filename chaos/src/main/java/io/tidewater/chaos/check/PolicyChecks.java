@@ -13,13 +13,17 @@ import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Checks that a type's jobs start only as its policy allows. */
 record PolicyChecks(History history, Verdict verdict, Faults faults) {
+  private static final long MOVE_MAX = 5 * SECOND;
+
   private record Type(String queue, Kind kind) {}
 
   PolicyChecks(History history, Verdict verdict) {
@@ -97,10 +101,18 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
     return dispatchers;
   }
 
-  /** While a queue moves, each of its dispatchers may apply the whole limit. */
+  /**
+   * While a queue moves, each of its dispatchers may apply the whole limit. One that is merely wide
+   * has the same ones in every second.
+   */
   private static long countAround(NavigableMap<Long, Integer> dispatchers, long start, long end) {
-    return Math.max(
-        1, dispatchers.subMap(start - SECOND, end + SECOND).values().stream().distinct().count());
+    Set<Integer> near = new HashSet<>(dispatchers.subMap(start - SECOND, end + SECOND).values());
+    for (long at = start - MOVE_MAX; at < end + MOVE_MAX; at += SECOND) {
+      if (!dispatchers.subMap(at, at + SECOND).values().containsAll(near)) {
+        return near.size();
+      }
+    }
+    return 1;
   }
 
   private long heldUntil(Run run) {

@@ -38,6 +38,22 @@ final class LeaseCases {
               s.finish(s.saved("b", 0), 1, 190);
             }),
         new Case(
+            LIMITS_HOLD,
+            "the dispatchers of a wide queue share one limit",
+            s -> {
+              s.add(new Limit("q", Kind.PLAIN, 1, 0));
+              for (int i = 0; i < 60; i++) {
+                s.dispatcher = 1 + i % 2;
+                long start = 250L * i;
+                long end = start + (i == 30 ? s.pick(100, 400) : 100);
+                s.report(
+                    s.lease(s.saved("j" + i, start - 5), 1, start),
+                    Action.COMPLETE,
+                    end,
+                    Status.OK);
+              }
+            }),
+        new Case(
             TRUE_ANSWERS,
             "a lease is recorded short",
             s -> {
