@@ -28,7 +28,8 @@ eight queues have pollers only.
 ## Wrong guesses
 
 - **Limits.** The first rule flagged 11 cases two seconds after a fault, while a queue moved back to its first dispatcher. The manual allows each
-  dispatcher the whole limit then, so the rule multiplies it by the dispatchers that tokens show. A dispatcher that serves only Java workers stays unseen,
+  dispatcher the whole limit then, so the rule multiplies it by the dispatchers that tokens show. It does not where the same ones deliver
+  in every second, or a wide queue could never fail it. A dispatcher that serves only Java workers stays unseen,
   so the rule may still raise a false alarm there.
 - **A full disk.** With 218 MB left and a 6 GB quota, the nodes refused at once, so nothing was drained. With 340 MB and a 1.2 GB quota, the flood was too slow to
   fill them. The run now leaves about 180 MB, and fails unless it is refused.

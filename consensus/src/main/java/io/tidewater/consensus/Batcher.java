@@ -65,8 +65,7 @@ final class Batcher {
       uncommittedBytes += store.log.bytesBetween(store.commit, store.durable);
     }
     long worthBytes = Math.max(ring.pinnedBytes() - ring.segmentBytes * 3L / 2, 0);
-    // Tails that pack badly would otherwise chase each other round an idle ring at the disk's
-    // speed.
+    // Tails that pack badly would otherwise chase each other round an idle ring at full speed.
     boolean due = appendedSinceMove || time.millis() >= movedAtMillis + IDLE_MOVE_MILLIS;
     if (due
         && uncommittedBytes <= worthBytes

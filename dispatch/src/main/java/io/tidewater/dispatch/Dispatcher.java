@@ -22,6 +22,7 @@ import java.util.Map;
 public final class Dispatcher implements Component {
   private static final long TICK = TICK_MILLIS * Nanos.MILLI;
 
+  /** So many shards make a queue count as busy, with as many jobs a second. */
   private static final int CROWD = 128;
 
   private final Clock clock;
@@ -159,8 +160,7 @@ public final class Dispatcher implements Component {
   public Map<String, Long> jobsPerSecond() {
     Map<String, Long> rates = new LinkedHashMap<>();
     for (JobQueue queue : catalog.queues()) {
-      // Without workers a queue has no such load, but a crowd of shards makes work by its
-      // heartbeats.
+      // Without workers a queue has no such load, but a crowd of shards still sends heartbeats.
       long rate = Math.max(queue.loadPerSecond, queue.sessions.size() >= CROWD ? CROWD : 0);
       if (rate > 0) {
         rates.put(queue.name, rate);

@@ -146,8 +146,7 @@ public final class Transport implements AutoCloseable {
             .group(group)
             .channel(serverChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
-            // At Netty's 16 a round, a busy thread lets the listen queue overflow when a fleet
-            // dials.
+            // At Netty's 16 a round, a fleet that dials would overflow the listen queue.
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1_024))

@@ -114,8 +114,7 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
     }
     if (later.attempt() > first.attempt() || faults.leasedAfter(later) > first.end()) {
       for (Report report : earlier.reports()) {
-        // Only a failure's answer is durable. A dispatcher that is cut off may still grant the
-        // rest.
+        // Only a failure's answer is durable. A cut-off dispatcher may still grant the rest.
         boolean binding =
             report.action() == Action.FAIL
                 || report.action() == Action.FAIL_PERMANENTLY

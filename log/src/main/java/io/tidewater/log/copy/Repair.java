@@ -85,8 +85,7 @@ public final class Repair {
     reads.find(
         request.sequences(),
         found -> {
-          // A different start each time keeps jobs that are damaged here too from blocking the
-          // rest.
+          // The start varies, or jobs that are damaged here too would block the rest.
           List<JobRef> jobs = new ArrayList<>(found.values());
           Collections.shuffle(jobs, platform.random());
           int count = 0;

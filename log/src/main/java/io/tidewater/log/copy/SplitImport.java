@@ -70,8 +70,7 @@ public final class SplitImport {
     parentLeader = from;
     boolean stopped = page.range() != null && page.range().lastHash() < split.firstHash();
     if (!stopped && !child.majorityHasRoom()) {
-      // Once the parent has stopped, its jobs cannot drain until they are here, so they use the
-      // reserve.
+      // Only a stopped parent's jobs may use the reserve, as they cannot drain until they are here.
       heardAtMillis = platform.clock().monotonicMillis();
       if (giveAway) {
         pass.askAgainWithin(HURRIED_ASK_MILLIS);
