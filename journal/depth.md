@@ -59,7 +59,7 @@ was fixed costs filling up, divided by the jobs:
 Then two runs at 50 million gave 12 and 16 bytes a job. The wrong guesses, in order: hot jobs that spilling had not caught up with (the benchmark now waits,
 and a leader's hash table shrinks; neither helped), a runaway compilation, and Netty's allocator (a change of allocator and a leak detector cleared it).
 The JVM's native memory tracking showed up to 1 GB of "Other". Spills had just begun to write past the page cache, on threads that also read through it, and for that the JDK drops a
-thread's temporary buffer unfreed if it is not aligned. `ChannelFile` now brings its own, and the figure fell to 2.5.
+thread's temporary buffer unfreed if it is not aligned. With a buffer of `ChannelFile`'s own the figure fell to 2.5. Spills have since gone back to the cache.
 
 ## Large jobs with little page cache
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The segments of the write-ahead log and the space in them. It grows by a file at a time up to its
- * bound, and then reuses the oldest. Only {@link #read} may be called from other threads.
+ * bound, and then reuses the oldest. Only {@link WalReader}'s methods may be called from other
+ * threads.
  */
 final class Ring implements WalReader {
   /** Written in full at the first start and used last, so that a full disk leaves room to work. */
@@ -40,6 +41,7 @@ final class Ring implements WalReader {
   private int usableFiles;
   private int pinnedFiles;
   private int idleFiles;
+  private volatile boolean fillingUp;
 
   Ring(Disk disk, long bytesMax) {
     if (bytesMax < BYTES_MIN) {
@@ -93,6 +95,11 @@ final class Ring implements WalReader {
     }
     readBytes.add(into.remaining());
     segment.file().read(Segment.offsetOf(walPosition), into);
+  }
+
+  @Override
+  public boolean isFillingUp() {
+    return fillingUp;
   }
 
   long readBytes() {
@@ -243,6 +250,7 @@ final class Ring implements WalReader {
     idleFiles = spares.size() + count(s -> s.sequence() < pinnedFrom && isWhole(s.file()));
     pinnedFiles = count(s -> s.sequence() >= pinnedFrom && (!diskFull || isWhole(s.file())));
     usableFiles = diskFull ? Math.min(filesMax, idleFiles + pinnedFiles) : filesMax;
+    fillingUp = pinnedFiles > usableFiles * 2 / 3;
   }
 
   private int files() {

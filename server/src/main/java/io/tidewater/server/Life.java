@@ -87,7 +87,7 @@ final class Life implements Component, AutoCloseable {
     Tls tls = security.tls();
     try {
       // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
-      int ioThreads = Math.clamp(cores / 4, 1, 4);
+      int ioThreads = Math.clamp(cores / 3, 1, 4);
       Transport transport = open(new Transport("log-io", ioThreads, pace));
       // A drain, or a crowd that connects at once, must not hold up enqueues or consensus. So every
       // connection starts on these threads, and only peers and producers move to the others.

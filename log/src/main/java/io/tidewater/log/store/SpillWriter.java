@@ -86,20 +86,24 @@ final class SpillWriter {
     header.putInt((int) crc.getValue());
     Disk disk = store.storage.platform().disk();
     try (DiskFile file = disk.open(SpillFile.name(store.shard, fileId))) {
-      for (int at = 0; at < image.length; at += WRITE_BYTES_MAX) {
-        // The log's next sync queues behind whatever the disk has been given, so give it little.
+      int at = 0;
+      // The log's next sync queues behind whatever the disk has been given, so give it little.
+      for (; at < image.length && !store.storage.wal().isFillingUp(); at += WRITE_BYTES_MAX) {
         synchronized (store.storage) {
-          ByteBuffer slice =
-              ByteBuffer.wrap(image, at, Math.min(WRITE_BYTES_MAX, image.length - at));
-          if (store.leads) {
-            file.write(at, slice);
-          } else {
-            file.writeUncached(at, slice);
-          }
-          file.sync();
+          writeAndSync(file, image, at, Math.min(WRITE_BYTES_MAX, image.length - at));
         }
+      }
+      // But slices go at the pace of the disk's latency, which can be slower than jobs arrive.
+      if (at < image.length) {
+        writeAndSync(file, image, at, image.length - at);
       }
     }
     disk.syncFolder(Storage.SPILL_FOLDER);
+  }
+
+  private static void writeAndSync(DiskFile file, byte[] image, int at, int length)
+      throws IOException {
+    file.write(at, ByteBuffer.wrap(image, at, length));
+    file.sync();
   }
 }

@@ -45,7 +45,8 @@ class DataDirectoryTest {
     new Random(1).nextBytes(written);
     try (DataDirectory disk = DataDirectory.lock(root);
         DiskFile file = disk.open("wal/0")) {
-      file.writeUncached(4096, ByteBuffer.wrap(written));
+      ByteBuffer aligned = ByteBuffer.allocateDirect(written.length + 4096).alignedSlice(4096);
+      file.writeUncached(4096, aligned.put(written).flip());
       ByteBuffer read = ByteBuffer.allocate(written.length);
       file.read(4096, read);
       assertThat(read.array()).isEqualTo(written);
