@@ -25,7 +25,7 @@ every producer would have to watch the map, and on three nodes every shard is we
 
 ## Rests between pages
 
-Copying raises enqueue p99 on a small node, where it competes for the same two cores. The third trial rested three times as long as each page took to apply, and asked for a page only
+Copying raises enqueue p99 on a small node, where it competes for the same two cores. The trial with rests paused for three times as long as each page took to apply, and asked for a page only
 while half of the log's memory was free. That took a third off the latency and added half to the time on two copies, so it was dropped. Its later figures are void: the quota
 still charged each job the 160 bytes of the old index, so the nodes that had taken copies counted as full. That constant also cost the first trial's receivers their leaderships
 after 55 s of copying, from when its p99 fell to about 30 ms.

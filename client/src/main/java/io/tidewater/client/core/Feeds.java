@@ -85,11 +85,13 @@ final class Feeds {
 
   void reconcile() {
     List<Integer> present = cluster.dispatchersOf(demand.queue(), spread);
-    if (!present.equals(ranking) || cluster.topology().widthOf(demand.queue()) == 1) {
+    int width = cluster.topology().widthOf(demand.queue());
+    // A dispatcher with an older map may have named a node from which nobody would call it back.
+    int rank = present.indexOf(referral);
+    if (!present.equals(ranking) || width == 1 || rank < 0 || rank > width) {
       ranking = present;
       referral = 0;
     }
-    int width = cluster.topology().widthOf(demand.queue());
     boolean shares = !stopping && width > 1 && demand.count() >= SHARE_SLOTS_MIN * width;
     List<Peer> kept = stopping || shares ? List.of() : keptWhileIdle();
     lingering = !kept.isEmpty();
