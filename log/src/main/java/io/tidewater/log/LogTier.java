@@ -21,6 +21,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ public final class LogTier implements Component {
 
   /** Shards whose old files are being deleted. A new replica of one writes nothing meanwhile. */
   private final Map<Integer, Integer> erasing = new HashMap<>();
+
+  /** Removed replicas, whose files count against the quota until they are gone. */
+  private final List<Replica> leaving = new ArrayList<>();
 
   private Policies policies = new Policies(new Topology(ClusterMap.NONE));
 
@@ -100,13 +104,14 @@ public final class LogTier implements Component {
     erasing.merge(shard, 1, Integer::sum);
     Replica replica = replicas.remove(shard);
     if (replica == null) {
-      erase(shard);
+      erase(shard, () -> {});
     } else {
-      replica.stop(() -> erase(shard));
+      leaving.add(replica);
+      replica.stop(() -> erase(shard, () -> leaving.remove(replica)));
     }
   }
 
-  private void erase(int shard) {
+  private void erase(int shard, Runnable done) {
     platform
         .background()
         .run(
@@ -115,13 +120,16 @@ public final class LogTier implements Component {
               storage.erase(shard);
               return shard;
             },
-            _ -> erasing.computeIfPresent(shard, (_, count) -> count == 1 ? null : count - 1),
+            _ -> {
+              erasing.computeIfPresent(shard, (_, count) -> count == 1 ? null : count - 1);
+              done.run();
+            },
             failure -> {
               if (!(failure instanceof DiskFullException)) {
                 throw new UncheckedIOException(failure);
               }
               quota.ranOut();
-              erase(shard);
+              erase(shard, done);
             });
   }
 
@@ -201,6 +209,9 @@ public final class LogTier implements Component {
     Usage total = Usage.ZERO;
     for (Replica replica : replicas.values()) {
       total = total.plus(replica.usage());
+    }
+    for (Replica replica : leaving) {
+      total = total.plus(replica.usage().onDisk());
     }
     return total;
   }

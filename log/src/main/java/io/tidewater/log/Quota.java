@@ -193,10 +193,12 @@ final class Quota implements Storage.Space {
   }
 
   private boolean canWrite(long bytes, Usage used) {
+    // A catch-up can add more to the index between two measurements than its room holds.
+    long indexBytes = Math.max(measured.indexBytes(), used.jobs() * INDEX_BYTES_PER_JOB);
     return bytes + sizes.indexRoomBytes() / (pinched ? 2 : 1) <= usableBytes(used)
         && bytes
                 + used.fileBytes()
-                + measured.indexBytes()
+                + indexBytes
                 + sizes.walBytes()
                 + sizes.indexRoomBytes()
                 + ballastBytes()

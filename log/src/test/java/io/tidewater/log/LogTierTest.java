@@ -236,6 +236,24 @@ class LogTierTest {
   }
 
   @Test
+  void aRemovedReplicaCountsAgainstTheQuotaUntilItsFilesAreGone() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0);
+    cluster.world.runFor(3_000);
+    Host<LogNode> host = cluster.host(3);
+    long before = host.program().log.diskBytes();
+    long spilledBytes = cluster.spilledBytesOn(3);
+    List<Long> meanwhile = new ArrayList<>();
+    host.execute(node -> {
+      node.log.remove(1);
+      meanwhile.add(node.log.diskBytes());
+    });
+    cluster.world.runFor(1_000);
+    assertThat(meanwhile).containsExactly(before);
+    assertThat(host.program().log.diskBytes()).isLessThanOrEqualTo(before - spilledBytes);
+  }
+
+  @Test
   void atQuotaNewJobsAreRefusedAndRepeatsAreNotUntilSomeFinish() {
     LogCluster cluster = new LogCluster(1, 2_000_000);
     cluster.world.checkAlways(

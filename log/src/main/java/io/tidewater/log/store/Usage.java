@@ -19,6 +19,11 @@ public record Usage(
     long jobs) {
   public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0);
 
+  /** What a store that will spill and compact no more takes until it is erased. */
+  public Usage onDisk() {
+    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, jobs);
+  }
+
   public Usage plus(Usage other) {
     return new Usage(
         hotMemoryBytes + other.hotMemoryBytes,

@@ -1,0 +1,34 @@
+package io.tidewater.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.log.store.Usage;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class QuotaTest {
+  private static final long QUOTA_BYTES = 8_000_000;
+
+  private Usage used = Usage.ZERO;
+
+  @Test
+  void jobsThatCameSinceTheIndexWasMeasuredCountAgainstAWrite() {
+    List<Quota> quotas = new ArrayList<>();
+    new World(1)
+        .addHost(
+            1,
+            platform -> {
+              LogNode node = new LogNode(platform, QUOTA_BYTES);
+              quotas.add(
+                  new Quota(platform, Sizes.of(QUOTA_BYTES, 200_000), () -> used, node.consensus));
+              return node;
+            })
+        .start();
+    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 1_000);
+    assertThat(quotas.getFirst().canWrite(50_000)).isTrue();
+    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 20_000);
+    assertThat(quotas.getFirst().canWrite(50_000)).isFalse();
+  }
+}
