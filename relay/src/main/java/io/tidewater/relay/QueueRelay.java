@@ -241,6 +241,12 @@ final class QueueRelay {
       LOG.debug("shard {} moves a queue to a better dispatcher", relay.leader.shard());
       before.recall();
     }
+    if (session != null) {
+      // A session that this leader inherited was never active, yet may hold jobs far from workers.
+      sessions.stream()
+          .filter(other -> !feeds(other) && other.jobs > 0 && !hasWorkers(other))
+          .forEach(Session::recall);
+    }
     for (Lane lane : lanes.values()) {
       lane.held = false;
       lane.announced = false;
