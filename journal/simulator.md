@@ -108,14 +108,25 @@ It took a disk's last byte twice running (401084), and audited while a shard sti
 
 Neither run lost a job. At 59ff889 all 13 planted bugs were caught, each within the first 80 seeds.
 
+## Five seeds of the last run
+
+| Seeds at f0e74db | Seen as | Cause | Fix |
+|---|---|---|---|
+| 2001168, 2052580 | Jobs of a wide queue wait for a minute | An order to move reached the only worker after the map that drained the node it named. Only a change of the ranking cancels a move, and that had passed | A worker follows a move only to a node that hears calls for workers |
+| 2092604 | The quota is passed by 1% | Five catch-ups grew a new node's index past its room within the 250 ms between two measurements | A write counts the index as at least 64 bytes a job |
+| 2095165 | The quota is passed by 2.5% | A removed replica left the accounts at once, and its files 110 ms later | It counts until it is erased |
+| 2054521 | An offer is 2.5 s late | A job had just gone to a draining dispatcher when its shard changed leader. Only the dispatcher last fed was recalled, and the new leader had never fed that one | Choosing a dispatcher recalls from every one that has jobs and is not among the first two |
+
+We had suspected idle workers that stay put, and the cut of the index's reserve. The first played no part, and the check on writes had never used the second.
+
+With all four fixes the five seeds passed at f0e74db, which showed nothing: each left its old path seconds before the trouble.
+So we switched on one fix at a time, at a simulated moment just before its cause. Each seed then passed, and still failed with none switched on.
+
 ## Still open
 
 These seeds are not among the tests.
 
 | Seeds | Commit | Seen as | Cause |
 |---|---|---|---|
-| 2001168, 2052580 | f0e74db | Jobs of a wide queue wait for a minute | In the first, their only worker stays at a node that no longer dispatches the queue, where no call for workers reaches it |
-| 2092604, 2095165 | f0e74db | The quota is passed, by 1% in the first | Not traced. The index's reserve for a job had just been cut from 160 to 64 bytes |
-| 2054521 | f0e74db | A late offer while nodes join | Not traced |
 | 1019576, 1020080, 1052974, 1076466, 1090302; 2027478, 2096549 | febb4c3; f0e74db | A full disk does not drain | Where we looked, a log of eight files had shrunk to its four, on some nodes with no byte left |
 | 1021400, 1098537 | febb4c3 | Jobs wait for ever | In the first, twelve shards' sessions fill a 64 KB dispatcher, which turns workers away |

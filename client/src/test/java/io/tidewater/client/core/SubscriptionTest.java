@@ -202,6 +202,16 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aWorkerIsNotMovedToANodeThatNoLongerServesItsQueue() {
+    cluster.grow(5);
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 2));
+    subscribe();
+    Arrival<Subscribe> feed = feeds.values().iterator().next();
+    feed.answer(new WorkerReply.Move(feed.message().subscription(), cluster.dispatcher(3)));
+    assertThat(cluster.expect(Subscribe.class, 5).node()).isEqualTo(feed.node());
+  }
+
+  @Test
   void aLargeWorkerOfAWideQueueDividesItsSlotsAndComesBackWhenSentAway() {
     cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
     cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 50, 0), this);
