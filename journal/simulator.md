@@ -121,6 +121,7 @@ We had suspected idle workers that stay put, and the cut of the index's reserve.
 
 With all four fixes the five seeds passed at f0e74db, which showed nothing: each left its old path seconds before the trouble.
 So we switched on one fix at a time, at a simulated moment just before its cause. Each seed then passed, and still failed with none switched on.
+Seeds 3,000,000 to 3,004,499 then passed at 7456587, too few to show faults as rare as these.
 
 ## Still open
 
