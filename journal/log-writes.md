@@ -56,7 +56,7 @@ writers, each syncing 4 MB at a time, showed what the disk gives:
 | O_DIRECT from huge pages | 4.3 | 2% |
 
 So the log now passes the cache by while it writes over 400 MB/s and reads back less than an eighth of that, and a backlog switches
-it back. Followers write their spill files that way too, since only a leader reads them.
+it back.
 
 That alone changed nothing: 144,000 jobs/s against 143,000. Timing the writer showed why. For about 1 ms of every 3 to 5 it had no batch,
 because word of the last write had to come round through the node's thread first. Batches of 15 MB gave 167,000 in one run, at the price
@@ -73,3 +73,10 @@ On an otherwise idle machine, alternately, with this, [two threads](two-threads.
 | Now, with huge pages for native buffers | 149,700, 131,900, 123,100 | 58, 59, 58 |
 
 Huge pages were worth 40% to the C program and nothing here, so they are not used.
+
+**A mistake: followers' spill files past the cache.** Only a leader reads them, so it looked free, and it went in unmeasured. It made the JDK
+leak its temporary buffers ([depth.md](depth.md)). From that commit on, `deep-backlog.json` had an enqueue p99 of 137 to 298 ms on machines
+that had given 28 to 36. And in two of four runs of `brownout.json` at scale 1.25 and 1.5, enqueues fell 15 s behind, beginning while the
+backlog still grew. Our reading, not confirmed by a trace, is that spilling fell behind: a megabyte and a sync at a time goes at the
+pace of the disk's latency, and direct writes added two more waits to each. Spill files are buffered again, and once two thirds of the
+ring is pinned a file is written in one go.

@@ -21,7 +21,7 @@ Figures are single runs on 24 cores of a machine whose other 8 were busy. Like r
 | And rounds of 600 µs, on a queue that is three wide; 3 I/O threads of each kind | 95 | |
 | The same with one I/O thread of each kind | 83 | No |
 | With two, that do not pause between rounds while they have little to do | 94 | No |
-| With three, and with two, on a narrow queue | 91, 84 | Two |
+| With three, and with two, on a narrow queue | 91, 84 | Three |
 
 The split saved no CPU. What it bought is room: `steady.json` had fallen behind at 90,000 jobs/s, and now 22 s of it
 held an enqueue p99 of 13 ms (with rounds of 1 ms).
@@ -35,7 +35,8 @@ delivery to share a write with. Now, above 5,000 jobs/s, a worker that is three 
 workers fell to 0.32 a job, confirmations included. A slower queue still spreads its jobs evenly, as anyone watching would expect.
 
 **Fewer I/O threads are cheaper,** since each wakes for every round however little it finds. One of each kind saves 13 µs but could not
-carry a drain at twice the rate. Connections can now change threads, so a node could fill one thread before it starts the next. That
+carry a drain at twice the rate. Two were kept at first. But at 90,000 jobs/s they gave an enqueue p99 of 44 ms where three gave 23 (one run
+each, the first with more waiting for the host's cores), so a node has one of each kind for every three cores. Connections can now change threads, so a node could fill one thread before it starts the next. That
 was not built: it gains nothing at the rates where CPU is short.
 
 **Priorities did nothing.** Nearly a third of the time in slow rounds was spent waiting for a core. Yet with background threads at nice

@@ -39,9 +39,6 @@ public final class ShardStore {
 
   @Nullable StoreListener listener;
 
-  /** Only a leader reads its spill files back. Background tasks ask. */
-  volatile boolean leads;
-
   // Spill files that are on their way in or out.
   long writingBytes;
   long deletingBytes;
@@ -82,7 +79,6 @@ public final class ShardStore {
   /** Only a store with a listener, which is the leader's, finds hot jobs by ID. */
   public void listen(@Nullable StoreListener newListener) {
     listener = newListener;
-    leads = newListener != null;
     hot.indexIds(newListener != null);
     ids.filters.want(newListener != null);
     due.want(newListener != null);

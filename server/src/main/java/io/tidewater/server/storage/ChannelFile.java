@@ -20,14 +20,6 @@ final class ChannelFile implements DiskFile {
   /** The alignment that writes past the page cache need, on any usual disk. */
   private static final int BLOCK_BYTES = 4096;
 
-  /**
-   * Given a heap buffer for such a write, the JDK drops its thread's native one without freeing it
-   * if that is not aligned. A thread that also writes through the cache would leak one each time.
-   */
-  private static final ThreadLocal<ByteBuffer> ALIGNED =
-      ThreadLocal.withInitial(
-          () -> ByteBuffer.allocateDirect(STEP_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
-
   private final Path path;
   private final FileChannel channel;
   private @Nullable FileChannel uncached;
@@ -47,21 +39,9 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void writeUncached(long position, ByteBuffer bytes) throws IOException {
-    if ((position | bytes.remaining()) % BLOCK_BYTES != 0) {
-      write(position, bytes);
-      return;
-    }
-    if (bytes.isDirect() && bytes.alignmentOffset(bytes.position(), BLOCK_BYTES) == 0) {
-      write(uncached(), position, bytes);
-      return;
-    }
-    ByteBuffer aligned = ALIGNED.get();
-    for (long at = position; bytes.hasRemaining(); at += aligned.limit()) {
-      int length = Math.min(bytes.remaining(), STEP_BYTES);
-      aligned.clear().put(0, bytes, bytes.position(), length).limit(length);
-      write(uncached(), at, aligned);
-      bytes.position(bytes.position() + length);
-    }
+    // The JDK leaks a native buffer when it copies from the heap for such a write.
+    boolean able = bytes.isDirect() && (position | bytes.remaining()) % BLOCK_BYTES == 0;
+    write(able ? uncached() : channel, position, bytes);
   }
 
   private synchronized FileChannel uncached() throws IOException {
