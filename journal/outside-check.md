@@ -38,3 +38,24 @@ eight queues have pollers only.
 - **Stalls at 45,000 jobs/s.** Enqueues stalled for 300 to 600 ms every few seconds with no fault. On the nodes, probes of sleep, sync and a round trip never took
   100 ms, but the generator's machine had 3,239 TCP timeouts in twelve minutes. On one machine the worst calm enqueue was 51 ms. The stalls were still
   useful: after them healthy types waited up to 11 s.
+  With the scheduler's fix, twenty minutes at 11a27c3 had none over 745 ms once the load was steady. That run also had fewer, larger workers, so it does not isolate the fix.
+
+## What the checks' allowances hide
+
+The simulator gained five allowances after seeds had failed. At fc8a93a we ran seeds 3,000,000 to 3,023,999, and ran each that used one again without it.
+
+| Allowance | Seeds that used it | Failed without it | Finding |
+|---|---|---|---|
+| Late offers, once shards outgrow dispatch memory | 53 | 0 | It counts all three queues as busy, and lasts for the rest of the run |
+| The last-byte fault skips nearly full disks | 182, of 2,410 with that fault | 1 | It also skips disks that still have their ballast, in 81 seeds. Seed 401084 at 2859ccc is such a case, and does not drain without the skip |
+| A wiped disk is no longer full | 607 | 0 | |
+| The audit waits 3 s after disks are freed | 2,410 | 0 | Without it, seed 607248 at 2859ccc calls a job lost that is still running |
+| A stuck split gets larger disks | 0 | | Seed 604923 at 2859ccc also recovers if its 121 dead letters are deleted instead. The allowance does not ask whether there are any |
+
+After the last-byte fault the simulator excuses refusals for good, so there it checks the drain but not that enqueue resumes.
+
+## Still open
+
+- Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
+  which is more than the 2 KB a pair that the guarantees ask for.
+- In the twenty-minute run, nine 15-minute jobs of at least three types started within one millisecond, the oldest after 272 s. We did not trace what held them or let them go.
