@@ -131,3 +131,7 @@ These seeds are not among the tests.
 |---|---|---|---|
 | 1019576, 1020080, 1052974, 1076466, 1090302; 2027478, 2096549 | febb4c3; f0e74db | A full disk does not drain | Where we looked, a log of eight files had shrunk to its four, on some nodes with no byte left |
 | 1021400, 1098537 | febb4c3 | Jobs wait for ever | In the first, twelve shards' sessions fill a 64 KB dispatcher, which turns workers away |
+| 3004617 | fc8a93a | An offer is 1.8 s late with no fault; the one failure in 24,000 fresh seeds | Nine shards and three queues fill a 64 KB dispatcher, though they meet the 2 KB a pair that the check allows for |
+
+An outside review of the simulator's allowances found two that are looser than their promises. The last-byte fault also skips disks that still hold
+their ballast (81 of 182 seeds, of which one does not drain without the skip). And a stuck split gets larger disks without a check that dead letters fill them.

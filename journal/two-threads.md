@@ -66,3 +66,9 @@ and the leader's ID table sheds its entries two at a time as new ones come.
 
 A governor that slows the drain while enqueues are slow. To clear the workload's backlog in time it would have to allow 1.6 times the
 arrival rate, and the downstream allows only twice it, so the governor could shed a fifth of the drain at most.
+
+## Where it ended
+
+`brownout.json` passes at scale 1 with an enqueue p99 of 16 ms. Its CPU a job did not move (160 µs on the idle machine, as at `first-working`): what
+batching saved, the extra threads' wake-ups spent. At scale 1.25 half the cores are idle, and the tail comes with the shared disk slowing to 3 ms a
+write some 30 s into the spill. So the next gain is in writing less while a backlog drains, or in a disk for each node.
