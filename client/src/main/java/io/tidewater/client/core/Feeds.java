@@ -93,14 +93,16 @@ final class Feeds {
       referral = 0;
     }
     boolean shares = !stopping && width > 1 && demand.count() >= SHARE_SLOTS_MIN * width;
-    List<Peer> kept = stopping || shares ? List.of() : keptWhileIdle();
+    List<Peer> kept = stopping || shares ? List.of() : keptWhileIdle(width);
     lingering = !kept.isEmpty();
-    List<Peer> wanted =
-        shares
-            ? cluster.fedDispatchersOf(demand.queue())
-            : stopping || lingering
-                ? kept
-                : cluster.liveDispatchersOf(demand.queue(), spread, referral);
+    List<Peer> wanted;
+    if (shares) {
+      wanted = cluster.fedDispatchersOf(demand.queue());
+    } else if (stopping || lingering) {
+      wanted = kept;
+    } else {
+      wanted = cluster.liveDispatchersOf(demand.queue(), spread, referral);
+    }
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.
       if (!wanted.contains(feed.peer) && (stopping || feed.peer.health() == Peer.Health.UP)) {
@@ -131,8 +133,7 @@ final class Feeds {
    * An idle worker stays where it is when its queue widens, or thousands would connect at once for
    * nothing. A dispatcher that has a job for it asks its peers to send it over.
    */
-  private List<Peer> keptWhileIdle() {
-    int width = cluster.topology().widthOf(demand.queue());
+  private List<Peer> keptWhileIdle(int width) {
     if (width == 1 || referral != 0 || cluster.scheduler.now() < busyUntilMillis) {
       return List.of();
     }

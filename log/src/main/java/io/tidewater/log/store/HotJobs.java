@@ -42,6 +42,10 @@ final class HotJobs {
 
   record Changed(Status status, long index) {}
 
+  private interface RowVisitor {
+    boolean goesOn(HotPage page, int row);
+  }
+
   /** Says whether the next oldest job joins a spill. */
   interface Chooser {
     boolean takes(Spill chosen, long sequence, long addedIndex, int length);
@@ -175,21 +179,21 @@ final class HotJobs {
 
   /** The oldest jobs, for as long as the chooser takes them. */
   Spill choose(Chooser chooser) {
-    Spill spill = Spill.NONE;
-    for (HotPage page : pages) {
-      for (int row = 0; row < page.rows; row++) {
-        int length = (int) page.get(row, LENGTH);
-        long sequence = page.get(row, SEQUENCE);
-        if (length != 0) {
-          if (!chooser.takes(spill, sequence, page.get(row, ADDED_INDEX), length)) {
-            return spill;
+    Spill[] spill = {Spill.NONE};
+    visitRowsFrom(
+        0,
+        (page, row) -> {
+          long sequence = page.get(row, SEQUENCE);
+          boolean taken =
+              chooser.takes(
+                  spill[0], sequence, page.get(row, ADDED_INDEX), (int) page.get(row, LENGTH));
+          if (taken) {
+            spill[0] = spill[0].isEmpty() ? new Spill(lanes.copyNames()) : spill[0];
+            spill[0].add(page, row, statuses.get(sequence));
           }
-          spill = spill.isEmpty() ? new Spill(lanes.copyNames()) : spill;
-          spill.add(page, row, statuses.get(sequence));
-        }
-      }
-    }
-    return spill;
+          return taken;
+        });
+    return spill[0];
   }
 
   @Nullable HotJob firstFrom(long from) {
@@ -200,10 +204,15 @@ final class HotJobs {
 
   /** Visits the numbers from one on, in order, while the visitor returns true. */
   void forEachFrom(long from, LongPredicate visitor) {
+    visitRowsFrom(from, (page, row) -> visitor.test(page.get(row, SEQUENCE)));
+  }
+
+  private void visitRowsFrom(long from, RowVisitor visitor) {
     for (HotPage page : pages.subList(Math.max(0, pageOf(from)), pages.size())) {
       for (int row = 0; row < page.rows; row++) {
-        long sequence = page.get(row, SEQUENCE);
-        if (sequence >= from && page.get(row, LENGTH) != 0 && !visitor.test(sequence)) {
+        if (page.get(row, SEQUENCE) >= from
+            && page.get(row, LENGTH) != 0
+            && !visitor.goesOn(page, row)) {
           return;
         }
       }
@@ -216,13 +225,12 @@ final class HotJobs {
 
   /** A new leader does this twice while enqueues wait, so it looks nothing up. */
   private void forEachRow(ObjIntConsumer<HotPage> visitor) {
-    for (HotPage page : pages) {
-      for (int row = 0; row < page.rows; row++) {
-        if (page.get(row, LENGTH) != 0) {
+    visitRowsFrom(
+        0,
+        (page, row) -> {
           visitor.accept(page, row);
-        }
-      }
-    }
+          return true;
+        });
   }
 
   /** Only a leader looks jobs up by ID, so only a leader pays for the index. */
