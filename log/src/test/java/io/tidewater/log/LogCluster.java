@@ -28,20 +28,25 @@ import java.util.stream.LongStream;
 
 /** Three simulated log nodes, and a client that retries until it has an answer. */
 final class LogCluster {
-  private static final List<Integer> NODES = List.of(1, 2, 3);
   private static final long MIDDLE = Long.MAX_VALUE / 2;
 
   final World world;
   final List<Host<LogNode>> hosts = new ArrayList<>();
 
+  private final List<Integer> nodes;
   private final Set<Integer> groups = new TreeSet<>();
   private Topology topology = new Topology(ClusterMap.NONE);
   private int preferredLeader = 1;
   private long serials;
 
   LogCluster(long seed, long quotaBytes) {
+    this(seed, quotaBytes, List.of(1, 2, 3));
+  }
+
+  LogCluster(long seed, long quotaBytes, List<Integer> nodes) {
+    this.nodes = nodes;
     world = new World(seed);
-    for (int id : NODES) {
+    for (int id : nodes) {
       hosts.add(world.addHost(id, platform -> start(new LogNode(platform, quotaBytes))));
       hosts.getLast().start();
     }
@@ -52,12 +57,12 @@ final class LogCluster {
   private LogNode start(LogNode node) {
     node.log.topologyChanged(topology);
     groups.forEach(shard -> node.groups.put(shard, node.log.open(shard)));
-    node.groups.values().forEach(group -> group.aimFor(NODES, preferredLeader));
+    node.groups.values().forEach(group -> group.aimFor(nodes, preferredLeader));
     return node;
   }
 
-  private static ClusterMap.Shard shard(int id, long firstHash, long lastHash) {
-    return new ClusterMap.Shard(id, firstHash, lastHash, NODES, 1);
+  private ClusterMap.Shard shard(int id, long firstHash, long lastHash) {
+    return new ClusterMap.Shard(id, firstHash, lastHash, nodes, 1);
   }
 
   private void publish(List<ClusterMap.Shard> shards, List<ClusterMap.Split> splits) {
@@ -73,9 +78,9 @@ final class LogCluster {
                 1,
                 topology.map().version() + 1,
                 1,
-                3,
+                nodes.size(),
                 List.of(),
-                NODES,
+                nodes,
                 shards,
                 Map.of(),
                 Map.of(),
@@ -112,12 +117,12 @@ final class LogCluster {
   /** Moves every leadership to a node, so that later answers come from its replica. */
   void lead(int id) {
     preferredLeader = id;
-    onEach(node -> node.groups.values().forEach(group -> group.aimFor(NODES, id)));
+    onEach(node -> node.groups.values().forEach(group -> group.aimFor(nodes, id)));
     world.await(
         "node " + id + " to lead",
         () ->
             host(id).program().groups.values().stream()
-                .allMatch(group -> group.canPropose() && group.voters().size() == 3),
+                .allMatch(group -> group.canPropose() && group.voters().size() == nodes.size()),
         60_000);
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Indexes;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.world.Drive;
@@ -128,6 +129,31 @@ class LogTierTest {
     assertThat(cluster.enqueue(inDoubt.getFirst())).isEqualTo(UNKNOWN);
     mayMend[0] = true;
     cluster.world.runFor(1_000);
+    assertHoldsExactlyTheLiveJobs(cluster, 1);
+  }
+
+  @Test
+  void aJobWhoseOnlyCopyIsDamagedSaysSoAndCanBeCancelled() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES, List.of(1));
+    churn(cluster, "a", 3_000, 0);
+    Drive drive = cluster.host(1).drive();
+    drive.flipBit(drive.fileSizes().ceilingKey("spill/"), 1_000);
+    List<String> refused = live.stream().filter(id -> cluster.enqueue(id) != DUPLICATE).toList();
+    assertThat(refused).hasSize(1);
+    String id = refused.getFirst();
+    assertThat(cluster.enqueue(id)).isEqualTo(EnqueueResult.Status.INVALID);
+    assertThat(cluster.lookUp(id))
+        .singleElement()
+        .satisfies(view -> {
+          assertThat(view.job().id()).isEqualTo(id);
+          assertThat(view.job().payload()).isEmpty();
+          assertThat(view.lastError()).startsWith("damaged");
+        });
+
+    cluster.cancel(id);
+
+    assertThat(cluster.lookUp(id)).isEmpty();
+    assertThat(cluster.enqueue(id)).isEqualTo(SAVED);
     assertHoldsExactlyTheLiveJobs(cluster, 1);
   }
 

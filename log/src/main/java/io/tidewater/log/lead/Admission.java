@@ -44,6 +44,10 @@ final class Admission {
       EnqueueResult.failed(
           Status.UNKNOWN, "a job that may have this ID is damaged, and awaits a peer's copy");
 
+  private static final EnqueueResult HELD_BY_DAMAGED =
+      EnqueueResult.failed(
+          Status.INVALID, "id belongs to a job whose only copy is damaged; cancel that job first");
+
   private record Waiting(Call call, Enqueue request, long[] hashes, long sinceMillis) {}
 
   private final ShardLeader leader;
@@ -152,14 +156,17 @@ final class Admission {
       return OVERTAKEN;
     }
     TypeName existing = holderOfId(job.id(), jobsWithId.of(job.id(), next.hashes()[i]));
-    boolean inDoubt = jobsWithId.isInDoubt(next.hashes()[i]);
+    List<JobRef> damaged = jobsWithId.damagedWith(next.hashes()[i]);
+    boolean inDoubt = !damaged.isEmpty() && holderOfId(job.id(), damaged) != null;
+    long floor = Math.max(0, request.floor());
     if (existing != null || inDoubt || !hasRoom || !queueQuotas.tryAdmit(job)) {
       // The fence keeps a delayed copy of an earlier request from making a job later.
-      proposals.mark(
-          new Changes.Mark(request.sender(), request.floor(), request.requestId(), new long[0]));
+      proposals.mark(new Changes.Mark(request.sender(), floor, request.requestId(), new long[0]));
       return existing != null
           ? EnqueueResult.duplicateOf(existing.queue(), existing.type())
-          : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
+          : inDoubt
+              ? (leader.isOnlyCopy() ? HELD_BY_DAMAGED : IN_DOUBT)
+              : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
     }
     long now = leader.clock.wallMillis();
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
@@ -168,7 +175,7 @@ final class Admission {
             job.delayMillis() == 0 ? now : now + job.delayMillis() + 1,
             Math.min(job.dueAtMillis(), now + Limits.DELAY_MILLIS_MAX));
     proposals.add(Job.of(job, now, dueAt));
-    proposals.mark(new Changes.Mark(request.sender(), request.floor(), 0, new long[] {serial}));
+    proposals.mark(new Changes.Mark(request.sender(), floor, 0, new long[] {serial}));
     leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
     return EnqueueResult.SAVED;
   }

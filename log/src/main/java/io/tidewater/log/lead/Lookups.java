@@ -9,12 +9,18 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.message.ShardReply;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up and cancels jobs by ID. */
 final class Lookups {
   private static final Comparator<JobRef> UNFINISHED_THEN_LATEST =
       Comparator.comparing(JobRef::isUnfinished).thenComparingLong(JobRef::sequence);
+
+  private static final String DAMAGED =
+      "damaged: the only copy of its payload and headers cannot be read, so it can only be removed";
 
   private final ShardLeader leader;
 
@@ -27,12 +33,13 @@ final class Lookups {
     leader.reads.findIds(
         new long[] {hash},
         jobsWithId -> {
-          if (!leader.proposals.owns(hash) || jobsWithId.isInDoubt(hash)) {
+          List<JobRef> damaged = jobsWithId.damagedWith(hash);
+          if (!leader.proposals.owns(hash) || !(damaged.isEmpty() || leader.isOnlyCopy())) {
             call.redirect();
             return;
           }
           List<JobRef> found =
-              jobsWithId.of(id, hash).stream()
+              Stream.concat(jobsWithId.of(id, hash).stream(), damaged.stream())
                   .map(leader.proposals::current)
                   .filter(Objects::nonNull)
                   .filter(
@@ -44,29 +51,30 @@ final class Lookups {
             leader.counters.of(found.getFirst().name()).removed++;
             leader.finish(found.getFirst(), id);
           }
-          replyWithJobs(call, found, new byte[0]);
+          replyWithJobs(call, found, id, new byte[0]);
         });
   }
 
-  /** A damaged job sends the client round again, by when a peer has probably mended it. */
-  void replyWithJobs(Call call, List<JobRef> found, byte[] cursor) {
+  /**
+   * A damaged job sends the client round again, by when a peer has probably mended it. With no peer
+   * it is shown as the index describes it, under {@code knownId}.
+   */
+  void replyWithJobs(Call call, List<JobRef> found, String knownId, byte[] cursor) {
     leader.reads.load(
         found,
         loaded -> {
-          if (loaded.size() < found.size()) {
+          if (loaded.size() < found.size() && !leader.isOnlyCopy()) {
             call.redirect();
             return;
           }
           List<JobView> views =
-              found.stream()
-                  .map(job -> view(job, Objects.requireNonNull(loaded.get(job.sequence()))))
-                  .toList();
+              found.stream().map(job -> view(job, loaded.get(job.sequence()), knownId)).toList();
           leader.proposals.afterCommit(
               () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
         });
   }
 
-  private JobView view(JobRef job, Job loaded) {
+  private JobView view(JobRef job, @Nullable Job loaded, String knownId) {
     Status status = job.statusOrInitial();
     JobView.State state =
         switch (status.state()) {
@@ -82,7 +90,18 @@ final class Lookups {
                 : JobView.State.WAITING;
           }
         };
-    return new JobView(
-        job.key(), loaded, state, status.attempts(), status.atMillis(), status.error());
+    Job shown =
+        loaded != null
+            ? loaded
+            : new Job(
+                knownId,
+                job.name().queue(),
+                job.name().type(),
+                job.enqueuedAtMillis(),
+                job.enqueuedAtMillis(),
+                Map.of(),
+                new byte[0]);
+    String error = loaded != null ? status.error() : DAMAGED;
+    return new JobView(job.key(), shown, state, status.attempts(), status.atMillis(), error);
   }
 }

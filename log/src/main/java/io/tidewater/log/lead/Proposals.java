@@ -51,7 +51,7 @@ public final class Proposals {
   private final Map<String, Job> addedById = new HashMap<>();
   private final Long2ObjectHashMap<JobRef> changed = new Long2ObjectHashMap<>();
   private final LongHashSet finishing = new LongHashSet();
-  private final SenderMarks marks = new SenderMarks();
+  private final SenderMarks marks;
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
   private long nextSequence;
@@ -64,7 +64,7 @@ public final class Proposals {
     this.entryBytes = entryBytes;
     nextSequence = store.nextSequence();
     range = store.range();
-    store.marks().all().forEach(mark -> marks.apply(mark, clock.monotonicMillis()));
+    marks = store.marks().copy(clock.monotonicMillis());
   }
 
   /** Adds a job and returns its number. Changes that follow, up to the next job, commit with it. */

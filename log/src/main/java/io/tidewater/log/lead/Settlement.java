@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.store.Endings;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Status;
 import io.tidewater.log.store.Status.State;
@@ -52,12 +53,13 @@ public final class Settlement {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private final Endings endings = new Endings();
+  private final Endings endings;
   private boolean reading;
 
   Settlement(ShardLeader leader) {
     this.leader = leader;
     proposals = leader.proposals;
+    endings = proposals.marks().endings();
   }
 
   /** Answers after the commit; with {@code ELSEWHERE} if a split has taken the job. */
@@ -128,7 +130,17 @@ public final class Settlement {
           List.of(job), loaded -> completeAndRemember(next, job, loaded.get(job.sequence())));
       return;
     }
-    proposals.afterCommit(() -> next.done().accept(result));
+    Outcome.Status answer =
+        result == Outcome.Status.STALE && ending == null && mayHaveWorked(next)
+            ? Outcome.Status.UNKNOWN
+            : result;
+    proposals.afterCommit(() -> next.done().accept(answer));
+  }
+
+  private boolean mayHaveWorked(Waiting next) {
+    return next.source().mayRepeat()
+        && Endings.covers(next.outcome().action())
+        && endings.mayHaveForgotten(next.outcome().lease());
   }
 
   /** False if the shard can judge the outcome by itself. */
@@ -220,7 +232,9 @@ public final class Settlement {
       }
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");
     }
-    endings.accepted(outcome);
+    if (Endings.covers(outcome.action())) {
+      proposals.mark(Endings.markOf(lease, outcome.action()));
+    }
     return true;
   }
 

@@ -303,6 +303,11 @@ public final class ShardLeader {
     return group.voters().size() >= policies().topology().map().copies();
   }
 
+  /** No peer can mend a damaged job, so requests must not wait for that. */
+  boolean isOnlyCopy() {
+    return group.voters().size() == 1;
+  }
+
   public boolean canImport() {
     return proposals.range() == null && hasAllCopies() && proposals.hasRoomForJobs();
   }

@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.Sieve;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Carries out one bounded step of a bulk operation, walking the shard's jobs by number. */
 final class Sweeps {
@@ -167,7 +169,7 @@ final class Sweeps {
   private void act(Call call, Sweep request, List<JobRef> chosen, byte[] cursor) {
     Operation operation = request.operation();
     if (operation == Operation.LIST_DEAD && !request.dryRun()) {
-      lookups.replyWithJobs(call, chosen, cursor);
+      lookups.replyWithJobs(call, chosen, "", cursor);
     } else if (operation == Operation.REDRIVE) {
       leader.reads.load(chosen, loaded -> redrive(call, request, chosen, loaded, cursor));
     } else {
@@ -193,8 +195,9 @@ final class Sweeps {
 
   /** Works at quota, since each new job frees as much as it takes. */
   private void redrive(
-      Call call, Sweep request, List<JobRef> chosen, Map<Long, Job> loaded, byte[] cursor) {
-    if (loaded.size() < chosen.size()
+      Call call, Sweep request, List<JobRef> asked, Map<Long, Job> loaded, byte[] cursor) {
+    List<JobRef> chosen = asked.stream().filter(job -> loaded.containsKey(job.sequence())).toList();
+    if ((chosen.size() < asked.size() && !leader.isOnlyCopy())
         || leader.group.isCongested()
         || leader.group.majorityRoom() == Room.RECLAIMING) {
       call.redirect();
@@ -206,14 +209,16 @@ final class Sweeps {
         chosen.stream().mapToLong(JobRef::hash).toArray(),
         jobsWithId -> {
           if (!endsAt(request.lastHash())
-              || chosen.stream().anyMatch(job -> jobsWithId.isInDoubt(job.hash()))) {
+              || (!leader.isOnlyCopy()
+                  && chosen.stream()
+                      .anyMatch(job -> !jobsWithId.damagedWith(job.hash()).isEmpty()))) {
             call.redirect();
             return;
           }
           Set<String> redriven = new HashSet<>();
           for (int i = 0; i < jobs.size(); i++) {
             Job job = jobs.get(i);
-            if (canRedrive(chosen.get(i), job.id(), jobsWithId.of(job.id(), chosen.get(i).hash()))
+            if (canRedrive(chosen.get(i), job.id(), jobsWithId)
                 && redriven.add(job.id())
                 && !request.dryRun()) {
               proposals.add(job.enqueuedAt(leader.clock.wallMillis()));
@@ -224,9 +229,12 @@ final class Sweeps {
         });
   }
 
-  private boolean canRedrive(JobRef dead, String id, List<JobRef> withId) {
+  private boolean canRedrive(JobRef dead, String id, IdMatches withId) {
     List<JobRef> current =
-        withId.stream().map(proposals::current).filter(Objects::nonNull).toList();
+        Stream.concat(withId.of(id, dead.hash()).stream(), withId.damagedWith(dead.hash()).stream())
+            .map(proposals::current)
+            .filter(Objects::nonNull)
+            .toList();
     return proposals.owns(dead.hash())
         && proposals.addedWithId(id) == null
         && current.stream().noneMatch(JobRef::isUnfinished)

@@ -20,6 +20,7 @@ public record Changes(
 
   /**
    * A sender's jobs that this shard has saved, from the lowest serial that it may still resend.
+   * With a negative floor it is a block of {@link Endings}.
    *
    * @param fence its latest request in which a job was answered without being saved
    */

@@ -20,7 +20,7 @@ public final class IdMatches {
   private final Map<String, List<Rows.Stored>> cold = new HashMap<>();
 
   /** Jobs that have one of the hashes, and whose IDs could not be read. */
-  private final List<Rows.Slot> damaged = new ArrayList<>();
+  private final List<Rows.Stored> damaged = new ArrayList<>();
 
   private IdMatches(ShardStore store) {
     this.store = store;
@@ -70,7 +70,7 @@ public final class IdMatches {
                         new String(JobRecords.headAt(bytes, offset).id(), StandardCharsets.UTF_8),
                         _ -> new ArrayList<>())
                     .add(Objects.requireNonNull(rows.get(extent.sequence()))));
-    unreadable.forEach(sequence -> damaged.add(Objects.requireNonNull(rows.get(sequence)).slot()));
+    unreadable.forEach(sequence -> damaged.add(Objects.requireNonNull(rows.get(sequence))));
     return unreadable;
   }
 
@@ -86,10 +86,10 @@ public final class IdMatches {
     return jobs;
   }
 
-  /** Whether a damaged job may have the ID too, which only a peer's copy can settle. */
-  public boolean isInDoubt(long hash) {
-    return !damaged.isEmpty()
-        && damaged.stream()
-            .anyMatch(slot -> slot.hash() == hash && store.cold.fileOf(slot.sequence()) != null);
+  /** The jobs that have the ID's hash, and whose own IDs only a peer's copy can tell. */
+  public List<JobRef> damagedWith(long hash) {
+    return damaged.isEmpty()
+        ? List.of()
+        : store.cold.current(damaged.stream().filter(row -> row.slot().hash() == hash).toList());
   }
 }

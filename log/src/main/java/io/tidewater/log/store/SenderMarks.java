@@ -21,9 +21,31 @@ public final class SenderMarks {
   }
 
   private final Long2ObjectHashMap<Sender> senders = new Long2ObjectHashMap<>();
+  private final Endings endings;
+  private final int endingWordsMax;
   private long forgetAtMillis = Long.MIN_VALUE;
 
+  SenderMarks(int endingWordsMax) {
+    this.endingWordsMax = endingWordsMax;
+    endings = new Endings(endingWordsMax);
+  }
+
+  public SenderMarks copy(long nowMillis) {
+    SenderMarks copy = new SenderMarks(endingWordsMax);
+    all().forEach(mark -> copy.apply(mark, nowMillis));
+    return copy;
+  }
+
+  /** The same for workers' outcomes. */
+  public Endings endings() {
+    return endings;
+  }
+
   public void apply(Changes.Mark mark, long nowMillis) {
+    if (Endings.isBlock(mark)) {
+      endings.apply(mark, nowMillis);
+      return;
+    }
     Sender sender = senders.computeIfAbsent(mark.sender(), (long _) -> new Sender());
     sender.seenMillis = nowMillis;
     sender.floor = Math.max(sender.floor, mark.floor());
@@ -48,8 +70,8 @@ public final class SenderMarks {
   public void forgetOld(long nowMillis) {
     if (nowMillis >= forgetAtMillis) {
       forgetAtMillis = nowMillis + KEEP_MILLIS / 10;
-      all().stream()
-          .mapToLong(Changes.Mark::sender)
+      endings.forgetOld(nowMillis);
+      List.copyOf(senders.keySet()).stream()
           .filter(
               id -> nowMillis - Objects.requireNonNull(senders.get(id)).seenMillis > KEEP_MILLIS)
           .forEach(senders::remove);
@@ -60,6 +82,7 @@ public final class SenderMarks {
     List<Changes.Mark> marks = new ArrayList<>(senders.size());
     senders.forEachLong((id, sender) ->
         marks.add(new Changes.Mark(id, sender.floor, sender.fence, sender.serials.toArray())));
+    endings.addTo(marks);
     return marks;
   }
 }

@@ -43,7 +43,7 @@ public final class ShardStore {
   long writingBytes;
   long deletingBytes;
 
-  private final SenderMarks marks = new SenderMarks();
+  private final SenderMarks marks;
   private final Map<String, Changes.Holders> holders = new TreeMap<>();
   private Changes.@Nullable Range range;
   private long nextSequence = 1;
@@ -53,6 +53,7 @@ public final class ShardStore {
     this.shard = shard;
     index = new ShardIndex(storage.platform().index(), shard);
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
+    marks = new SenderMarks(Math.max(256, storage.fileBytesMax() >> 10));
     gate = new ReadGate(storage.platform().background());
     reader = new RecordReader(storage, shard, loose, true);
     readAhead = new ReadAhead(storage.fileBytesMax() >> 13);

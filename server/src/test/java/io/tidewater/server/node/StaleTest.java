@@ -11,6 +11,8 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a shard tells a worker that cannot reach its dispatcher. */
 class StaleTest {
@@ -52,6 +54,24 @@ class StaleTest {
     cluster.tellDispatcher(Outcome.of(cluster.lease(60_000).getFirst(), Outcome.Action.COMPLETE));
     assertThat(cluster.tellShard(release, true)).isEqualTo(OK);
     assertThat(cluster.tellShard(release, false)).isEqualTo(STALE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAIL", "RELEASE"})
+  void aResendIsConfirmedByLaterLeadersAndLives(Outcome.Action action) {
+    Outcome ending = new Outcome(leaseOne(60_000), action, "", 0);
+    assertThat(cluster.tellDispatcher(ending)).isEqualTo(OK);
+    cluster.tellDispatcher(Outcome.of(cluster.lease(60_000).getFirst(), Outcome.Action.COMPLETE));
+
+    for (var host : cluster.hosts) {
+      host.crash();
+      assertThat(cluster.tellShard(ending, true)).isEqualTo(OK);
+      host.start();
+      cluster.awaitReady();
+      cluster.world.runFor(10_000);
+    }
+    assertThat(cluster.tellShard(Outcome.of(ending.lease(), Outcome.Action.FAIL_PERMANENTLY), true))
+        .isEqualTo(STALE);
   }
 
   @Test

@@ -86,8 +86,8 @@ public final class RelayAudit {
     }
   }
 
-  void refused(Outcome outcome) {
-    stale.refused(outcome);
+  void refused(Outcome outcome, boolean resent) {
+    stale.refused(outcome, resent);
   }
 
   void confirmed(int node, int shard, Outcome outcome, long reportedAt) {

@@ -125,7 +125,8 @@ public final class Witness {
     for (int i = 0; i < outcomes.size(); i++) {
       Outcome outcome = outcomes.get(i);
       if (results.get(i) == Outcome.Status.STALE) {
-        relays.refused(outcome);
+        relays.refused(
+            outcome, heard.request instanceof ShardRequest.Settle settle && settle.resent());
       }
       if (results.get(i) != Outcome.Status.OK) {
         continue;
