@@ -32,6 +32,21 @@ resent it to the shard, which keeps no trace of a release and said `stale`. The 
 after a stale one. A later run on the fixed code passed. The leader now remembers the last 16,000 or more failures and releases. Writing each release to the log was the other way, but it would make a plain job
 a timed one, and still forget at the job's next change.
 
+## The same answer from every leader
+
+That memory went with its leader, and a resend is likeliest exactly when the leader has changed. So endings now go through the log.
+
+| Option | Why not |
+|---|---|
+| Answer `unknown` to every resend that a young leader cannot place | True, but the worker then retries for a minute and never learns |
+| Let the dispatcher remember | It often dies with the leader, being the same node |
+| A new field in entries, checkpoints and catch-up pages | Released nodes cannot read such a page, so a rolling upgrade would stall |
+| One serial in a sender's mark for each ending | Five minutes of 45,000 failures a second is 13 million numbers in every checkpoint |
+| **Two bits a lease, in blocks that travel as marks** | Built |
+
+Marks already reach every place that endings must, and an older node keeps a block as a harmless sender. A shard keeps 65,536 words for two minutes. A block that
+is dropped early leaves a flag, and a resend that falls in it is `unknown`, never `stale`. Endings from before a leader's upgrade are not in the log.
+
 ## Cost
 
 One round trip between nodes, only for outcomes that took the detour. Referrals are two new messages and not fields of `Feed` and
