@@ -2,9 +2,11 @@ package io.tidewater.control;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
+import io.tidewater.control.ControlMessage.Beat;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Unwelcome;
 import io.tidewater.control.ControlMessage.Update;
+import io.tidewater.control.ControlMessage.Via;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -33,6 +35,7 @@ public final class Control implements Component {
   private final long boot;
   private final MapCache cache;
   private final Replicas replicas;
+  private final Deputies deputies;
   private final Heartbeats heartbeats;
   private final Founding founding;
   private final Witnesses witnesses;
@@ -61,7 +64,8 @@ public final class Control implements Component {
     boot = platform.random().nextLong(1, Long.MAX_VALUE);
     cache = new MapCache(platform, book);
     replicas = new Replicas(platform, consensus, tiers, cache, boot);
-    heartbeats = new Heartbeats(platform, book, cache, replicas, tiers, self, boot);
+    deputies = new Deputies(platform, book, cache, pacing.circles());
+    heartbeats = new Heartbeats(platform, book, cache, replicas, tiers, deputies, self, boot);
     founding = new Founding(platform, book, cache, replicas, self, uninvited::add);
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
     forwarder = new Forwarder(platform, cache, heartbeats);
@@ -107,17 +111,10 @@ public final class Control implements Component {
     ControlMachine control = replicas.control();
     Controller leading = controller();
     switch (message) {
-      case Heartbeat heartbeat -> {
-        witnesses.receive(heartbeat);
-        answer(from, heartbeat, leading);
-      }
-      case Update update -> {
-        // A founder that has yet to apply its first entry must not join another cluster.
-        boolean mayJoin = control == null || control.group().leader() == from;
-        if (book.clusterId() == 0 ? mayJoin : book.clusterId() == update.clusterId()) {
-          heartbeats.receive(from, update);
-        }
-      }
+      case Beat beat -> receive(from, from, beat);
+      case Via via when via.destination() == platform.self() ->
+          receive(via.origin(), from, via.beat());
+      case Via via -> platform.network().send(via.destination(), via);
       case Unwelcome unwelcome -> {
         if (unwelcome.boot() == boot && !heartbeats.everLed()) {
           throw new CannotServeException(unwelcome.reason());
@@ -148,6 +145,24 @@ public final class Control implements Component {
       case ControlMessage.Gathering gathering -> statsTree.receive(gathering);
       case ControlMessage.Gathered gathered -> statsTree.receive(gathered);
       case ControlMessage.RiskAccepted accepted -> replicas.acceptRisk(accepted.group());
+    }
+  }
+
+  private void receive(int origin, int lastHop, Beat beat) {
+    deputies.heard(origin, lastHop);
+    switch (beat) {
+      case Heartbeat heartbeat -> {
+        witnesses.receive(heartbeat);
+        answer(origin, heartbeat, controller());
+      }
+      case Update update -> {
+        // A founder that has yet to apply its first entry must not join another cluster.
+        ControlMachine control = replicas.control();
+        boolean mayJoin = control == null || control.group().leader() == origin;
+        if (book.clusterId() == 0 ? mayJoin : book.clusterId() == update.clusterId()) {
+          heartbeats.receive(origin, update);
+        }
+      }
     }
   }
 
@@ -194,7 +209,9 @@ public final class Control implements Component {
       leading.tick();
     }
     if (cache.isKept() && !uninvited.isEmpty()) {
-      uninvited.forEach(node -> platform.network().send(node, invitation(leading)));
+      uninvited.forEach(node ->
+          heartbeats.update(
+              node, cache.version(), knownLeader(leading), /* wantsHeartbeat= */ true));
       uninvited.clear();
     }
     heartbeats.tick();
@@ -239,11 +256,6 @@ public final class Control implements Component {
       LOG.warn("This node's replica of the control group is from before the group grew");
       replicas.remove(ClusterMap.CONTROL_GROUP);
     }
-  }
-
-  private Update invitation(@Nullable Controller leading) {
-    return heartbeats.updateSince(
-        cache.version(), knownLeader(leading), /* wantsHeartbeat= */ true);
   }
 
   private int knownLeader(@Nullable Controller leading) {
@@ -291,12 +303,7 @@ public final class Control implements Component {
       if (!cache.isKept()) {
         uninvited.add(route);
       } else {
-        platform
-            .network()
-            .send(
-                route,
-                heartbeats.updateSince(
-                    heartbeat.mapVersion(), leader, /* wantsHeartbeat= */ false));
+        heartbeats.update(route, heartbeat.mapVersion(), leader, /* wantsHeartbeat= */ false);
       }
     }
     if (heartbeat.mapVersion() > cache.version()) {

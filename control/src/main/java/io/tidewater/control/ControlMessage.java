@@ -3,6 +3,7 @@ package io.tidewater.control;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.MapDelta;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -14,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What nodes say to each other about the cluster. */
 public sealed interface ControlMessage extends Message {
+  /** What every node exchanges with the control group all the time. */
+  sealed interface Beat extends ControlMessage {}
+
   /**
    * To the control group's leader, or to whoever may know of one. It also asks to join, and
    * acknowledges the map.
    *
    * @param boot a random number for this life of the node
    * @param dispatching false once the node knows that it takes no work, and its dispatcher is empty
-   * @param queueRates jobs a second that this node's dispatcher starts, for the busy queues
+   * @param queueRates jobs a second that this node's dispatcher starts, for the busy queues. Under
+   *     {@link #INTAKE}, those that its shards take in
    */
   @Tag(75)
   record Heartbeat(
@@ -37,7 +42,10 @@ public sealed interface ControlMessage extends Message {
       List<Led> led,
       List<Integer> finishedSplits,
       Map<String, Long> queueRates)
-      implements ControlMessage {}
+      implements Beat {
+    /** No queue has this name. */
+    static final String INTAKE = TypeName.ANY;
+  }
 
   /** A group that the sender leads. */
   record Led(int group, long term, List<Integer> voters) {}
@@ -58,7 +66,7 @@ public sealed interface ControlMessage extends Message {
       boolean wantsHeartbeat,
       @Nullable ClusterMap whole,
       List<MapDelta> deltas)
-      implements ControlMessage {
+      implements Beat {
     @Override
     public Traffic traffic() {
       return whole == null ? Traffic.URGENT : Traffic.BULK;
@@ -122,4 +130,13 @@ public sealed interface ControlMessage extends Message {
   /** An operator lets the receiver's replica of this group stop waiting for its peers. */
   @Tag(87)
   record RiskAccepted(int group) implements ControlMessage {}
+
+  /** On its way to or from a deputy. See {@link Deputies}. */
+  @Tag(88)
+  record Via(int origin, int destination, Beat beat) implements ControlMessage {
+    @Override
+    public Traffic traffic() {
+      return beat.traffic();
+    }
+  }
 }

@@ -82,12 +82,8 @@ final class Controller {
     switch (roster.record(heartbeat, cache.topology(), platform.clock().monotonicMillis())) {
       case WELCOME -> {
         book.learn(sender.id(), sender.address());
-        platform
-            .network()
-            .send(
-                sender.id(),
-                heartbeats.updateSince(
-                    heartbeat.mapVersion(), platform.self(), /* wantsHeartbeat= */ false));
+        heartbeats.update(
+            sender.id(), heartbeat.mapVersion(), platform.self(), /* wantsHeartbeat= */ false);
       }
       case UNDECIDED -> {}
       case IMPOSTOR ->
@@ -136,12 +132,7 @@ final class Controller {
           cache.map(),
           nowMillis,
           (node, version) ->
-              platform
-                  .network()
-                  .send(
-                      node,
-                      heartbeats.updateSince(
-                          version, platform.self(), /* wantsHeartbeat= */ true)));
+              heartbeats.update(node, version, platform.self(), /* wantsHeartbeat= */ true));
     }
   }
 

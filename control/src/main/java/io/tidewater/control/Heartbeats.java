@@ -24,6 +24,8 @@ final class Heartbeats {
   private final MapCache cache;
   private final Replicas replicas;
   private final Tiers tiers;
+  private final Deputies deputies;
+  private final IntakeMeter intake;
   private final ClusterMap.Member self;
   private final long boot;
   private final List<Integer> seeds;
@@ -42,6 +44,7 @@ final class Heartbeats {
       MapCache cache,
       Replicas replicas,
       Tiers tiers,
+      Deputies deputies,
       ClusterMap.Member self,
       long boot) {
     this.platform = platform;
@@ -49,6 +52,8 @@ final class Heartbeats {
     this.cache = cache;
     this.replicas = replicas;
     this.tiers = tiers;
+    this.deputies = deputies;
+    intake = new IntakeMeter(platform.clock().monotonicMillis());
     this.self = self;
     this.boot = boot;
     seeds = book.seeds();
@@ -117,7 +122,7 @@ final class Heartbeats {
       if (unanswered >= MISSES_MAX) {
         leader = 0;
       }
-      unanswered++;
+      deputies.choose(unanswered++);
       sendTo(leader != 0 ? leader : nextContact());
       long backoffMillis = RETRY_MILLIS * Math.max(1, unanswered / 5);
       dueAtMillis = nowMillis + Math.min(backoffMillis, intervalMillis(cache.map()));
@@ -134,6 +139,10 @@ final class Heartbeats {
             queue.getValue() < BUSY_QUEUE_JOBS_PER_SECOND
                 && cache.topology().widthOf(queue.getKey()) == 1);
     sentAtMillis = platform.clock().monotonicMillis();
+    long takenIn = intake.perSecond(tiers.intake(), sentAtMillis);
+    if (takenIn > 0 && cache.map().shards().size() < cache.map().members().size()) {
+      busyQueues.put(Heartbeat.INTAKE, takenIn);
+    }
     last =
         new Heartbeat(
             book.clusterId(),
@@ -149,20 +158,22 @@ final class Heartbeats {
             replicas.led(),
             tiers.finishedSplits(),
             busyQueues);
-    platform.network().send(node, last);
+    deputies.send(node, last);
   }
 
-  /** What a node with that version of the map needs to hear from this one. */
-  Update updateSince(long version, int knownLeader, boolean wantsHeartbeat) {
+  /** Sends what a node with that version of the map needs to hear from this one. */
+  void update(int node, long version, int knownLeader, boolean wantsHeartbeat) {
     MapCache.Changes changes = cache.since(version);
-    return new Update(
-        book.clusterId(),
-        self.address(),
-        cache.version(),
-        knownLeader,
-        wantsHeartbeat,
-        changes.whole(),
-        changes.deltas());
+    deputies.send(
+        node,
+        new Update(
+            book.clusterId(),
+            self.address(),
+            cache.version(),
+            knownLeader,
+            wantsHeartbeat,
+            changes.whole(),
+            changes.deltas()));
   }
 
   private boolean isDispatching() {

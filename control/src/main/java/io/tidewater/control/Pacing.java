@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.Topology;
+
 /**
  * How patient the control group is. A simulation shortens these in order to reach every path.
  *
@@ -12,6 +14,9 @@ package io.tidewater.control;
  * @param splits whether shards are split at all
  * @param dispatcherRateMax the jobs a second that one dispatcher is asked to carry at most. It
  *     leaves room to drain a backlog, since workers are best moved before there is one
+ * @param shardsMin how many shards a cluster with that many log nodes has even without load
+ * @param circles how many nodes speak to the control group for the others, in a cluster of more
+ *     than twice as many
  */
 public record Pacing(
     long downMillis,
@@ -19,7 +24,9 @@ public record Pacing(
     long calmMillis,
     long shardBytesMax,
     boolean splits,
-    double dispatcherRateMax) {
+    double dispatcherRateMax,
+    int shardsMin,
+    int circles) {
   public static final Pacing DEFAULT =
-      new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true, 30_000);
+      new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true, 30_000, 32, Topology.CIRCLES);
 }

@@ -7,6 +7,7 @@ import io.tidewater.protocol.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -224,13 +225,16 @@ final class Roster {
     }
     smoothRates(rates, nowMillis - surveyedAtMillis);
     surveyedAtMillis = nowMillis;
+    Map<String, Double> busyQueues = new TreeMap<>(queueRates);
+    double intake = Objects.requireNonNullElse(busyQueues.remove(Heartbeat.INTAKE), 0.0);
     return new Survey(
         responsive,
         silentMillis,
         settled,
         overdue,
         finishedSplits,
-        new TreeMap<>(queueRates),
+        busyQueues,
+        intake,
         nowMillis - membersChangedAtMillis,
         nowMillis - start.atMillis(),
         pacing);

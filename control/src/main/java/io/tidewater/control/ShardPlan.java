@@ -19,6 +19,12 @@ final class ShardPlan {
 
   private static final long STRAGGLER_MILLIS = 500;
 
+  /** A node of one core leads such a shard, and follows two, with room for a sudden rise. */
+  static final double JOBS_PER_SECOND_MAX = 2_000;
+
+  /** Early enough that the split is over long before the disk is full. */
+  private static final double FILLING = 0.3;
+
   private final Draft draft;
   private final Survey survey;
   private final Placement placement;
@@ -51,22 +57,27 @@ final class ShardPlan {
     return parents;
   }
 
-  /** One shard for each log node to lead. */
+  /** Each has a leader of its own. */
   void foundFirstShards() {
     ClusterMap map = draft.base();
     if (!map.shards().isEmpty() || !map.forming().isEmpty()) {
       return;
     }
-    List<Integer> leaders = placement.candidates();
-    if (leaders.size() < Math.max(map.copies(), map.foundingNodes())
+    int nodes = placement.candidates().size();
+    if (nodes < Math.max(map.copies(), map.foundingNodes())
         || (map.foundingNodes() == 0 && survey.calmMillis() < STRAGGLER_MILLIS)) {
       return;
     }
-    long width = Long.MAX_VALUE / leaders.size();
-    double share = 1.0 / leaders.size();
-    leaders.forEach(leader -> placement.addLoad(leader, share));
-    for (int i = 0; i < leaders.size(); i++) {
-      long lastHash = i == leaders.size() - 1 ? Long.MAX_VALUE : (i + 1) * width - 1;
+    int count = Math.min(nodes, survey.pacing().shardsMin());
+    long width = Long.MAX_VALUE / count;
+    double share = 1.0 / count;
+    List<Integer> leaders = new ArrayList<>();
+    while (leaders.size() < count) {
+      leaders.add(placement.pick(leaders, _ -> true));
+      placement.addLoad(leaders.getLast(), share);
+    }
+    for (int i = 0; i < count; i++) {
+      long lastHash = i == count - 1 ? Long.MAX_VALUE : (i + 1) * width - 1;
       form(i * width, lastHash, fill(List.of(leaders.get(i)), share));
     }
   }
@@ -106,9 +117,9 @@ final class ShardPlan {
   }
 
   /**
-   * Splits the widest shards until each log node can lead one, and any shard that has grown too
-   * large. Returns whether the cluster is short of shards: moves had then better wait, since each
-   * split places half a shard where it is needed anyway.
+   * Splits the widest shards while they need it and some log node could lead another, and any shard
+   * that has grown too large. Returns whether the cluster is short of shards: moves had then better
+   * wait, since each split places half a shard where it is needed anyway.
    */
   boolean startSplits() {
     int wanted = placement.candidates().size() - draft.shards().size();
@@ -121,7 +132,11 @@ final class ShardPlan {
     widestFirst.sort(Comparator.comparingDouble(Placement::shareOf).reversed());
     double widest = Placement.shareOf(widestFirst.getFirst());
     for (Shard shard : widestFirst) {
-      boolean forGrowth = missing > 0 && Placement.shareOf(shard) > 0.75 * widest;
+      boolean forGrowth =
+          missing > 0
+              && Placement.shareOf(shard) > 0.75 * widest
+              && (draft.shards().size() + parents.size() < survey.pacing().shardsMin()
+                  || isLoaded(shard));
       if ((forGrowth || placement.bytesOf(shard) > survey.pacing().shardBytesMax())
           && !parents.contains(shard.id())
           && MovePlan.isSteady(shard, draft, survey)
@@ -132,6 +147,12 @@ final class ShardPlan {
       }
     }
     return wanted > 0 && !parents.isEmpty();
+  }
+
+  private boolean isLoaded(Shard shard) {
+    return Placement.shareOf(shard) * survey.intake() > JOBS_PER_SECOND_MAX
+        || shard.target().stream()
+            .anyMatch(node -> survey.isResponsive(node) && placement.fullness(node, 0) > FILLING);
   }
 
   private boolean split(Shard parent) {

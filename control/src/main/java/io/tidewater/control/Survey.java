@@ -14,6 +14,7 @@ import java.util.Set;
  * @param overdue groups that are unsettled long after they last changed
  * @param finishedSplits children that hold all of their range
  * @param queueRates jobs a second, for the busy queues
+ * @param intake jobs a second that the shards take in, while there are nodes that lead none
  * @param calmMillis since a member last joined or changed
  * @param watchedMillis since this leader took over
  */
@@ -24,6 +25,7 @@ record Survey(
     Set<Integer> overdue,
     Set<Integer> finishedSplits,
     Map<String, Double> queueRates,
+    double intake,
     long calmMillis,
     long watchedMillis,
     Pacing pacing) {
@@ -45,6 +47,7 @@ record Survey(
         overdue,
         finishedSplits,
         queueRates,
+        intake,
         0,
         watchedMillis,
         pacing);

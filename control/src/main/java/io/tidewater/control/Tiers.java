@@ -26,6 +26,9 @@ public interface Tiers {
   /** Jobs a second that this node's dispatcher starts, by queue. */
   Map<String, Long> queueRates();
 
+  /** How many jobs have come for the shards here, a large one counting for several. */
+  long intake();
+
   /** Whether this node's dispatcher has any job buffered or leased. */
   boolean holdsJobs();
 

@@ -10,10 +10,13 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Runs 150 nodes; {@code -Dnodes=1000} takes a few minutes. */
@@ -31,17 +34,7 @@ class LargeClusterTest {
     long[] large = idleMessagesPerSecond(cluster, NODES);
     assertThat(large[NODES / 2]).isLessThan(2 * small[5]);
 
-    TypeName name = new TypeName("default", "mail");
-    var pause =
-        new PolicyChange(
-            new Policy(null, null, null, null, null, null, null, true, null), List.of());
-    long askedMillis = cluster.world.nowMillis();
-    cluster.send(NODES, id -> new ControlRequest.ChangePolicy(id, name, pause));
-    cluster.await(
-        "every node has the policy",
-        () -> cluster.running().stream().allMatch(node -> node.map().policies().containsKey(name)),
-        1_000);
-    long policyMillis = cluster.world.nowMillis() - askedMillis;
+    long policyMillis = spreadPolicy(cluster, NODES, "mail");
 
     List<Integer> zone =
         IntStream.rangeClosed(1, NODES).filter(node -> node % 3 == 1).boxed().toList();
@@ -87,6 +80,70 @@ class LargeClusterTest {
 
     assertThat(stats.nodes()).hasSize(150);
     assertThat(paths).hasSizeLessThanOrEqualTo(pathsAtFirst + StatsTree.FAN_OUT);
+  }
+
+  @Test
+  void noNodeTalksToMoreThanAFewOthersEvenWhenDeputiesAndTheLeaderDie() {
+    TestCluster cluster = TestCluster.founded(1, 150, TestCluster.pacing(32, 12));
+    assertThat(mostPartnersAsAPolicySpreads(cluster, "before")).isLessThan(30);
+
+    TestNode leader =
+        cluster.running().stream().filter(TestNode::leadsControl).findAny().orElseThrow();
+    List<Integer> dead = Stream.of(leader.id(), 7, 8, 20).toList();
+    dead.forEach(node -> cluster.machine(node).powerLoss());
+    cluster.world.runFor(12_000);
+
+    assertThat(
+            cluster.map().members().stream()
+                .filter(ClusterMap.Member::down)
+                .map(ClusterMap.Member::id))
+        .containsExactlyInAnyOrderElementsOf(dead);
+    assertThat(mostPartnersAsAPolicySpreads(cluster, "after")).isLessThan(30);
+  }
+
+  @Test
+  void shardsSplitWhenTheirLeadersReportLoad() {
+    TestCluster cluster = TestCluster.founded(1, 12, TestCluster.pacing(2, 2));
+    assertThat(cluster.map().shards()).hasSize(2);
+
+    for (int tenths = 0; tenths < 100; tenths++) {
+      cluster.node(12).intake += 500;
+      cluster.world.runFor(100);
+    }
+
+    assertThat(cluster.map().shards()).hasSize(4);
+    assertThat(cluster.map().queueWidths()).isEmpty();
+  }
+
+  private static int mostPartnersAsAPolicySpreads(TestCluster cluster, String type) {
+    cluster.world.runFor(3_000);
+    Map<Integer, Set<Integer>> partners = new HashMap<>();
+    cluster
+        .world
+        .network()
+        .tap((from, to, _) -> {
+          partners.computeIfAbsent(from, _ -> new HashSet<>()).add(to);
+          partners.computeIfAbsent(to, _ -> new HashSet<>()).add(from);
+          return true;
+        });
+    spreadPolicy(cluster, 150, type);
+    cluster.world.runFor(3_000);
+    return partners.values().stream().mapToInt(Set::size).max().orElseThrow();
+  }
+
+  /** Returns the milliseconds that it took. */
+  private static long spreadPolicy(TestCluster cluster, int asked, String type) {
+    TypeName name = new TypeName("default", type);
+    var pause =
+        new PolicyChange(
+            new Policy(null, null, null, null, null, null, null, true, null), List.of());
+    long askedMillis = cluster.world.nowMillis();
+    cluster.send(asked, id -> new ControlRequest.ChangePolicy(id, name, pause));
+    cluster.await(
+        "every node has the policy",
+        () -> cluster.running().stream().allMatch(node -> node.map().policies().containsKey(name)),
+        1_000);
+    return cluster.world.nowMillis() - askedMillis;
   }
 
   /** Sent and received by each node, sorted. */

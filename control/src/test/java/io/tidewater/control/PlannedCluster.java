@@ -25,6 +25,7 @@ final class PlannedCluster {
   final Map<String, Double> queueRates = new TreeMap<>();
   ClusterMap map;
   boolean ordersComplete = true;
+  double intake;
   int moves;
   int copiesAtOneNodeMax;
 
@@ -54,6 +55,17 @@ final class PlannedCluster {
   static PlannedCluster founded(int nodes, int zones) {
     PlannedCluster cluster = new PlannedCluster(nodes, 3, id -> "zone" + id % zones);
     cluster.settle();
+    cluster.moves = 0;
+    cluster.copiesAtOneNodeMax = 0;
+    return cluster;
+  }
+
+  /** With so much load that each node leads a shard. */
+  static PlannedCluster loaded(int nodes, int zones) {
+    PlannedCluster cluster = founded(nodes, zones);
+    cluster.intake = 1e9;
+    cluster.settle();
+    assertThat(cluster.map.shards()).hasSize(nodes);
     cluster.moves = 0;
     cluster.copiesAtOneNodeMax = 0;
     return cluster;
@@ -107,6 +119,7 @@ final class PlannedCluster {
             Set.of(),
             finished,
             queueRates,
+            intake,
             60_000,
             60_000,
             Pacing.DEFAULT));

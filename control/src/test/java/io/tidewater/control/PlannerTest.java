@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
   @ParameterizedTest(name = "{0} nodes in {1} zones")
-  @CsvSource({"3,1", "3,3", "5,1", "12,3", "60,1", "60,4", "999,3", "1000,1"})
+  @CsvSource({"3,1", "3,3", "5,1", "12,3", "30,3", "31,1", "32,4"})
   void foundingGivesEachNodeOneShardToLeadAndAnEvenLoad(int nodes, int zones) {
     PlannedCluster cluster = PlannedCluster.founded(nodes, zones);
 
@@ -32,6 +32,52 @@ class PlannerTest {
     assertEven(cluster.leaderLoads(), 0.01);
     assertEven(cluster.replicaLoads(), 0.01);
     assertThat(cluster.map.controlNodes()).hasSize(nodes < 20 ? 3 : 5);
+  }
+
+  @ParameterizedTest(name = "{0} nodes in {1} zones")
+  @CsvSource({"96,3", "100,4", "1000,1"})
+  void aLargeClusterStartsWithFewShardsThatShareNoNode(int nodes, int zones) {
+    PlannedCluster cluster = PlannedCluster.founded(nodes, zones);
+
+    assertThat(cluster.map.shards())
+        .hasSize(32)
+        .allMatch(shard -> cluster.zonesOf(shard) == Math.min(3, zones));
+    assertThat(cluster.map.shards().stream().flatMap(shard -> shard.replicas().stream()))
+        .doesNotHaveDuplicates();
+    assertThat(
+            cluster.map.shards().stream().map(shard -> shard.preferredLeader() % zones).distinct())
+        .hasSize(zones);
+  }
+
+  @Test
+  void shardsFollowLoadUntilEachNodeLeadsOne() {
+    PlannedCluster cluster = PlannedCluster.founded(300, 3);
+    List<Integer> counts = new ArrayList<>();
+    for (double shardsWorth : new double[] {31, 33, 127, 10, 5_000}) {
+      cluster.intake = shardsWorth * ShardPlan.JOBS_PER_SECOND_MAX;
+      cluster.settle();
+      counts.add(cluster.map.shards().size());
+    }
+
+    assertThat(counts).containsExactly(32, 64, 128, 128, 300);
+    assertThat(Collections.max(cluster.replicaLoads())).isLessThan(1.55);
+    assertThat(Collections.max(cluster.leaderLoads())).isLessThan(2.01);
+  }
+
+  @Test
+  void aBacklogSpreadsToEmptyNodesLongBeforeADiskIsFull() {
+    PlannedCluster cluster = PlannedCluster.founded(300, 3);
+    cluster
+        .map
+        .shards()
+        .forEach(shard ->
+            cluster.diskBytes.put(shard.preferredLeader(), PlannedCluster.QUOTA_BYTES / 3));
+    cluster.step();
+
+    assertThat(cluster.map.forming())
+        .hasSize(32)
+        .allMatch(
+            child -> Collections.disjoint(child.shard().replicas(), cluster.diskBytes.keySet()));
   }
 
   @Test
@@ -82,6 +128,7 @@ class PlannerTest {
   @Test
   void growthByOneNodeAtATimeLeavesNoNodeFarAboveItsShare() {
     PlannedCluster cluster = PlannedCluster.founded(3, 1);
+    cluster.intake = 1e9;
     for (int node = 4; node <= 50; node++) {
       cluster.add(node, node);
       cluster.settle();
@@ -146,7 +193,7 @@ class PlannerTest {
 
   @Test
   void losingAZoneOfALargeClusterStartsNoStampede() {
-    PlannedCluster cluster = PlannedCluster.founded(999, 3);
+    PlannedCluster cluster = PlannedCluster.loaded(999, 3);
     List<Integer> zone =
         IntStream.rangeClosed(1, 999).filter(node -> node % 3 == 0).boxed().toList();
     zone.forEach(node -> cluster.silence(node, 14 * 60_000));
@@ -226,7 +273,7 @@ class PlannerTest {
 
   @Test
   void noDispatcherOfABusyQueueTalksToMoreThan256Shards() {
-    PlannedCluster cluster = PlannedCluster.founded(600, 3);
+    PlannedCluster cluster = PlannedCluster.loaded(600, 3);
     cluster.queueRates.put("busy", 200.0);
     cluster.queueRates.put("quiet", 20.0);
 

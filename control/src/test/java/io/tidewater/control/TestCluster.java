@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -30,8 +31,9 @@ import java.util.stream.IntStream;
  * Machines in a simulated world. A machine's number is its address, and by default its node's ID.
  */
 final class TestCluster {
-  static final Pacing PACING = new Pacing(6_000, 60_000, 500, Long.MAX_VALUE, true, 80_000);
+  static final Pacing PACING = pacing(Integer.MAX_VALUE, Topology.CIRCLES);
 
+  final Pacing pacing;
   final World world;
   final Set<String> founded = new HashSet<>();
 
@@ -44,13 +46,26 @@ final class TestCluster {
   private long lastRequestId;
 
   TestCluster(long seed) {
+    this(seed, PACING);
+  }
+
+  TestCluster(long seed, Pacing pacing) {
+    this.pacing = pacing;
     world = new World(seed);
     world.network().useCodec(TestNode.CODEC);
   }
 
-  /** Every machine has the first three as its seeds. */
+  static Pacing pacing(int shardsMin, int circles) {
+    return new Pacing(6_000, 60_000, 500, Long.MAX_VALUE, true, 80_000, shardsMin, circles);
+  }
+
   static TestCluster founded(long seed, int nodes) {
-    TestCluster cluster = new TestCluster(seed);
+    return founded(seed, nodes, PACING);
+  }
+
+  /** Every machine has the first three as its seeds. */
+  static TestCluster founded(long seed, int nodes, Pacing pacing) {
+    TestCluster cluster = new TestCluster(seed, pacing);
     IntStream.rangeClosed(1, nodes).forEach(machine -> cluster.start(machine, 1, 2, 3));
     assertThat(cluster.ask(1, id -> new ControlRequest.Init(id, 3, nodes)))
         .isInstanceOf(ControlReply.Done.class);

@@ -47,6 +47,7 @@ final class TestNode implements Program, Tiers {
   final Map<Integer, Group> shards = new TreeMap<>();
   @Nullable String stoppedBecause;
   boolean holdsJobs;
+  long intake;
 
   private final int id;
   private final TestCluster cluster;
@@ -72,7 +73,7 @@ final class TestNode implements Program, Tiers {
     consensus = new Consensus(platform, 1 << 20);
     var member =
         new ClusterMap.Member(book.self(), address, "", "zone" + machine.self() % 3, true, true);
-    control = new Control(platform, consensus, book, member, TestCluster.PACING, this);
+    control = new Control(platform, consensus, book, member, cluster.pacing, this);
     control.flush();
   }
 
@@ -188,6 +189,11 @@ final class TestNode implements Program, Tiers {
   @Override
   public Map<String, Long> queueRates() {
     return Map.of();
+  }
+
+  @Override
+  public long intake() {
+    return intake;
   }
 
   @Override

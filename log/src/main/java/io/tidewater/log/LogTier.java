@@ -32,6 +32,8 @@ import java.util.function.Function;
 
 /** A node's shard replicas. */
 public final class LogTier implements Component {
+  private static final int BYTES_WORTH_A_JOB = 8 << 10;
+
   private final Platform platform;
   private final Consensus consensus;
   private final Sizes sizes;
@@ -48,6 +50,7 @@ public final class LogTier implements Component {
   private final List<Replica> leaving = new ArrayList<>();
 
   private Policies policies = new Policies(new Topology(ClusterMap.NONE));
+  private long intake;
 
   /** The part of a quota that goes to the write-ahead log. */
   public static long walBytesFor(long quotaBytes) {
@@ -162,6 +165,9 @@ public final class LogTier implements Component {
   public void receive(Link client, ShardRequest request) {
     Replica replica = replicas.get(request.shard());
     if (replica != null) {
+      if (request instanceof ShardRequest.Enqueue enqueue) {
+        enqueue.jobs().forEach(job -> intake += 1 + job.payload().length / BYTES_WORTH_A_JOB);
+      }
       replica.receive(client, request);
     } else {
       client.send(
@@ -199,6 +205,11 @@ public final class LogTier implements Component {
   /** Rows to be summed by type, from the shards that this node leads. */
   public List<NodeStats.LogType> typeStats() {
     return replicas.values().stream().flatMap(replica -> replica.typeStats().stream()).toList();
+  }
+
+  /** How many jobs have come for the shards here, a large one counting for several. */
+  public long intake() {
+    return intake;
   }
 
   public long diskBytes() {

@@ -66,6 +66,11 @@ public record ClusterMap(
         List.of());
   }
 
+  /** Whether every node knows how to pass messages on for clients and for other nodes. */
+  public boolean passesMessagesOn() {
+    return formatVersion >= 2;
+  }
+
   /** The control group, described as a shard that owns no hashes. */
   public Shard controlGroup() {
     return new Shard(CONTROL_GROUP, 0, -1, controlNodes, 0, controlLeaving);

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Look-ups on one version of the cluster map. Immutable. */
 public final class Topology {
+  /** About the root of the largest cluster's size, so a circle has as many members at most. */
+  public static final int CIRCLES = 32;
+
   private final ClusterMap map;
   private final Map<Integer, ClusterMap.Member> members = new HashMap<>();
   private final Map<Integer, ClusterMap.Shard> shardsById = new HashMap<>();
@@ -61,8 +64,27 @@ public final class Topology {
     return PolicyInForce.of(own.over(shared));
   }
 
+  /**
+   * The members that are up and whose IDs leave the same remainder as the number. Going by way of a
+   * circle keeps anyone from needing a connection to every node.
+   */
+  public List<Integer> circleOf(int number, int circles) {
+    return map.members().stream()
+        .filter(member -> !member.down() && member.id() % circles == number % circles)
+        .map(ClusterMap.Member::id)
+        .toList();
+  }
+
   public int widthOf(String queue) {
     return map.queueWidths().getOrDefault(queue, 1);
+  }
+
+  /**
+   * The nodes at which a queue's jobs and workers may be: its dispatchers and the first standby.
+   */
+  public List<Integer> peersOf(String queue) {
+    List<Integer> ranked = dispatchersOf(queue, 0);
+    return List.copyOf(ranked.subList(0, Math.min(widthOf(queue) + 1, ranked.size())));
   }
 
   /**

@@ -34,6 +34,11 @@ abstract class Call {
   /** The channel ended first. */
   abstract void lost(boolean mayHaveArrived);
 
+  /** Whether the node is to take it to a shard's leader. */
+  boolean isPassedOn() {
+    return false;
+  }
+
   final boolean expectsPromptAnswer() {
     return kind == Kind.PROMPT || kind == Kind.BULK;
   }

@@ -3,6 +3,7 @@ package io.tidewater.client.core;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Routing;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ final class Channel implements Dialer.Listener {
   private @Nullable Link link;
   private boolean opened;
   private boolean ended;
+  private boolean passesOn;
   private int promptCalls;
 
   Channel(Peer peer, Cluster cluster) {
@@ -29,6 +31,10 @@ final class Channel implements Dialer.Listener {
     calls.put(requestId, call);
     cluster.channels.busy(this);
     promptCalls += call.expectsPromptAnswer() ? 1 : 0;
+    if (call.isPassedOn() && !passesOn) {
+      passesOn = true;
+      send(new Routing.PassOn());
+    }
     send(call.request(requestId));
   }
 

@@ -92,6 +92,12 @@ public final class ClientCore {
   /** Replaces {@link #CONNECTIONS_DEFAULT} as the number at which idle connections make way. */
   public void limitConnections(int count) {
     cluster.channels.limit(count);
+    limitLeaders(count);
+  }
+
+  /** Among more leaders than this, requests go by way of a few nodes that pass them on. */
+  public void limitLeaders(int count) {
+    cluster.entrances.useBeyond(count);
   }
 
   /** Saves a job. An empty ID is replaced by a generated one. */

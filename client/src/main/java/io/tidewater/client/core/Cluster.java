@@ -27,12 +27,14 @@ final class Cluster {
   final Scheduler scheduler;
   final RandomGenerator random;
   final Leaders leaders;
+  final Entrances entrances;
   final ChannelPool channels = new ChannelPool();
   private final Dialer dialer;
   private final Consumer<Reply> unclaimed;
   private final List<Peer> seeds = new ArrayList<>();
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
   private final Map<Place, List<Integer>> rankings = new HashMap<>();
+  private final Map<String, List<Integer>> queuePeers = new HashMap<>();
   private final Scheduler.Alarm nextSeed;
   private Topology topology = new Topology(ClusterMap.NONE);
   private long requestCount;
@@ -53,6 +55,7 @@ final class Cluster {
     nextSeed = scheduler.alarm(this::changed);
     turn = random.nextInt(1 << 20);
     leaders = new Leaders(this);
+    entrances = new Entrances(this, turn);
     addresses.forEach(address -> seeds.add(new Peer(0, address, this)));
   }
 
@@ -125,6 +128,11 @@ final class Cluster {
         place -> topology.dispatchersOf(queue, spread));
   }
 
+  /** For the queues that have a worker here, which are few. */
+  List<Integer> peersOf(String queue) {
+    return queuePeers.computeIfAbsent(queue, topology::peersOf);
+  }
+
   /**
    * Where to ask for jobs: the first two of {@link #dispatchersOf} that are up, so that a failover
    * needs nothing of the asker. All of a wide queue's dispatchers have jobs, so there it is one.
@@ -167,6 +175,8 @@ final class Cluster {
     if (map.version() > topology.map().version()) {
       topology = new Topology(map);
       rankings.clear();
+      queuePeers.clear();
+      entrances.mapChanged();
       for (Peer peer : List.copyOf(peers.values())) {
         ClusterMap.Member member = topology.member(peer.id);
         if (member == null || !member.address().equals(peer.address)) {

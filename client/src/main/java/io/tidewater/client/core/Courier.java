@@ -234,6 +234,11 @@ abstract class Courier<T extends Errand> implements Part {
     }
 
     @Override
+    boolean isPassedOn() {
+      return cluster.entrances.areInUse();
+    }
+
+    @Override
     Message request(long requestId) {
       Request request = pack(requestId, lane.shardId, errands);
       for (T errand : errands) {
@@ -248,6 +253,9 @@ abstract class Courier<T extends Errand> implements Part {
     @Override
     void answered(Reply reply) {
       if (reply instanceof Refusal.Redirect redirect) {
+        if (isPassedOn()) {
+          errands.forEach(errand -> errand.lost(true));
+        }
         cluster.leaders.turnedAway(lane.shardId, peer.id, redirect.leader());
         if (redirect.mapVersion() > routedBy.map().version()) {
           peer.probe();

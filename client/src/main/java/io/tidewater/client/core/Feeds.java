@@ -87,13 +87,13 @@ final class Feeds {
     List<Integer> present = cluster.dispatchersOf(demand.queue(), spread);
     int width = cluster.topology().widthOf(demand.queue());
     // A dispatcher with an older map may have named a node from which nobody would call it back.
-    int rank = present.indexOf(referral);
-    if (!present.equals(ranking) || width == 1 || rank < 0 || rank > width) {
+    List<Integer> peers = cluster.peersOf(demand.queue());
+    if (!present.equals(ranking) || width == 1 || !peers.contains(referral)) {
       ranking = present;
       referral = 0;
     }
     boolean shares = !stopping && width > 1 && demand.count() >= SHARE_SLOTS_MIN * width;
-    List<Peer> kept = stopping || shares ? List.of() : keptWhileIdle(width);
+    List<Peer> kept = stopping || shares ? List.of() : keptWhileIdle(width, peers);
     lingering = !kept.isEmpty();
     List<Peer> wanted;
     if (shares) {
@@ -133,11 +133,10 @@ final class Feeds {
    * An idle worker stays where it is when its queue widens, or thousands would connect at once for
    * nothing. A dispatcher that has a job for it asks its peers to send it over.
    */
-  private List<Peer> keptWhileIdle(int width) {
+  private List<Peer> keptWhileIdle(int width, List<Integer> peers) {
     if (width == 1 || referral != 0 || cluster.scheduler.now() < busyUntilMillis) {
       return List.of();
     }
-    List<Integer> peers = ranking.subList(0, Math.min(width + 1, ranking.size()));
     List<Peer> present = feeds.stream().filter(f -> f.slots > 0).map(f -> f.peer).toList();
     return present.stream().allMatch(p -> peers.contains(p.id) && p.isUsable())
         ? present

@@ -25,10 +25,14 @@ final class Leaders {
 
   private static final int SLOW_ROUND_FACTOR = 5;
 
+  /** A node that passes requests on may itself be cut off from the shard. */
+  private static final int SETBACKS_AN_ENTRANCE = 4;
+
   private final class Route {
     private final Scheduler.Alarm nextRound;
     private int leader;
     private int setbacks;
+    private int detours;
     private long searchingSinceMillis = Scheduler.NEVER;
     private long askedAtMillis = Long.MIN_VALUE;
     private long pausedUntilMillis = Long.MIN_VALUE;
@@ -52,13 +56,21 @@ final class Leaders {
     listeners.add(listener);
   }
 
-  /** The leader if it is ready for a request. If not, a search goes on at the given pace. */
+  /**
+   * The leader, or the node that stands for it, if it is ready for a request. If not, a search goes
+   * on at the given pace.
+   */
   @Nullable Peer find(ClusterMap.Shard shard, long roundMillis) {
     Route route = routeOf(shard);
     long now = cluster.scheduler.now();
     if (route.pausedUntilMillis > now) {
       route.nextRound.ringBy(route.pausedUntilMillis);
       return null;
+    }
+    Peer entrance =
+        cluster.entrances.areInUse() ? cluster.entrances.of(shard.id(), route.detours) : null;
+    if (entrance != null) {
+      route.leader = entrance.id;
     }
     Peer leader = cluster.peer(route.leader);
     if (leader != null && leader.isUsable()) {
@@ -99,6 +111,7 @@ final class Leaders {
         route.pausedUntilMillis =
             cluster.scheduler.now() + PAUSE_MILLIS * Math.min(route.setbacks, PAUSES_MAX);
       }
+      route.detours += route.setbacks % SETBACKS_AN_ENTRANCE == 0 ? 1 : 0;
     }
     announce(shard);
   }

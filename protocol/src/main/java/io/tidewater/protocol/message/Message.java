@@ -15,6 +15,7 @@ public interface Message {
           Refusal.class,
           ShardRequest.class,
           ShardReply.class,
+          Routing.class,
           WorkerRequest.class,
           WorkerReply.class,
           ControlRequest.class,

@@ -5,6 +5,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import java.util.Map;
 
 /** What a client asks of a shard's leader. */
 public sealed interface ShardRequest extends Request {
@@ -25,6 +26,19 @@ public sealed interface ShardRequest extends Request {
       if (serials.length != jobs.size()) {
         throw new IllegalArgumentException("each job needs one serial");
       }
+    }
+
+    /** About the heap that it takes until it is answered. */
+    public long heapBytes() {
+      long bytes = 256;
+      for (NewJob job : jobs) {
+        bytes += 256 + job.id().length() + job.queue().length() + job.type().length();
+        bytes += job.payload().length;
+        for (Map.Entry<String, String> header : job.headers().entrySet()) {
+          bytes += 128 + header.getKey().length() + header.getValue().length();
+        }
+      }
+      return bytes;
     }
   }
 

@@ -1,7 +1,6 @@
 package io.tidewater.server.net;
 
 import io.tidewater.platform.Component;
-import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
@@ -16,7 +15,6 @@ import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,18 +75,7 @@ final class ClientLink implements Link {
 
   /** About the heap that an enqueue takes until it is answered; zero for any other message. */
   static long chargeOf(Message message) {
-    if (!(message instanceof ShardRequest.Enqueue enqueue)) {
-      return 0;
-    }
-    long bytes = 256;
-    for (NewJob job : enqueue.jobs()) {
-      bytes += 256 + job.id().length() + job.queue().length() + job.type().length();
-      bytes += job.payload().length;
-      for (Map.Entry<String, String> header : job.headers().entrySet()) {
-        bytes += 128 + header.getKey().length() + header.getValue().length();
-      }
-    }
-    return bytes;
+    return message instanceof ShardRequest.Enqueue enqueue ? enqueue.heapBytes() : 0;
   }
 
   void receive(Message message) {

@@ -19,6 +19,7 @@ import io.tidewater.protocol.message.DispatchMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.relay.RelayTier;
@@ -39,6 +40,7 @@ public final class Node implements Side {
               Message.CLIENT_FAMILIES.stream(),
               Stream.of(
                   ControlMessage.class,
+                  RouteMessage.class,
                   RelayMessage.class,
                   DispatchMessage.class,
                   ConsensusMessage.class,
@@ -54,6 +56,8 @@ public final class Node implements Side {
   private final DispatchSide dispatcher;
   private final Side logSide = new LogSide();
   private final Control control;
+  private final Router router;
+  private final RoutedCalls routedCalls;
   private boolean stopping;
 
   /** Recovers from the disk, and so blocks. */
@@ -79,6 +83,8 @@ public final class Node implements Side {
             settings.log(),
             settings.dispatch());
     control = new Control(platform, consensus, book, member, settings.pacing(), new LocalTiers());
+    router = new Router(platform, control::topology);
+    routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
     // Opens the replicas that the cached map lists, before any message for them arrives.
     control.flush();
   }
@@ -210,6 +216,10 @@ public final class Node implements Side {
         case RelayMessage.ToRelay each -> relays.receive(from, each);
         case LogMessage each -> log.receive(from, each);
         case ControlMessage each -> control.receive(from, each);
+        case RouteMessage.Ask each -> routedCalls.receive(from, each);
+        case RouteMessage.Check each -> routedCalls.receive(from, each);
+        case RouteMessage.Answer each -> router.receive(each);
+        case RouteMessage.Holding each -> router.receive(each);
         default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
       }
     }
@@ -217,6 +227,8 @@ public final class Node implements Side {
     @Override
     public void receive(Link client, Message message) {
       switch (message) {
+        case Routing.PassOn _ -> router.serve(client);
+        case ShardRequest request when router.serves(client) -> router.passOn(client, request);
         case ShardRequest request -> log.receive(client, request);
         case ControlRequest request -> control.receive(client, request);
         default -> {
@@ -229,6 +241,7 @@ public final class Node implements Side {
     @Override
     public void closed(Link client) {
       control.closed(client);
+      router.closed(client);
     }
 
     @Override
@@ -237,6 +250,7 @@ public final class Node implements Side {
       log.tick();
       control.tick();
       relays.tick();
+      router.tick();
     }
 
     @Override
@@ -287,6 +301,11 @@ public final class Node implements Side {
     @Override
     public Map<String, Long> queueRates() {
       return dispatcher.jobsPerSecond();
+    }
+
+    @Override
+    public long intake() {
+      return log.intake();
     }
 
     @Override

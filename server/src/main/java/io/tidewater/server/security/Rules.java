@@ -6,6 +6,7 @@ import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.Locale;
@@ -18,7 +19,11 @@ final class Rules {
   /** Why the token may not make the request, or null. Anything not listed is for operators. */
   static @Nullable String objection(Token token, Message request) {
     return switch (request) {
-      case ControlRequest.FetchMap _, ControlRequest.GetStats _, WorkerRequest.EndPoll _ -> null;
+      case ControlRequest.FetchMap _,
+          ControlRequest.GetStats _,
+          WorkerRequest.EndPoll _,
+          Routing _ ->
+          null;
       case WorkerRequest.Subscribe subscribe -> need(token, Right.WORK, subscribe.queue());
       case WorkerRequest.Poll poll -> need(token, Right.WORK, poll.queue());
       case ShardRequest.Lookup _, ShardRequest.Cancel _ ->

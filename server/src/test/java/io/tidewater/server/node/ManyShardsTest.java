@@ -7,8 +7,10 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,35 @@ class ManyShardsTest {
     withoutWorkers.stopProducing();
 
     world.await("the queue widens", () -> first.topology().widthOf("default") == 2, 10_000);
+  }
+
+  @Test
+  void aProducerWithFewConnectionsGoesThroughNodesThatEachReachFewLeaders() {
+    form(64);
+    Map<Integer, Set<Integer>> reached = new TreeMap<>();
+    world
+        .network()
+        .tap((from, to, message) -> {
+          if (message instanceof RouteMessage.Ask) {
+            reached.computeIfAbsent(from, _ -> new TreeSet<>()).add(to);
+          }
+          return true;
+        });
+    Traffic traffic = new Traffic(world, FIRST_CLIENT, List.of("1"), 1, 0);
+    traffic.limitConnections(32);
+    world.runFor(1_000);
+
+    assertThat(traffic.dials).isLessThan(12);
+    assertThat(reached).hasSize(8).allSatisfy((_, leaders) -> assertThat(leaders).hasSize(8));
+
+    int entrance = reached.keySet().stream().max(Integer::compare).orElseThrow();
+    Objects.requireNonNull(world.host(entrance)).pause();
+    world.runFor(3_000);
+    traffic.stopProducing();
+    world.runFor(100);
+
+    assertThat(traffic.enqueueMillis).hasSize(traffic.sent());
+    assertThat(Traffic.percentile(traffic.enqueueMillis, 1)).isLessThan(2_000);
   }
 
   private List<Node> form(int count) {

@@ -1,6 +1,7 @@
 package io.tidewater.server.node;
 
 import io.tidewater.control.AddressBook;
+import io.tidewater.control.Pacing;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.message.Link;
@@ -9,13 +10,24 @@ import io.tidewater.world.Program;
 import java.io.IOException;
 import java.util.List;
 
-/** A node whose address is its ID, and whose seed is node 1. */
+/** A node whose address is its ID, and whose seed is node 1. Each leads a shard, as under load. */
 record Running(Node node) implements Program {
   static Running on(Platform machine) throws IOException {
     return in("", 400 << 20, machine);
   }
 
   static Running in(String zone, long quotaBytes, Platform machine) throws IOException {
+    Pacing usual = Pacing.DEFAULT;
+    var shardForEachNode =
+        new Pacing(
+            usual.downMillis(),
+            usual.massOutageMillis(),
+            usual.calmMillis(),
+            usual.shardBytesMax(),
+            usual.splits(),
+            usual.dispatcherRateMax(),
+            Integer.MAX_VALUE,
+            usual.circles());
     var settings =
         new NodeSettings(
             machine.self(),
@@ -27,7 +39,8 @@ record Running(Node node) implements Program {
             List.of("1"),
             quotaBytes,
             4 << 20,
-            8 << 20);
+            8 << 20,
+            shardForEachNode);
     AddressBook book = Node.identify(machine.disk(), settings, machine.random());
     Network network =
         new Network() {

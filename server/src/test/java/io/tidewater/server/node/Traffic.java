@@ -29,9 +29,11 @@ final class Traffic {
   final List<Long> enqueueMillis = new ArrayList<>();
   final List<Long> waitMillis = new ArrayList<>();
   final Map<String, Long> unstarted = new HashMap<>();
+  int dials;
   private final World world;
   private final List<String> seeds;
   private final int types;
+  private final Host<Client> producer;
   private final int slots;
   private long stalledUntilMillis;
   private boolean producing = true;
@@ -47,11 +49,16 @@ final class Traffic {
     this.slots = slots;
     this.world = world;
     this.seeds = seeds;
-    Host<Client> producer = startClient(firstHost);
+    producer = startClient(firstHost);
     IntStream.range(firstHost + 1, firstHost + (slots > 0 ? 5 : 1))
         .forEach(id -> startClient(id).execute(Client::work));
     world.runFor(500);
-    produce(producer);
+    produce();
+  }
+
+  /** The producer then goes through other nodes among more leaders than that. */
+  void limitConnections(int count) {
+    producer.execute(client -> client.core.limitConnections(count));
   }
 
   void stopProducing() {
@@ -84,10 +91,10 @@ final class Traffic {
     return host;
   }
 
-  private void produce(Host<Client> producer) {
+  private void produce() {
     if (producing) {
       producer.execute(Client::enqueue);
-      world.afterMillis(1, () -> produce(producer));
+      world.afterMillis(1, () -> produce());
     }
   }
 
@@ -154,6 +161,7 @@ final class Traffic {
     }
 
     private Link dial(String address, long clusterId, int node, Dialer.Listener listener) {
+      dials++;
       Host<?> server = Objects.requireNonNull(world.host(Integer.parseInt(address)));
       if (server.isUp()) {
         world.afterMillis(0, () -> host.execute(_ -> listener.opened()));

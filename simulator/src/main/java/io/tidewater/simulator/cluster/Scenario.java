@@ -77,7 +77,7 @@ public record Scenario(
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */
   public Pacing pacing() {
     long shardBytesMax = growing ? quotaBytes / 10 : Long.MAX_VALUE;
-    return new Pacing(3_000, 6_000, 500, shardBytesMax, true, wideQueues ? 20 : 80_000);
+    return new Pacing(3_000, 6_000, 500, shardBytesMax, true, wideQueues ? 20 : 80_000, 32, 1);
   }
 
   /** A small file system fills up before the quota does. */

@@ -6,6 +6,9 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.server.node.RouteMessage;
 import io.tidewater.simulator.history.JobStory.Run;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +39,11 @@ public final class RelayAudit {
 
   private record Reported(Outcome outcome, long at) {}
 
+  private record Trip(long boot, long number) {}
+
+  private record PassedOn(ShardRequest.Settle settle, long at) {}
+
+  private final Map<Trip, PassedOn> trips = new HashMap<>();
   private final History history;
   private final Terms terms;
   private final StaleAudit stale;
@@ -62,6 +70,11 @@ public final class RelayAudit {
         }
         asked(report.outcome());
       }
+    } else if (message
+        instanceof RouteMessage.Ask(long boot, long number, ShardRequest.Settle settle)) {
+      trips.put(new Trip(boot, number), new PassedOn(settle, history.now()));
+    } else if (message instanceof RouteMessage.Answer answer) {
+      answered(from, answer);
     } else if (message instanceof RelayMessage.Feed feed) {
       // A round has its term in its upper half.
       Reign reign = new Reign(feed.shard(), feed.round() >>> Integer.SIZE);
@@ -74,6 +87,17 @@ public final class RelayAudit {
       }
       feed.fresh().forEach(job -> relayed(from, reign, job));
       feed.pulled().forEach(pull -> pull.jobs().forEach(job -> relayed(from, reign, job)));
+    }
+  }
+
+  private void answered(int leader, RouteMessage.Answer answer) {
+    PassedOn asked = trips.remove(new Trip(answer.boot(), answer.number()));
+    if (asked != null && answer.reply() instanceof WorkerReply.Settled settled) {
+      for (int i = 0; i < settled.results().size(); i++) {
+        if (settled.results().get(i) == Outcome.Status.OK) {
+          confirmed(leader, asked.settle.shard(), asked.settle.outcomes().get(i), asked.at);
+        }
+      }
     }
   }
 

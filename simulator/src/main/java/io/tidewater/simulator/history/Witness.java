@@ -10,6 +10,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
@@ -33,6 +34,7 @@ public final class Witness {
   private final RunAudit runs;
   private final RelayAudit relays;
   private final Map<Call, Heard> open = new HashMap<>();
+  private final Set<Link> passedOn = new HashSet<>();
   private final Set<JobKey> completionsConfirmed = new HashSet<>();
 
   public Witness(int node, History history, RunAudit runs, RelayAudit relays) {
@@ -48,6 +50,7 @@ public final class Witness {
       open.putIfAbsent(new Call(client, request.requestId()), new Heard(request, history.now()));
     }
     switch (message) {
+      case Routing.PassOn _ -> passedOn.add(client);
       case WorkerRequest.Report report -> report.outcomes().forEach(runs::reported);
       case ShardRequest.Settle settle -> {
         settle.outcomes().forEach(runs::reported);
@@ -72,7 +75,8 @@ public final class Witness {
     }
     switch (message) {
       case ShardReply.Enqueued enqueued -> enqueued(heard, enqueued.results());
-      case WorkerReply.Settled settled -> settled(heard, settled.results());
+      case WorkerReply.Settled settled ->
+          settled(heard, settled.results(), passedOn.contains(client));
       case ShardReply.Page page -> paged(heard, page.jobs());
       default -> {}
     }
@@ -117,7 +121,7 @@ public final class Witness {
     }
   }
 
-  private void settled(Heard heard, List<Outcome.Status> results) {
+  private void settled(Heard heard, List<Outcome.Status> results, boolean isPassedOn) {
     List<Outcome> outcomes =
         heard.request instanceof ShardRequest.Settle settle
             ? settle.outcomes()
@@ -133,7 +137,10 @@ public final class Witness {
       }
       runs.confirmed(outcome, heard.at);
       if (heard.request instanceof ShardRequest.Settle settle) {
-        relays.confirmed(node, settle.shard(), outcome, heard.at);
+        // Otherwise the audit has seen the leader's own answer.
+        if (!isPassedOn) {
+          relays.confirmed(node, settle.shard(), outcome, heard.at);
+        }
       } else if (outcome.action() == Outcome.Action.COMPLETE) {
         completionsConfirmed.add(outcome.lease().key());
       }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One life of a client process: the real client's core on a simulated host. */
 public final class Client implements Program {
+  /** Of clients that behave as they would among a thousand leaders. */
+  private static final double ROUTED_SHARE = 0.2;
+
   private final World world;
   private final Host<Client> host;
   private final ClientCore core;
@@ -27,6 +30,10 @@ public final class Client implements Program {
     this.world = world;
     this.host = host;
     core = new ClientCore(platform.clock(), platform.random(), this::dial, seeds, timeoutMillis);
+    if (world.chance(ROUTED_SHARE)) {
+      world.count("client went through other nodes");
+      core.limitLeaders(1);
+    }
   }
 
   @Override

@@ -1,0 +1,57 @@
+package io.tidewater.server.node;
+
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Between a node that passes clients' requests on and the shards' leaders. Each life of that node
+ * has a random {@code boot}, and numbers its requests upward.
+ */
+public sealed interface RouteMessage extends Message {
+  @Override
+  default Traffic traffic() {
+    return Traffic.RELAY;
+  }
+
+  @Tag(23)
+  record Ask(long boot, long number, ShardRequest request) implements RouteMessage {}
+
+  /** Has exactly one of its three kinds of reply. */
+  @Tag(24)
+  record Answer(
+      long boot,
+      long number,
+      @Nullable ShardReply shardReply,
+      @Nullable WorkerReply workerReply,
+      @Nullable Refusal refusal)
+      implements RouteMessage {
+    static Answer of(long boot, long number, Message reply) {
+      return new Answer(
+          boot,
+          number,
+          reply instanceof ShardReply shardReply ? shardReply : null,
+          reply instanceof WorkerReply workerReply ? workerReply : null,
+          reply instanceof Refusal refusal ? refusal : null);
+    }
+
+    public Reply reply() {
+      return shardReply != null ? shardReply : Objects.requireNonNullElse(workerReply, refusal);
+    }
+  }
+
+  /** Asks after requests that are slow, since a message may be lost. */
+  @Tag(25)
+  record Check(long boot, List<Long> numbers) implements RouteMessage {}
+
+  /** Those of the requests asked after that will yet be answered. */
+  @Tag(26)
+  record Holding(long boot, List<Long> numbers) implements RouteMessage {}
+}

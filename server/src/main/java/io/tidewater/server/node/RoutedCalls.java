@@ -1,0 +1,96 @@
+package io.tidewater.server.node;
+
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** The requests that other nodes' {@link Router}s have brought to the shards here. */
+final class RoutedCalls {
+  private static final int ROUTERS_REMEMBERED = 4_096;
+
+  private record Key(long boot, long number) {}
+
+  private final Platform platform;
+  private final BiConsumer<Link, ShardRequest> shards;
+  private final long bytesMax;
+  private final Set<Key> open = new HashSet<>();
+
+  /** By boot. A request that the network repeats must not cancel a later job of the same ID. */
+  private final LinkedHashMap<Long, Long> lastNumbers = new LinkedHashMap<>();
+
+  private long openBytes;
+
+  /** Enqueues beyond {@code bytesMax} go back, since no socket can hold back just their senders. */
+  RoutedCalls(Platform platform, BiConsumer<Link, ShardRequest> shards, long bytesMax) {
+    this.platform = platform;
+    this.shards = shards;
+    this.bytesMax = bytesMax;
+  }
+
+  void receive(int from, RouteMessage.Ask ask) {
+    if (ask.number() <= lastNumbers.getOrDefault(ask.boot(), 0L)) {
+      return;
+    }
+    lastNumbers.putLast(ask.boot(), ask.number());
+    if (lastNumbers.size() > ROUTERS_REMEMBERED) {
+      lastNumbers.pollFirstEntry();
+    }
+    long bytes = ask.request() instanceof ShardRequest.Enqueue enqueue ? enqueue.heapBytes() : 0;
+    boolean hasRoom = bytes == 0 || openBytes < bytesMax;
+    Caller caller = new Caller(from, new Key(ask.boot(), ask.number()), bytes);
+    if (hasRoom) {
+      shards.accept(caller, ask.request());
+    } else {
+      caller.send(new Refusal.Redirect(ask.request().requestId(), platform.self(), 0));
+    }
+  }
+
+  void receive(int from, RouteMessage.Check check) {
+    List<Long> held =
+        check.numbers().stream()
+            .filter(number -> open.contains(new Key(check.boot(), number)))
+            .toList();
+    platform.network().send(from, new RouteMessage.Holding(check.boot(), held));
+  }
+
+  /** A connection that lasts for one request. */
+  private final class Caller implements Link {
+    private final int node;
+    private final Key key;
+    private final long bytes;
+
+    Caller(int node, Key key, long bytes) {
+      this.node = node;
+      this.key = key;
+      this.bytes = bytes;
+      open.add(key);
+      openBytes += bytes;
+    }
+
+    @Override
+    public void send(Message reply) {
+      close();
+      platform.network().send(node, RouteMessage.Answer.of(key.boot(), key.number(), reply));
+    }
+
+    @Override
+    public void send(Message reply, Runnable gone) {
+      send(reply);
+      gone.run();
+    }
+
+    @Override
+    public void close() {
+      if (open.remove(key)) {
+        openBytes -= bytes;
+      }
+    }
+  }
+}

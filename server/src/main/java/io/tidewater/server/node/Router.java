@@ -1,0 +1,145 @@
+package io.tidewater.server.node;
+
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Takes clients' requests to the leaders of their shards. It never sends one twice: it tells the
+ * client to, which alone knows whether that is safe, and meanwhile turns to another replica.
+ */
+final class Router {
+  private static final long CHECK_MILLIS = 100;
+  private static final long SILENCE_MILLIS = 600;
+
+  private static final class Trip {
+    final Link client;
+    final long requestId;
+    final int shard;
+    final int node;
+    long heardAtMillis;
+
+    Trip(Link client, ShardRequest request, int node, long nowMillis) {
+      this.client = client;
+      this.node = node;
+      requestId = request.requestId();
+      shard = request.shard();
+      heardAtMillis = nowMillis;
+    }
+  }
+
+  private final Platform platform;
+  private final Supplier<Topology> topology;
+  private final long boot;
+  private final Set<Link> clients = new HashSet<>();
+  private final Map<Long, Trip> trips = new LinkedHashMap<>();
+  private final Map<Integer, Integer> leaders = new HashMap<>();
+  private long lastNumber;
+  private long checkAtMillis = Long.MIN_VALUE;
+
+  Router(Platform platform, Supplier<Topology> topology) {
+    this.platform = platform;
+    this.topology = topology;
+    boot = platform.random().nextLong();
+  }
+
+  void serve(Link client) {
+    clients.add(client);
+  }
+
+  boolean serves(Link client) {
+    return clients.contains(client);
+  }
+
+  void closed(Link client) {
+    clients.remove(client);
+  }
+
+  void passOn(Link client, ShardRequest request) {
+    ClusterMap.Shard shard = topology.get().shard(request.shard());
+    if (shard == null || !topology.get().map().passesMessagesOn()) {
+      client.send(tryAgain(request.requestId(), 0));
+      return;
+    }
+    Integer known = leaders.get(shard.id());
+    int node = known != null && shard.replicas().contains(known) ? known : shard.preferredLeader();
+    trips.put(++lastNumber, new Trip(client, request, node, now()));
+    platform.network().send(node, new RouteMessage.Ask(boot, lastNumber, request));
+  }
+
+  void receive(RouteMessage.Answer answer) {
+    Trip trip = answer.boot() == boot ? trips.remove(answer.number()) : null;
+    if (trip == null) {
+      return;
+    }
+    if (answer.reply() instanceof Refusal.Redirect redirect) {
+      turnBack(trip, redirect.leader(), redirect.mapVersion());
+    } else {
+      trip.client.send(answer.reply());
+    }
+  }
+
+  void receive(RouteMessage.Holding holding) {
+    for (long number : holding.numbers()) {
+      Trip trip = trips.get(number);
+      if (trip != null && holding.boot() == boot) {
+        trip.heardAtMillis = now();
+      }
+    }
+  }
+
+  void tick() {
+    if (trips.isEmpty() || now() < checkAtMillis) {
+      return;
+    }
+    checkAtMillis = now() + CHECK_MILLIS;
+    Map<Integer, List<Long>> slowByNode = new TreeMap<>();
+    List<Trip> lost = new ArrayList<>();
+    for (var each = trips.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<Long, Trip> entry = each.next();
+      Trip trip = entry.getValue();
+      long silentMillis = now() - trip.heardAtMillis;
+      if (silentMillis >= SILENCE_MILLIS || platform.network().isBroken(trip.node)) {
+        lost.add(trip);
+        each.remove();
+      } else if (silentMillis >= CHECK_MILLIS) {
+        slowByNode.computeIfAbsent(trip.node, _ -> new ArrayList<>()).add(entry.getKey());
+      }
+    }
+    lost.forEach(trip -> turnBack(trip, 0, 0));
+    slowByNode.forEach(
+        (node, numbers) -> platform.network().send(node, new RouteMessage.Check(boot, numbers)));
+  }
+
+  /** With no leader named, the next replica is tried, which will know of one or become it. */
+  private void turnBack(Trip trip, int named, long mapVersion) {
+    ClusterMap.Shard shard = topology.get().shard(trip.shard);
+    if (shard != null) {
+      List<Integer> replicas = shard.replicas();
+      int next = replicas.get((replicas.indexOf(trip.node) + 1) % replicas.size());
+      leaders.put(trip.shard, named != 0 ? named : next);
+    }
+    trip.client.send(tryAgain(trip.requestId, mapVersion));
+  }
+
+  private Refusal tryAgain(long requestId, long mapVersion) {
+    return new Refusal.Redirect(
+        requestId, platform.self(), Math.max(mapVersion, topology.get().map().version()));
+  }
+
+  private long now() {
+    return platform.clock().monotonicMillis();
+  }
+}
