@@ -23,8 +23,10 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class Depth {
   public static final int SHALLOW_JOBS = 50_000;
-  private static final int SHALLOW_ROUNDS = 6;
-  private static final int REPEATS = 300_000;
+
+  /** Each figure is of a tenth of the jobs, up to so many, and follows as many to warm up. */
+  private static final int SAMPLE_JOBS_MAX = 3_000_000;
+
   private static final long QUIET_CPU_MICROS = 500_000;
   private static final Duration STALL_MAX = Duration.ofSeconds(60);
 
@@ -85,15 +87,17 @@ public final class Depth {
 
   private ObjectNode run(@Nullable Work restart) throws IOException, InterruptedException {
     int shallow = Math.min(SHALLOW_JOBS, settings.jobs() / 10);
-    for (int round = 0; round < 2 * SHALLOW_ROUNDS; round++) {
-      if (round == SHALLOW_ROUNDS) {
+    int sample = Math.min(SAMPLE_JOBS_MAX, settings.jobs() / 10);
+    int rounds = Math.ceilDiv(sample, shallow);
+    for (int round = 0; round < 2 * rounds; round++) {
+      if (round == rounds) {
         costs.clear(); // The first half only warms up.
       }
       time("shallow_enqueue", shallow, () -> backlog.enqueue(shallow));
-      time("shallow_repeat", shallow, () -> backlog.repeat(shallow, shallow));
       drain("shallow_drain", 0);
     }
     backlog.enqueue(shallow);
+    timeRepeats("shallow_repeat", sample, shallow);
     Long memoryBefore = settledBytes();
     int tenth = (settings.jobs() - shallow) / 10;
     int waiting = shallow + 10 * tenth;
@@ -108,8 +112,7 @@ public final class Depth {
     Long written = meter.writtenBytes();
     Cost settling = measure(this::awaitQuiet);
     costs.merge("fill", new Cost(0, 0, settling.cpuMicros()), Cost::plus);
-    int repeats = Math.min(REPEATS, waiting);
-    time("deep_repeat", repeats, () -> backlog.repeat(repeats, waiting));
+    timeRepeats("deep_repeat", sample, waiting);
     Long memoryAfter = settledBytes();
     ObjectNode report = JsonMapper.shared().createObjectNode();
     report.put("jobs_waiting", waiting).put("payload_bytes", settings.payloadBytes());
@@ -136,7 +139,7 @@ public final class Depth {
     if (settings.hold().isPositive()) {
       say("holding the backlog for %,d s".formatted(settings.hold().toSeconds()));
       Thread.sleep(settings.hold());
-      backlog.repeat(repeats, waiting);
+      backlog.repeat(sample, waiting);
     }
     if (restart != null) {
       say("killing and restarting every node");
@@ -147,6 +150,13 @@ public final class Depth {
     }
     drain("deep_drain", settings.arrivalsPerSecond());
     return finish(report);
+  }
+
+  private void timeRepeats(String name, int sends, int waiting)
+      throws IOException, InterruptedException {
+    say("repeating IDs among %,d".formatted(waiting));
+    backlog.repeat(sends, waiting);
+    time(name, sends, () -> backlog.repeat(sends, waiting));
   }
 
   /**
