@@ -16,11 +16,11 @@ final class Quota implements Storage.Space {
   private static final long MEASURE_EVERY_MILLIS = 250;
   private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
 
-  /** A cold job takes about 50 in the index. */
-  private static final long INDEX_BYTES_PER_JOB = 64;
+  /** A cold job takes about 40 in the index, and up to 48 for its ID. */
+  private static final long INDEX_BYTES_PER_JOB = 96;
 
   /** Room for statuses and small rows, until it is as large as the reserve. */
-  private static final long SPARE_INDEX_BYTES_PER_JOB = 96;
+  private static final long SPARE_INDEX_BYTES_PER_JOB = 64;
 
   /**
    * Small files, such as the map, need room too, but can wait out a program that is still trying.

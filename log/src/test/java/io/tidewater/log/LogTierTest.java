@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogTierTest {
@@ -114,9 +115,20 @@ class LogTierTest {
   }
 
   @Test
-  void aRepeatOfADamagedJobMakesNoSecondOne() {
+  void aRepeatOfAColdJobIsAnsweredWithoutItsRecord() {
     LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
     churn(cluster, "a", 3_000, 0);
+    cluster.world.network().tap((_, _, message) -> !(message instanceof LogMessage.Fetch));
+    Drive drive = cluster.host(1).drive();
+    drive.fileSizes().subMap("spill/", "spill0").keySet().forEach(name -> drive.flipBit(name, 40));
+
+    assertThat(live).allMatch(id -> cluster.enqueue(id) == DUPLICATE);
+  }
+
+  @Test
+  void aRepeatOfADamagedJobWithALongIdMakesNoSecondOne() {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a".repeat(48), 400, 0);
     boolean[] mayMend = {false};
     cluster
         .world
@@ -138,6 +150,8 @@ class LogTierTest {
     churn(cluster, "a", 3_000, 0);
     Drive drive = cluster.host(1).drive();
     drive.flipBit(drive.fileSizes().ceilingKey("spill/"), 1_000);
+    // Until the scrub or a read meets the damage, the index alone answers a repeat.
+    cluster.world.runFor(30_000);
     List<String> refused = live.stream().filter(id -> cluster.enqueue(id) != DUPLICATE).toList();
     assertThat(refused).hasSize(1);
     String id = refused.getFirst();
@@ -180,13 +194,13 @@ class LogTierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void anUpgradeOfTheIndexThatIsCutShortGoesOn(int crashAtWrite) throws IOException {
+  @CsvSource({"1, 1", "1, 2", "1, 3", "1, 4", "1, 5", "1, 6", "2, 1", "2, 2", "2, 3", "2, 6"})
+  void anUpgradeOfTheIndexThatIsCutShortGoesOn(int format, int crashAtWrite) throws IOException {
     LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
     churn(cluster, "a", 3_000, 0.2);
     Host<LogNode> host = cluster.host(2);
     host.crash();
-    Indexes.downgrade(host.drive().index());
+    Indexes.downgrade(host.drive().index(), format);
     host.crashAtDiskOperation(crashAtWrite, true);
     host.start();
     assertThat(host.isUp()).isFalse();
@@ -203,7 +217,7 @@ class LogTierTest {
     churn(cluster, "a", 3_000, 0.2);
     Host<LogNode> host = cluster.host(2);
     host.crash();
-    Indexes.downgrade(host.drive().index());
+    Indexes.downgrade(host.drive().index(), 1);
     host.drive().index().addFormatOneIds(60L * live.size());
     host.drive().setCapacityBytes(host.drive().usedBytes() + 4_096);
     host.start();

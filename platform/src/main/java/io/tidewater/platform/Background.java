@@ -31,6 +31,9 @@ public interface Background {
    */
   <T> void run(Pool pool, Task<T> task, Consumer<T> done, Consumer<IOException> failed);
 
+  /** Runs the action on the state-machine thread, after the events that are waiting for it. */
+  void later(Runnable action);
+
   /** For work whose failure stops the node. */
   default <T> void run(Pool pool, Task<T> task, Consumer<T> done) {
     run(

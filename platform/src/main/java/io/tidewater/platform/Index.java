@@ -21,6 +21,12 @@ public interface Index {
 
   record Put(byte[] key, byte[] value) implements Change {}
 
+  /**
+   * A value of any size, for {@link #read} alone. Its key must be free, and not be deleted by the
+   * same write.
+   */
+  record PutBlob(byte[] key, byte[] value) implements Change {}
+
   record Delete(byte[] key) implements Change {}
 
   record DeleteRange(byte[] from, byte[] toExclusive) implements Change {}
@@ -37,6 +43,9 @@ public interface Index {
 
   byte @Nullable [] get(byte[] key) throws IOException;
 
+  /** Part of a blob, at a cost that does not grow with the rest; null if there is no such blob. */
+  byte @Nullable [] read(byte[] key, int from, int to) throws IOException;
+
   /** Visits rows of a range in order, as of one moment. */
   void hop(byte[] from, byte[] toExclusive, Hopper visitor) throws IOException;
 
@@ -44,6 +53,9 @@ public interface Index {
   default void scan(byte[] from, byte[] toExclusive, Predicate<Row> visitor) throws IOException {
     hop(from, toExclusive, row -> visitor.test(row) ? NEXT : null);
   }
+
+  /** Frees the room of a range's deleted rows now, however long that takes. */
+  default void compact(byte[] from, byte[] to) throws IOException {}
 
   /** Frees the table in which format 1 kept IDs, if there is one. */
   default void dropFormatOneIds() throws IOException {}

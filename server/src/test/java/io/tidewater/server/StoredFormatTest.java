@@ -44,7 +44,7 @@ class StoredFormatTest {
   @TempDir Path copy;
 
   @ParameterizedTest
-  @ValueSource(strings = "data-0.1.0.zip")
+  @ValueSource(strings = {"data-0.1.0.zip", "data-index-2.zip"})
   void aReleasesDataDirectoryOpensWhole(String name) throws Exception {
     checkWhole(Path.of("src/test/resources/formats", name));
   }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -68,15 +69,18 @@ public final class MemoryIndex implements Index {
     // A log-structured store needs room even to delete.
     long neededBytes = 0;
     for (Change change : changes) {
-      neededBytes += change instanceof Put put ? put.key().length + put.value().length : 16;
+      neededBytes +=
+          switch (change) {
+            case Put put -> put.key().length + put.value().length;
+            case PutBlob put -> put.key().length + put.value().length;
+            case Delete _, DeleteRange _ -> 16;
+          };
     }
     drive.reserve(neededBytes, "the index");
     for (Change change : changes) {
       switch (change) {
-        case Put(byte[] key, byte[] value) -> {
-          forget(key, rows.put(key.clone(), value.clone()));
-          bytes += key.length + value.length;
-        }
+        case Put(byte[] key, byte[] value) -> put(key, value);
+        case PutBlob(byte[] key, byte[] value) -> put(key, value);
         case Delete(byte[] key) -> forget(key, rows.remove(key));
         case DeleteRange(byte[] from, byte[] to) -> {
           Map<byte[], byte[]> range = range(from, to);
@@ -85,6 +89,22 @@ public final class MemoryIndex implements Index {
         }
       }
     }
+  }
+
+  private void put(byte[] key, byte[] value) {
+    forget(key, rows.put(key.clone(), value.clone()));
+    bytes += key.length + value.length;
+  }
+
+  @Override
+  public byte @Nullable [] read(byte[] key, int from, int to) throws IOException {
+    checkIntact();
+    byte[] blob = rows.get(key);
+    if (blob == null) {
+      return null;
+    }
+    Objects.checkFromToIndex(from, to, blob.length);
+    return Arrays.copyOfRange(blob, from, to);
   }
 
   @Override

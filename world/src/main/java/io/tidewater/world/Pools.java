@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 
 /** One life's background work. A task runs in one instant, between two random waits. */
 final class Pools implements Background {
+  private static final long TURN_NANOS = 100_000;
+
   private final World world;
   private final Drive drive;
   private final Consumer<Runnable> offThread;
@@ -34,6 +36,11 @@ final class Pools implements Background {
     if (pool != Pool.WAL || walQueue.size() == 1) {
       work.start();
     }
+  }
+
+  @Override
+  public void later(Runnable action) {
+    world.afterNanos(world.latencyNanos(TURN_NANOS), () -> onThread.accept(action));
   }
 
   /** The process is dying: each task that was under way may get through some of its changes. */

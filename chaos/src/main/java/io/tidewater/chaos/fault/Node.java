@@ -157,8 +157,8 @@ final class Node {
         List.of(
             data.resolve("spill"),
             data.resolve(List.of("spill", "wal", "index").get(random.nextInt(3))));
-    try (Stream<Path> paths = Files.walk(data)) {
-      for (Path path : paths.filter(each -> folders.contains(each.getParent())).sorted().toList()) {
+    try (Stream<Path> paths = Files.walk(data).filter(Files::isRegularFile).sorted()) {
+      for (Path path : paths.filter(each -> folders.stream().anyMatch(each::startsWith)).toList()) {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
           for (int flips = 1 + random.nextInt(8); flips > 0 && file.length() > 0; flips--) {
             long position = random.nextLong(file.length());

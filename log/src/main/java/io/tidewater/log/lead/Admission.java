@@ -162,11 +162,12 @@ final class Admission {
     if (existing != null || inDoubt || !hasRoom || !queueQuotas.tryAdmit(job)) {
       // The fence keeps a delayed copy of an earlier request from making a job later.
       proposals.mark(new Changes.Mark(request.sender(), floor, request.requestId(), new long[0]));
+      if (inDoubt && leader.isOnlyCopy()) {
+        return HELD_BY_DAMAGED;
+      }
       return existing != null
           ? EnqueueResult.duplicateOf(existing.queue(), existing.type())
-          : inDoubt
-              ? (leader.isOnlyCopy() ? HELD_BY_DAMAGED : IN_DOUBT)
-              : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
+          : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
     }
     long now = leader.clock.wallMillis();
     // The clock rounds down, so a delay gains a millisecond in order never to end early.

@@ -1,7 +1,6 @@
 package io.tidewater.log.store;
 
 import io.tidewater.log.store.HotJobs.HotJob;
-import io.tidewater.platform.Background.Pool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -124,11 +123,7 @@ final class CheckpointAdoption {
     if (to == plan.statuses().size()) {
       done.run();
     } else {
-      store
-          .storage
-          .platform()
-          .background()
-          .run(Pool.READ, () -> to, next -> evictStatuses(next, done));
+      store.storage.platform().background().later(() -> evictStatuses(to, done));
     }
   }
 

@@ -17,6 +17,7 @@ record CheckpointPlan(
     List<JobRef> statuses,
     List<Touched> touched,
     List<SpillFile> rewrite,
+    SlotTables.Step slots,
     ColdIds.Step ids,
     DueCounts.Step due) {
   /** Only the final numbers of {@code file} may be read in the background. */

@@ -36,6 +36,7 @@ final class CheckpointWriter {
 
   private final Map<TypeName, Integer> newLanes = new HashMap<>();
   private final Int2ObjectHashMap<Tally> tallyChanges = new Int2ObjectHashMap<>();
+  private final List<byte[]> spilledIds = new ArrayList<>();
   private List<Rows.Slot> spilledSlots = List.of();
   private long nextFile;
   private int nextLane;
@@ -67,7 +68,8 @@ final class CheckpointWriter {
       }
       throw e;
     }
-    plan.ids().write(spilledSlots, changes);
+    plan.slots().deleteReplaced(changes);
+    plan.ids().write(spilledSlots, spilledIds, changes);
     tallyChanges.forEachInt((number, change) -> {
       Rows.Lane lane = lanes.getOrDefault(number, store.cold.lanesByNumber.get(number));
       Tally tally = Objects.requireNonNull(lane).tally().plus(change);
@@ -102,14 +104,13 @@ final class CheckpointWriter {
     for (CheckpointPlan.Touched touched : files) {
       SpillFile file = touched.copy();
       if (file.live.isEmpty() || plan.rewrite().contains(touched.file())) {
-        List<Rows.Stored> slots = index.slotsBetween(file.first, file.last);
-        slots.stream()
-            .filter(stored -> file.live.contains(file.bit(stored.slot().sequence())))
-            .forEach(survivors::add);
-        index.deleteFile(file.id, slots.stream().map(Rows.Stored::slot).toList(), changes);
+        survivors.addAll(index.slots.locate(file.sequencesOf(file.live)));
+        changes.add(index.deleteFile(file.id));
+        plan.slots().drop(file);
         dropped.add(touched.file());
       } else {
         changes.add(index.put(file.toRow()));
+        plan.slots().update(file);
       }
     }
     return survivors;
@@ -123,7 +124,7 @@ final class CheckpointWriter {
             .toArray();
     LongArrayList withStatus = new LongArrayList();
     int[] next = {0};
-    index.visitBrief(
+    index.slots.visitBrief(
         finished,
         (row, at) -> {
           long sequence = row.sequenceAt(at);
@@ -148,7 +149,7 @@ final class CheckpointWriter {
         unflushed.addLong(sequence);
       }
     }
-    index.visitBrief(
+    index.slots.visitBrief(
         unflushed.toLongArray(), (row, at) -> uncount(row.laneAt(at), row.lengthAt(at), null));
   }
 
@@ -173,7 +174,7 @@ final class CheckpointWriter {
           slot.enqueuedAtMillis(),
           !file.withStatus.contains(file.bit(slot.sequence())));
     }
-    index.putSlots(file.id, writer.write(damaged), changes);
+    plan.slots().add(file, writer.write(damaged), changes);
     changes.add(index.put(file.toRow()));
     rewritten = file;
   }
@@ -191,6 +192,7 @@ final class CheckpointWriter {
     for (HotJob job : jobs) {
       JobRef ref = job.ref();
       file.add(ref.sequence());
+      spilledIds.add(job.id());
       if (ref.status() != null) {
         file.setState(ref.sequence(), ref.state(), job.statusIndex());
       }
@@ -206,7 +208,7 @@ final class CheckpointWriter {
 
       count(slots.get(i), slots.get(i).plain() ? null : jobs.get(i).ref().status());
     }
-    index.putSlots(file.id, slots, changes);
+    plan.slots().add(file, slots, changes);
     changes.add(index.put(file.toRow()));
     spilled = file;
     spilledSlots = slots;

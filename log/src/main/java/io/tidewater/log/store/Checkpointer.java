@@ -128,15 +128,17 @@ public final class Checkpointer {
       nextRoutineMillis =
           now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
     }
+    SlotTables.Step slots = store.index.slots.nextStep();
     ColdIds.Step ids = store.ids.nextStep();
     DueCounts.Step due = store.due.nextStep();
     if (wanted
         || !rewrite.isEmpty()
         || !store.cold.dirty.isEmpty()
+        || !slots.isEmpty()
         || !ids.isEmpty()
         || !due.isEmpty()) {
       store.writingBytes = spillBytes + rewriteBytes;
-      start(spill, rewrite, ids, due);
+      start(spill, rewrite, slots, ids, due);
     }
   }
 
@@ -159,7 +161,12 @@ public final class Checkpointer {
     });
   }
 
-  private void start(Spill spill, List<SpillFile> rewrite, ColdIds.Step ids, DueCounts.Step due) {
+  private void start(
+      Spill spill,
+      List<SpillFile> rewrite,
+      SlotTables.Step slots,
+      ColdIds.Step ids,
+      DueCounts.Step due) {
     HotJob staysHot =
         store.hot.firstFrom(spill.isEmpty() ? 0 : spill.getLast().ref().sequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;
@@ -185,7 +192,14 @@ public final class Checkpointer {
     store.cold.dirty.clear();
     CheckpointPlan plan =
         new CheckpointPlan(
-            row, spill, List.copyOf(store.cold.unflushed.values()), touched, rewrite, ids, due);
+            row,
+            spill,
+            List.copyOf(store.cold.unflushed.values()),
+            touched,
+            rewrite,
+            slots,
+            ids,
+            due);
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     platform
@@ -214,6 +228,7 @@ public final class Checkpointer {
               return written;
             },
             _ -> {
+              written.plan.slots().publish();
               written.plan.ids().publish();
               store.gate.afterReadsInFlight(done);
             },

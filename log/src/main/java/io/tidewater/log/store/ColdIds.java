@@ -33,15 +33,16 @@ final class ColdIds {
       return deleted.isEmpty() && emptied.isEmpty() && merge == null;
     }
 
-    /** Blocks. {@code slots} are those of the jobs that the checkpoint spills. */
-    void write(List<Rows.Slot> slots, List<Index.Change> changes) throws IOException {
+    /** Blocks. The slots and IDs are those of the jobs that the checkpoint spills. */
+    void write(List<Rows.Slot> slots, List<byte[]> ids, List<Index.Change> changes)
+        throws IOException {
       IdRows rows = store.index.ids;
       deleted.forEach(table -> rows.delete(table, changes));
       emptied.forEach(table -> rows.delete(table, changes));
       if (merge != null) {
         merge.writeSlice(rows, changes);
       }
-      spilled = slots.isEmpty() ? null : rows.putTable(spilledId, slots, changes);
+      spilled = slots.isEmpty() ? null : rows.putTable(spilledId, slots, ids, changes);
     }
 
     /**

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.wire.Varints;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /**
  * A table of numbers in few bytes, any cell of which can be read alone. A column keeps its least
@@ -59,6 +60,20 @@ final class Columns {
       out.writerIndex(at);
     }
     return Arrays.copyOf(bytes, out.writerIndex());
+  }
+
+  /** Among so many ascending values, the place of the first that is not below the key. */
+  static int search(int count, IntToLongFunction values, long key) {
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (values.applyAsLong(middle) < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   int rows() {

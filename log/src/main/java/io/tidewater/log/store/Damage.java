@@ -57,7 +57,7 @@ public final class Damage {
         () ->
             new RecordReader(store.storage, store.shard, store.loose, false)
                 .read(
-                    store.index.locate(live).stream().map(RecordReader.Extent::of).toList(),
+                    store.index.slots.locate(live).stream().map(RecordReader.Extent::of).toList(),
                     (_, _, _) -> {}),
         damaged -> {
           store.damaged.addAll(damaged);

@@ -4,16 +4,17 @@ import io.tidewater.platform.Index;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a shard's index from format 1, which had wider slots and a row for each ID. Each step is
- * one atomic write, and a restart goes on with the old rows that are left.
+ * Brings a shard's index from formats 1 and 2, which kept slots and IDs in rows. Each step is one
+ * atomic write, and a restart goes on with the files that have no slot table yet.
  */
 final class FormatOne {
-
   private static final Logger LOG = LoggerFactory.getLogger(FormatOne.class);
 
   private final Index index;
@@ -21,42 +22,49 @@ final class FormatOne {
   private final Keys keys;
   private final List<Rows.Slot> slots = new ArrayList<>();
   private final List<Index.Change> changes = new ArrayList<>();
+  private SlotTables.Step tables;
 
   FormatOne(ShardStore store) {
     this.store = store;
     index = store.storage.platform().index();
     keys = new Keys(store.shard);
+    tables = store.index.slots.nextStep();
   }
 
-  /** Blocks. The store's files have been read, and its ID tables not yet. */
+  /** Blocks. The store's files and slot tables have been read, and its ID tables not yet. */
   void upgrade() throws IOException {
-    if (store.durable.format() == 1) {
+    store.index.slots.recover(store.cold.filesByFirst.values());
+    if (store.durable.format() < Rows.FORMAT) {
       LOG.info(
           "Upgrading the index of shard {}, for {} jobs", store.shard, store.cold.total().jobs());
       store.durable = store.durable.next(store.durable.nextFile(), store.durable.nextLane());
       index.write(
           List.of(
               store.index.put(store.durable),
-              new Index.DeleteRange(keys.of(Keys.FORMAT_1_RUN), keys.after(Keys.FORMAT_1_RUN))));
+              new Index.DeleteRange(keys.of(Keys.FORMAT_1_RUN), keys.after(Keys.FORMAT_1_RUN)),
+              new Index.DeleteRange(
+                  keys.after(Keys.FORMAT_2_SLOTS), keys.after(Keys.FORMAT_2_LAST))));
     }
-    // No version that reads them opens this index now, and their room is more than the rest needs.
+    // No version that reads them opens this index now, and the new tables may need their room.
     index.dropFormatOneIds();
-    long[] firstLeft = {Long.MAX_VALUE};
-    index.scan(
-        keys.of(Keys.FORMAT_1_SLOTS),
-        keys.after(Keys.FORMAT_1_SLOTS),
-        row -> {
-          firstLeft[0] = Keys.lastPartOf(row.key());
-          return false;
-        });
-    for (SpillFile file : store.cold.filesFrom(firstLeft[0])) {
-      if (file.last >= firstLeft[0]) {
-        convert(file);
-      }
+    List<SpillFile> left =
+        store.cold.filesByFirst.values().stream()
+            .filter(file -> !store.index.slots.has(file))
+            .toList();
+    if (left.isEmpty()) {
+      return;
     }
-    if (!slots.isEmpty()) {
-      commit();
+
+    freeDeletedRows();
+    for (SpillFile file : left) {
+      convert(file);
     }
+    commit();
+    freeDeletedRows();
+  }
+
+  private void freeDeletedRows() throws IOException {
+    index.compact(keys.of(Keys.FORMAT_1_SLOTS), keys.after(Keys.FORMAT_2_LAST));
   }
 
   private void convert(SpillFile file) throws IOException {
@@ -65,31 +73,58 @@ final class FormatOne {
             || file.last - slots.getFirst().sequence() >= IdTable.SPAN_MAX)) {
       commit();
     }
+
     int before = slots.size();
-    index.scan(
-        keys.of(Keys.FORMAT_1_SLOTS, file.first),
-        keys.of(Keys.FORMAT_1_SLOTS, file.last + 1),
-        row -> {
-          for (var in = ByteBuffer.wrap(row.value()).position(Long.BYTES); in.hasRemaining(); ) {
-            slots.add(
-                new Rows.Slot(
-                    in.getLong(),
-                    in.getLong(),
-                    in.getInt(),
-                    in.getInt(),
-                    in.getInt(),
-                    in.getLong(),
-                    in.get() != 0));
-          }
-          return changes.add(new Index.Delete(row.key()));
-        });
-    store.index.putSlots(file.id, slots.subList(before, slots.size()), changes);
+    take(Keys.FORMAT_1_SLOTS, file, this::addFormatOne);
+    take(Keys.FORMAT_2_SLOTS, file, this::addFormatTwo);
+    tables.add(file, slots.subList(before, slots.size()), changes);
   }
 
-  /** A table's first number serves as its ID, which no other step can have taken. */
+  private void take(byte kind, SpillFile file, Consumer<byte[]> parser) throws IOException {
+    index.scan(
+        keys.of(kind, file.first),
+        keys.of(kind, file.last + 1),
+        row -> {
+          parser.accept(row.value());
+          return changes.add(new Index.Delete(row.key()));
+        });
+  }
+
+  private void addFormatOne(byte[] row) {
+    for (var in = ByteBuffer.wrap(row).position(Long.BYTES); in.hasRemaining(); ) {
+      slots.add(
+          new Rows.Slot(
+              in.getLong(),
+              in.getLong(),
+              in.getInt(),
+              in.getInt(),
+              in.getInt(),
+              in.getLong(),
+              in.get() != 0));
+    }
+  }
+
+  private void addFormatTwo(byte[] value) {
+    SlotRow row = new SlotRow(value, false);
+    for (int at = 0; at < row.size(); at++) {
+      slots.add(row.get(at).slot());
+    }
+  }
+
+  /**
+   * A table's first number serves as its ID, which no other step can have taken. The jobs' own IDs
+   * are left out, as finding them would mean reading the whole backlog.
+   */
   private void commit() throws IOException {
-    store.index.ids.putTable(slots.getFirst().sequence(), slots, changes);
+    store.index.ids.putTable(
+        slots.getFirst().sequence(),
+        slots,
+        Collections.nCopies(slots.size(), new byte[0]),
+        changes);
     index.write(changes);
+    tables.publish();
+
+    tables = store.index.slots.nextStep();
     changes.clear();
     slots.clear();
   }

@@ -1,18 +1,27 @@
 package io.tidewater.log.store;
 
 import io.tidewater.platform.Background.Pool;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's filters, which answer most look-ups of an absent ID from memory. */
 final class IdFilters {
   /** Small tables are many, so they get twice the bits, at little cost. */
   private static final long SMALL_TABLE_ENTRIES = 1 << 18;
 
+  /** {@code directory} is the table's, and saves a look-up that passes the filter two reads. */
+  private record Guide(IdFilter filter, int[] directory) {}
+
+  /** Some hashes that a table may have. */
+  record Probe(IdTable table, int @Nullable [] directory, LongArrayList hashes) {}
+
   private final ShardStore store;
-  private final Long2ObjectHashMap<IdFilter> byTable = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Guide> byTable = new Long2ObjectHashMap<>();
   private long entries;
   private boolean building;
   private boolean wanted;
@@ -21,15 +30,23 @@ final class IdFilters {
     this.store = store;
   }
 
-  /** Visits the keys of the hashes that the table may have: all, until its filter is built. */
-  void forEachMaybe(IdTable table, long[] hashes, LongConsumer visitor) {
-    IdFilter filter = byTable.get(table.id());
-    for (long hash : hashes) {
-      long key = IdTable.keyOf(hash);
-      if (filter == null || filter.mayContain(table.fingerprintOf(key))) {
-        visitor.accept(key);
+  /** A table may have every hash, until its filter is built. */
+  List<Probe> probesFor(long[] hashes) {
+    List<Probe> probes = new ArrayList<>();
+    for (IdTable table : store.ids.tables()) {
+      Guide guide = byTable.get(table.id());
+      LongArrayList maybe = null;
+      for (long hash : hashes) {
+        if (guide == null || guide.filter().mayContain(table.fingerprintOf(IdTable.keyOf(hash)))) {
+          maybe = maybe != null ? maybe : new LongArrayList();
+          maybe.addLong(hash);
+        }
+      }
+      if (maybe != null) {
+        probes.add(new Probe(table, guide == null ? null : guide.directory(), maybe));
       }
     }
+    return probes;
   }
 
   void want(boolean leading) {
@@ -53,8 +70,8 @@ final class IdFilters {
   }
 
   private boolean needsFilter(IdTable table) {
-    IdFilter filter = byTable.get(table.id());
-    return filter == null || filter.bytes() > 2 * bytesFor(table);
+    Guide guide = byTable.get(table.id());
+    return guide == null || guide.filter().bytes() > 2 * bytesFor(table);
   }
 
   private long bytesFor(IdTable table) {
@@ -72,16 +89,24 @@ final class IdFilters {
         .background()
         .run(
             Pool.READ,
-            () -> {
-              IdFilter filter = new IdFilter(bytes);
-              store.index.ids.forEachEntry(
-                  table, 0, table.buckets() - 1, entry -> filter.add(table.fingerprintOf(entry)));
-              return filter;
-            },
-            filter -> {
+            () -> read(table, new IdFilter(bytes)),
+            guide -> {
               building = false;
-              byTable.put(table.id(), filter);
+              byTable.put(table.id(), guide);
               update();
             });
+  }
+
+  private Guide read(IdTable table, IdFilter filter) throws IOException {
+    int[] directory = store.index.ids.readDirectory(table);
+    for (int first = 0; first < table.buckets(); first += IdRows.BUCKETS_PER_READ) {
+      int last = Math.min(table.buckets(), first + IdRows.BUCKETS_PER_READ) - 1;
+      for (IdEntries run : store.index.ids.read(table, directory, first, last)) {
+        for (int entry = 0; entry < run.end(); entry = run.after(entry)) {
+          filter.add(table.fingerprintOf(run.headOf(entry)));
+        }
+      }
+    }
+    return new Guide(filter, directory);
   }
 }

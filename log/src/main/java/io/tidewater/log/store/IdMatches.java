@@ -1,23 +1,27 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.IdFilters.Probe;
 import io.tidewater.log.store.RecordReader.Extent;
 import io.tidewater.platform.Background.Pool;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
 /** The jobs that have some IDs. It is good only within the callback that is given it. */
 public final class IdMatches {
-  private record Probe(IdTable table, long key) {}
+  private record Match(String id, Rows.Stored row) {}
 
   private final ShardStore store;
-  private final Map<String, List<Rows.Stored>> cold = new HashMap<>();
+  private final Long2ObjectHashMap<List<Match>> coldByHash = new Long2ObjectHashMap<>();
 
   /** Jobs that have one of the hashes, and whose IDs could not be read. */
   private final List<Rows.Stored> damaged = new ArrayList<>();
@@ -28,10 +32,8 @@ public final class IdMatches {
 
   static void find(ShardStore store, long[] hashes, Consumer<IdMatches> done) {
     IdMatches matches = new IdMatches(store);
-    List<Probe> probes = new ArrayList<>();
-    for (IdTable table : store.ids.tables()) {
-      store.ids.filters.forEachMaybe(table, hashes, key -> probes.add(new Probe(table, key)));
-    }
+    List<Probe> probes = store.ids.filters.probesFor(hashes);
+
     if (probes.isEmpty()) {
       done.accept(matches);
     } else {
@@ -47,49 +49,104 @@ public final class IdMatches {
 
   /** Blocks. Returns the numbers of the records that are damaged. */
   private List<Long> read(List<Probe> probes) throws IOException {
-    LongArrayList sequences = new LongArrayList();
+    LongArrayList withoutId = new LongArrayList();
     for (Probe probe : probes) {
-      store.index.ids.find(probe.table(), probe.key(), sequences);
+      long[] hashes = probe.hashes().toLongArray();
+      Arrays.sort(hashes);
+      for (int i = 0; i < hashes.length; i++) {
+        if (i == 0 || hashes[i] != hashes[i - 1]) {
+          readBucket(probe, hashes[i], withoutId);
+        }
+      }
     }
-    if (sequences.isEmpty()) {
-      return List.of();
+    return withoutId.isEmpty()
+        ? List.of()
+        : readRecords(withoutId.longStream().sorted().distinct().toArray());
+  }
+
+  private void readBucket(Probe probe, long hash, LongArrayList withoutId) throws IOException {
+    IdTable table = probe.table();
+    long key = IdTable.keyOf(hash);
+    for (IdEntries run :
+        store.index.ids.read(table, probe.directory(), table.bucketOf(key), table.bucketOf(key))) {
+      for (int entry = 0; entry < run.end(); entry = run.after(entry)) {
+        long head = run.headOf(entry);
+        if (table.fingerprintOf(head) == table.fingerprintOf(key)) {
+          IdEntries.Described job = run.describe(entry, table.sequenceOf(head), hash);
+          if (job.id() != null) {
+            add(job.id(), hash, withStatus(new Rows.Stored(job.slot(), 0, null)));
+          } else {
+            withoutId.addLong(job.slot().sequence());
+          }
+        }
+      }
     }
+  }
+
+  private List<Long> readRecords(long[] sequences) throws IOException {
     Map<Long, Rows.Stored> rows = new HashMap<>();
     List<Extent> extents = new ArrayList<>();
-    for (Rows.Stored row :
-        store.index.locate(sequences.longStream().sorted().distinct().toArray())) {
-      Rows.Stored changed = store.index.readStatus(row.slot().sequence());
-      rows.put(row.slot().sequence(), changed != null ? changed : row);
+    for (Rows.Stored row : store.index.slots.locate(sequences)) {
+      rows.put(row.slot().sequence(), withStatus(row));
       extents.add(Extent.of(row));
     }
+
     List<Long> unreadable =
         store.reader.read(
             extents,
-            (extent, bytes, offset) ->
-                cold.computeIfAbsent(
-                        new String(JobRecords.headAt(bytes, offset).id(), StandardCharsets.UTF_8),
-                        _ -> new ArrayList<>())
-                    .add(Objects.requireNonNull(rows.get(extent.sequence()))));
+            (extent, bytes, offset) -> {
+              Rows.Stored row = Objects.requireNonNull(rows.get(extent.sequence()));
+              byte[] id = JobRecords.headAt(bytes, offset).id();
+              add(new String(id, StandardCharsets.UTF_8), row.slot().hash(), row);
+            });
     unreadable.forEach(sequence -> damaged.add(Objects.requireNonNull(rows.get(sequence))));
     return unreadable;
+  }
+
+  private Rows.Stored withStatus(Rows.Stored plain) throws IOException {
+    long sequence = plain.slot().sequence();
+    Rows.Stored changed =
+        store.index.slots.mayHaveStatusRow(sequence) ? store.index.readStatus(sequence) : null;
+    return changed != null ? changed : plain;
+  }
+
+  private void add(String id, long hash, Rows.Stored row) {
+    coldByHash.computeIfAbsent(hash, (long _) -> new ArrayList<>(1)).add(new Match(id, row));
   }
 
   /** IDs are compared whole. */
   public List<JobRef> of(String id, long hash) {
     List<JobRef> hot = store.hot.withId(id, hash);
-    List<Rows.Stored> rows = cold.isEmpty() ? null : cold.get(id);
-    if (rows == null) {
+    List<Match> matches = coldByHash.get(hash);
+    if (matches == null) {
       return hot;
     }
-    List<JobRef> jobs = store.cold.current(rows);
+
+    List<JobRef> jobs = new ArrayList<>(matches.size() + hot.size());
+    for (Match match : matches) {
+      JobRef job = match.id().equals(id) ? store.cold.current(match.row()) : null;
+      if (job != null) {
+        jobs.add(job);
+      }
+    }
     jobs.addAll(hot);
     return jobs;
   }
 
-  /** The jobs that have the ID's hash, and whose own IDs only a peer's copy can tell. */
+  /**
+   * The jobs with the ID's hash that are known to be damaged. Those whose IDs only a peer's copy
+   * can tell are not among {@link #of}.
+   */
   public List<JobRef> damagedWith(long hash) {
-    return damaged.isEmpty()
-        ? List.of()
-        : store.cold.current(damaged.stream().filter(row -> row.slot().hash() == hash).toList());
+    if (store.damaged.isEmpty()) {
+      return List.of();
+    }
+    return store.cold.current(
+        Stream.concat(
+                damaged.stream().filter(row -> row.slot().hash() == hash),
+                coldByHash.getOrDefault(hash, List.of()).stream()
+                    .map(Match::row)
+                    .filter(row -> store.damaged.contains(row.slot().sequence())))
+            .toList());
   }
 }

@@ -2,8 +2,8 @@ package io.tidewater.log.store;
 
 import io.tidewater.platform.Index;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -17,8 +17,6 @@ final class IdMerge {
   /** Counts the slices that are on disk. */
   int slicesDone;
 
-  private final int sliceBits;
-
   /** The jobs that existed at the start, counted from the output's first. */
   private final RoaringBitmap live;
 
@@ -26,7 +24,7 @@ final class IdMerge {
     this.inputs = inputs;
     this.live = live;
     long entries = inputs.stream().mapToLong(IdTable::entries).sum();
-    sliceBits = IdTable.bitsOf((entries - 1) / entriesPerSlice);
+    int sliceBits = IdTable.bitsOf((entries - 1) / entriesPerSlice);
     output =
         IdTable.of(
             id,
@@ -37,30 +35,31 @@ final class IdMerge {
   }
 
   boolean isAtLastSlice() {
-    return slicesDone == (1 << sliceBits) - 1;
+    return slicesDone == output.slices() - 1;
   }
 
   /** Blocks. */
   void writeSlice(IdRows rows, List<Index.Change> changes) throws IOException {
+    int sliceBits = output.sliceBits();
     long firstKey = sliceBits == 0 ? 0 : (long) slicesDone << (Long.SIZE - sliceBits);
     long restOfKey = -1L >>> sliceBits;
-    LongStream.Builder kept = LongStream.builder();
+
+    List<IdEntries> kept = new ArrayList<>();
     for (IdTable input : inputs) {
       long firstBit = input.first() - output.first();
       boolean allLive = live.contains(firstBit, input.last() - output.first() + 1);
-      rows.forEachEntry(
-          input,
-          input.bucketOf(firstKey),
-          input.bucketOf(firstKey | restOfKey),
-          entry -> {
-            long sequence = input.sequenceOf(entry);
-            if ((entry & ~restOfKey) == firstKey
-                && (allLive || live.contains((int) (sequence - output.first())))) {
-              kept.add(output.entryOf(entry, sequence));
-            }
-          });
+      for (IdEntries run :
+          rows.read(input, null, input.bucketOf(firstKey), input.bucketOf(firstKey | restOfKey))) {
+        run.retain(
+            head ->
+                (head & ~restOfKey) == firstKey
+                    && (allLive || live.contains((int) (input.sequenceOf(head) - output.first()))),
+            head -> output.headOf(head, input.sequenceOf(head)));
+        kept.add(run);
+      }
     }
-    rows.putBuckets(output, kept.build().toArray(), changes);
+    changes.add(rows.putSlice(output, slicesDone, kept));
+
     if (isAtLastSlice()) {
       inputs.forEach(input -> changes.add(rows.put(input.outOfUse())));
     }

@@ -5,13 +5,16 @@ import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
-import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
-/** The index rows of a shard's {@link IdTable}s. Its reads block. */
+/**
+ * The index's rows and blobs for a shard's {@link IdTable}s. Its reads block, and find nothing in a
+ * table that has been deleted.
+ */
 final class IdRows {
+  static final int BUCKETS_PER_READ = 256;
+
   private static final Codec<IdTable> TABLE_ROW = Codec.of(IdTable.class);
 
   private final Index index;
@@ -31,77 +34,73 @@ final class IdRows {
     return tables;
   }
 
-  /** Adds the numbers of the jobs that may have this key. */
-  void find(IdTable table, long key, LongArrayList sequences) throws IOException {
-    byte[] bucket = index.get(keys.of(Keys.ID_BUCKET, table.id(), table.bucketOf(key)));
-    if (bucket != null) {
-      long fingerprint = table.fingerprintOf(key);
-      forEachIn(
-          bucket,
-          entry -> {
-            if (table.fingerprintOf(entry) == fingerprint) {
-              sequences.addLong(table.sequenceOf(entry));
-            }
-          });
+  /** Where each bucket ends in its slice. */
+  int[] readDirectory(IdTable table) throws IOException {
+    int[] ends = new int[table.buckets()];
+    for (int slice = 0; slice < table.slices(); slice++) {
+      byte[] directory = index.read(keyOf(table, slice), 0, table.directoryBytes());
+      if (directory != null) {
+        ByteBuffer.wrap(directory)
+            .asIntBuffer()
+            .get(ends, slice * table.bucketsPerSlice(), table.bucketsPerSlice());
+      }
     }
+    return ends;
   }
 
-  void forEachEntry(IdTable table, int firstBucket, int lastBucket, LongConsumer visitor)
+  /** A range of buckets, in runs. With the table's directory, each run takes one read. */
+  List<IdEntries> read(IdTable table, int @Nullable [] directory, int firstBucket, int lastBucket)
       throws IOException {
-    index.scan(
-        keys.of(Keys.ID_BUCKET, table.id(), firstBucket),
-        keys.of(Keys.ID_BUCKET, table.id(), lastBucket + 1L),
-        row -> {
-          forEachIn(row.value(), visitor);
-          return true;
-        });
+    List<IdEntries> runs = new ArrayList<>(1);
+    int perSlice = table.bucketsPerSlice();
+    for (int first = firstBucket, last; first <= lastBucket; first = last + 1) {
+      last = Math.min(lastBucket, first | (Math.min(perSlice, BUCKETS_PER_READ) - 1));
+      byte[] key = keyOf(table, first / perSlice);
+      int from =
+          first % perSlice == 0 ? table.directoryBytes() : endOf(table, directory, first - 1);
+      int to = endOf(table, directory, last);
+      byte[] entries = from < to ? index.read(key, from, to) : null;
+      if (entries != null) {
+        runs.add(new IdEntries(entries, entries.length));
+      }
+    }
+    return runs;
   }
 
-  private static void forEachIn(byte[] bucket, LongConsumer visitor) {
-    for (ByteBuffer entries = ByteBuffer.wrap(bucket); entries.hasRemaining(); ) {
-      visitor.accept(entries.getLong());
+  private int endOf(IdTable table, int @Nullable [] directory, int bucket) throws IOException {
+    if (directory != null) {
+      return directory[bucket];
     }
+    int at = Integer.BYTES * (bucket % table.bucketsPerSlice());
+    byte[] end = index.read(keyOf(table, bucket / table.bucketsPerSlice()), at, at + Integer.BYTES);
+    return end == null ? 0 : ByteBuffer.wrap(end).getInt();
   }
 
   Index.Change put(IdTable table) {
     return new Index.Put(keys.of(Keys.ID_TABLE, table.id()), TABLE_ROW.encode(table));
   }
 
-  /** Makes a table of slots, which ascend by sequence number. */
-  IdTable putTable(long id, List<Rows.Slot> slots, List<Index.Change> changes) {
+  /** Makes a table of slots, which ascend by sequence number, and of their jobs' IDs. */
+  IdTable putTable(long id, List<Rows.Slot> slots, List<byte[]> ids, List<Index.Change> changes) {
     IdTable table =
         IdTable.of(id, slots.getFirst().sequence(), slots.getLast().sequence(), slots.size(), 0);
-    long[] entries = new long[slots.size()];
-    Arrays.setAll(
-        entries, i -> table.entryOf(IdTable.keyOf(slots.get(i).hash()), slots.get(i).sequence()));
-    putBuckets(table, entries, changes);
+    changes.add(putSlice(table, 0, List.of(IdEntries.of(table, slots, ids))));
     changes.add(put(table));
     return table;
   }
 
-  /** The entries are all that their buckets will have. */
-  void putBuckets(IdTable table, long[] entries, List<Index.Change> changes) {
-    int[] sizes = new int[table.buckets()];
-    for (long entry : entries) {
-      sizes[table.bucketOf(entry)]++;
-    }
-    ByteBuffer[] buckets = new ByteBuffer[sizes.length];
-    for (int bucket = 0; bucket < sizes.length; bucket++) {
-      if (sizes[bucket] > 0) {
-        buckets[bucket] = ByteBuffer.allocate(sizes[bucket] * Long.BYTES);
-        changes.add(
-            new Index.Put(keys.of(Keys.ID_BUCKET, table.id(), bucket), buckets[bucket].array()));
-      }
-    }
-    for (long entry : entries) {
-      buckets[table.bucketOf(entry)].putLong(entry);
-    }
+  Index.Change putSlice(IdTable table, int slice, List<IdEntries> runs) {
+    return new Index.PutBlob(keyOf(table, slice), IdEntries.toSlice(table, runs));
   }
 
   void delete(IdTable table, List<Index.Change> changes) {
     changes.add(new Index.Delete(keys.of(Keys.ID_TABLE, table.id())));
-    for (int bucket = 0; bucket < table.buckets(); bucket++) {
-      changes.add(new Index.Delete(keys.of(Keys.ID_BUCKET, table.id(), bucket)));
+    for (int slice = 0; slice < table.slices(); slice++) {
+      changes.add(new Index.Delete(keyOf(table, slice)));
     }
+  }
+
+  private byte[] keyOf(IdTable table, int slice) {
+    return keys.of(Keys.ID_BLOB, table.id(), slice);
   }
 }

@@ -11,11 +11,12 @@ record Keys(int shard) {
   static final byte FORMAT_1_RUN = 4;
   static final byte STATUS = 5;
   static final byte DUE = 6;
-  static final byte SLOTS = 7;
-  static final byte BRIEF_SLOTS = 8;
-  static final byte PLAIN_SLOTS = 9;
-  static final byte ID_TABLE = 10;
-  static final byte ID_BUCKET = 11;
+  static final byte FORMAT_2_SLOTS = 7;
+  static final byte FORMAT_2_LAST = 11;
+  static final byte SLOT_TABLE = 12;
+  static final byte SLOT_BLOB = 13;
+  static final byte ID_TABLE = 14;
+  static final byte ID_BLOB = 15;
 
   byte[] of(byte kind, long... parts) {
     ByteBuffer key =
@@ -34,9 +35,5 @@ record Keys(int shard) {
   /** Before every key of the shard. */
   byte[] start() {
     return ByteBuffer.allocate(Integer.BYTES).putInt(shard).array();
-  }
-
-  static long lastPartOf(byte[] key) {
-    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
   }
 }

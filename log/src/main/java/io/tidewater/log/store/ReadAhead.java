@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The next few plain slots of the types that are being drained. With thousands of types each pull
- * is of a few jobs, and a seek in the index for each would cost more than they do.
+ * is of a few jobs, and a read of the index for each would cost more than they do.
  */
 final class ReadAhead {
   private static final int SLOTS = 40;
@@ -44,7 +44,7 @@ final class ReadAhead {
     return found;
   }
 
-  /** How many slots to read for a pull that wants so many. */
+  /** How many slots are welcome for a pull that wants so many. */
   int countToRead(int count) {
     return count < SLOTS && byLane.size() < lanesMax ? count + SLOTS : count;
   }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The values that a shard keeps in the index. */
 final class Rows {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   private Rows() {}
 

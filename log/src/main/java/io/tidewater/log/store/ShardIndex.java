@@ -9,23 +9,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's rows in the node's index. Its reads block, so only background tasks make them. */
 final class ShardIndex {
-  private static final int SLOTS_PER_ROW = 128;
-  private static final int SLOTS_PER_BRIEF_ROW = 1_024;
-
   private static final Codec<Rows.Shard> SHARD_ROW = Codec.of(Rows.Shard.class);
   private static final Codec<Rows.Lane> LANE_ROW = Codec.of(Rows.Lane.class);
   private static final Codec<Rows.File> FILE_ROW = Codec.of(Rows.File.class);
   private static final Codec<Rows.Stored> STORED_ROW = Codec.of(Rows.Stored.class);
 
   final IdRows ids;
+  final SlotTables slots;
 
   private final Index index;
   private final Keys keys;
@@ -34,6 +29,7 @@ final class ShardIndex {
     this.index = index;
     keys = new Keys(shard);
     ids = new IdRows(index, keys);
+    slots = new SlotTables(index, keys);
   }
 
   static List<Integer> shardsIn(Index index) throws IOException {
@@ -71,76 +67,9 @@ final class ShardIndex {
     scanAll(Keys.FILE, FILE_ROW, visitor);
   }
 
-  /** Every job that was written to the file covering this range, finished or not. */
-  List<Rows.Stored> slotsBetween(long first, long last) throws IOException {
-    List<Rows.Stored> found = new ArrayList<>();
-    index.scan(
-        keys.of(Keys.SLOTS, first),
-        keys.of(Keys.SLOTS, last + 1),
-        row -> {
-          new SlotRow(row.value(), false).addTo(found, first, Integer.MAX_VALUE);
-          return true;
-        });
-    return found;
-  }
-
-  /**
-   * Where these jobs lie, without their statuses. The numbers ascend; unknown ones are left out.
-   */
-  List<Rows.Stored> locate(long[] sequences) throws IOException {
-    List<Rows.Stored> found = new ArrayList<>(sequences.length);
-    visit(Keys.SLOTS, sequences, (row, at) -> found.add(row.get(at)));
-    return found;
-  }
-
-  /** Like {@link #locate}, but gives each job's place in a brief row, and reads far less. */
-  void visitBrief(long[] sequences, ObjIntConsumer<SlotRow> visitor) throws IOException {
-    visit(Keys.BRIEF_SLOTS, sequences, visitor);
-  }
-
-  private void visit(byte kind, long[] sequences, ObjIntConsumer<SlotRow> visitor)
-      throws IOException {
-    if (sequences.length == 0) {
-      return;
-    }
-    int[] next = {0};
-    index.hop(
-        keys.of(kind, sequences[0]),
-        keys.after(kind),
-        row -> {
-          SlotRow slots = new SlotRow(row.value(), kind == Keys.BRIEF_SLOTS);
-          long lastInRow = Keys.lastPartOf(row.key());
-          for (; next[0] < sequences.length && sequences[next[0]] <= lastInRow; next[0]++) {
-            int at = slots.indexFrom(sequences[next[0]]);
-            if (slots.sequenceAt(at) == sequences[next[0]]) {
-              visitor.accept(slots, at);
-            }
-          }
-          if (next[0] == sequences.length) {
-            return null;
-          }
-          // Stepping beats seeking only over a row or two.
-          boolean near = sequences[next[0]] - lastInRow <= 2L * slots.size();
-          return near ? Index.NEXT : keys.of(kind, sequences[next[0]]);
-        });
-  }
-
   Rows.@Nullable Stored readStatus(long sequence) throws IOException {
     byte[] value = index.get(keys.of(Keys.STATUS, sequence));
     return value == null ? null : STORED_ROW.decode(value);
-  }
-
-  /** Up to {@code count} of a lane's plain jobs from a number on. */
-  List<Rows.Stored> readPlain(int lane, long fromSequence, int count) throws IOException {
-    List<Rows.Stored> found = new ArrayList<>();
-    index.scan(
-        keys.of(Keys.PLAIN_SLOTS, lane, fromSequence),
-        keys.of(Keys.PLAIN_SLOTS, lane + 1L),
-        row -> {
-          new SlotRow(row.value(), false).addTo(found, fromSequence, count);
-          return found.size() < count;
-        });
-    return found;
   }
 
   /**
@@ -182,55 +111,12 @@ final class ShardIndex {
     statusKeys(slot, status).forEach(key -> changes.add(new Index.Delete(key)));
   }
 
-  /** Enters a file's slots, which ascend by sequence number. */
-  void putSlots(long file, List<Rows.Slot> slots, List<Index.Change> changes) {
-    forEachSlotsRow(
-        slots,
-        (key, part, brief) ->
-            changes.add(new Index.Put(key, SlotRow.encode(_ -> file, part, brief))));
-  }
-
-  void deleteFile(long file, List<Rows.Slot> slots, List<Index.Change> changes) {
-    changes.add(new Index.Delete(keys.of(Keys.FILE, file)));
-    forEachSlotsRow(slots, (key, _, _) -> changes.add(new Index.Delete(key)));
+  Index.Change deleteFile(long file) {
+    return new Index.Delete(keys.of(Keys.FILE, file));
   }
 
   List<Index.Change> deleteAll() {
     return List.of(new Index.DeleteRange(keys.start(), new Keys(keys.shard() + 1).start()));
-  }
-
-  private interface RowVisitor {
-    void visit(byte[] key, List<Rows.Slot> slots, boolean brief);
-  }
-
-  /** A row's key ends in its last number, so a seek for any of its jobs lands on it. */
-  private void forEachSlotsRow(List<Rows.Slot> slots, RowVisitor visitor) {
-    for (List<Rows.Slot> part : parts(slots, SLOTS_PER_ROW)) {
-      visitor.visit(keys.of(Keys.SLOTS, part.getLast().sequence()), part, false);
-    }
-    for (List<Rows.Slot> part : parts(slots, SLOTS_PER_BRIEF_ROW)) {
-      visitor.visit(keys.of(Keys.BRIEF_SLOTS, part.getLast().sequence()), part, true);
-    }
-    Int2ObjectHashMap<List<Rows.Slot>> byLane = new Int2ObjectHashMap<>();
-    for (Rows.Slot slot : slots) {
-      if (slot.plain()) {
-        byLane.computeIfAbsent(slot.lane(), (int _) -> new ArrayList<>()).add(slot);
-      }
-    }
-    // The index takes keys faster in order.
-    for (int lane : new TreeSet<>(byLane.keySet())) {
-      for (List<Rows.Slot> part : parts(Objects.requireNonNull(byLane.get(lane)), SLOTS_PER_ROW)) {
-        visitor.visit(keys.of(Keys.PLAIN_SLOTS, lane, part.getLast().sequence()), part, false);
-      }
-    }
-  }
-
-  private static List<List<Rows.Slot>> parts(List<Rows.Slot> slots, int size) {
-    List<List<Rows.Slot>> parts = new ArrayList<>();
-    for (int from = 0; from < slots.size(); from += size) {
-      parts.add(slots.subList(from, Math.min(slots.size(), from + size)));
-    }
-    return parts;
   }
 
   private List<byte[]> statusKeys(Rows.Slot slot, Status status) {

@@ -72,7 +72,7 @@ public final class Sieve {
 
   private Listed listCold(List<Candidates> files, IntHashSet lanes, long end) throws IOException {
     for (int i = 0; i < files.size() && found.size() < countMax; i++) {
-      store.index.visitBrief(
+      store.index.slots.visitBrief(
           files.get(i).file().sequencesOf(files.get(i).bits()),
           (row, at) -> {
             if (found.size() < countMax && lanes.contains(row.laneAt(at))) {

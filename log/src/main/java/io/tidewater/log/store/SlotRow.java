@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
- * A row of slots, in order of sequence number. A brief row has only numbers, lanes and lengths, for
- * the work that goes through very many jobs.
+ * A row of slots. A brief row has only numbers, lanes, lengths and where to find the rest, for the
+ * work that goes through very many jobs.
  */
 final class SlotRow {
   /** Less the slot's place in the row, so that consecutive numbers take no room. */
@@ -13,8 +13,11 @@ final class SlotRow {
 
   private static final int LANE = 1;
   private static final int LENGTH = 2;
-  private static final int BRIEF_COLUMNS = 3;
-  private static final int FILE = 3;
+
+  /** In a brief row, the slot's rank among its table's full ones. */
+  private static final int FILE_OR_RANK = 3;
+
+  private static final int BRIEF_COLUMNS = 4;
   private static final int HASH = 4;
   private static final int OFFSET_AND_PLAIN = 5;
   private static final int ENQUEUED_AT = 6;
@@ -32,7 +35,7 @@ final class SlotRow {
     return new SlotRow(encode(index -> rows.get(index).file(), slots, false), false);
   }
 
-  static byte[] encode(IntToLongFunction files, List<Rows.Slot> slots, boolean brief) {
+  static byte[] encode(IntToLongFunction filesOrRanks, List<Rows.Slot> slots, boolean brief) {
     return Columns.encode(
         brief ? BRIEF_COLUMNS : COLUMNS,
         slots.size(),
@@ -42,7 +45,7 @@ final class SlotRow {
             case SEQUENCE -> slot.sequence() - index;
             case LANE -> slot.lane();
             case LENGTH -> slot.length();
-            case FILE -> files.applyAsLong(index);
+            case FILE_OR_RANK -> filesOrRanks.applyAsLong(index);
             case HASH -> slot.hash();
             case OFFSET_AND_PLAIN -> 2L * slot.offset() + (slot.plain() ? 1 : 0);
             default -> slot.enqueuedAtMillis();
@@ -66,36 +69,33 @@ final class SlotRow {
     return (int) cells.get(LENGTH, index);
   }
 
-  /** The first slot with this number or a higher one; {@link #size} if there is none. */
+  int rankAt(int index) {
+    return (int) cells.get(FILE_OR_RANK, index);
+  }
+
+  boolean isPlainAt(int index) {
+    return cells.get(OFFSET_AND_PLAIN, index) % 2 == 1;
+  }
+
+  /** In a row that ascends, the first slot from this number on; {@link #size} if there is none. */
   int indexFrom(long sequence) {
     int high = Math.clamp(sequence - sequenceAt(0), 0, size());
-    if (high == 0 || sequenceAt(high - 1) < sequence) {
-      return high;
-    }
-    int low = 0;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (sequenceAt(middle) < sequence) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return high == 0 || sequenceAt(high - 1) < sequence
+        ? high
+        : Columns.search(high, this::sequenceAt, sequence);
   }
 
   Rows.Stored get(int index) {
-    long offsetAndPlain = cells.get(OFFSET_AND_PLAIN, index);
     Rows.Slot slot =
         new Rows.Slot(
             sequenceAt(index),
             cells.get(HASH, index),
             laneAt(index),
-            (int) (offsetAndPlain / 2),
+            (int) (cells.get(OFFSET_AND_PLAIN, index) / 2),
             lengthAt(index),
             cells.get(ENQUEUED_AT, index),
-            offsetAndPlain % 2 == 1);
-    return new Rows.Stored(slot, cells.get(FILE, index), null);
+            isPlainAt(index));
+    return new Rows.Stored(slot, cells.get(FILE_OR_RANK, index), null);
   }
 
   /** Adds the slots from a sequence number on, until the list has so many. */

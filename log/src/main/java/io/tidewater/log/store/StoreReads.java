@@ -80,7 +80,7 @@ public final class StoreReads {
               }
             }
           }
-          rows.addAll(store.index.locate(sorted(plain)));
+          rows.addAll(store.index.slots.locate(sorted(plain)));
           return rows;
         },
         rows -> {
@@ -135,7 +135,9 @@ public final class StoreReads {
         pool,
         () -> {
           List<Rows.Stored> plain =
-              readPlain ? store.index.readPlain(lane.number(), from, countToRead) : List.of();
+              readPlain
+                  ? store.index.slots.readPlain(lane.number(), from, count, countToRead)
+                  : List.of();
           return new Scanned(
               plain.subList(0, Math.min(count, plain.size())),
               readTimed ? store.index.readTimed(lane.number(), timedFrom, now, count) : List.of(),
@@ -212,7 +214,7 @@ public final class StoreReads {
     store.gate.run(
         pool,
         () -> {
-          store.index.locate(sorted(unlocated)).forEach(row -> extents.add(Extent.of(row)));
+          store.index.slots.locate(sorted(unlocated)).forEach(row -> extents.add(Extent.of(row)));
           return store.reader.read(
               extents,
               (extent, bytes, offset) ->

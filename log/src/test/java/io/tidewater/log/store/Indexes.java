@@ -1,18 +1,32 @@
 package io.tidewater.log.store;
 
 import io.tidewater.platform.Index;
+import io.tidewater.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /** Looks into shard 1's index from outside. */
 public final class Indexes {
   private static final Keys KEYS = new Keys(1);
+  private static final byte FORMAT_2_PLAIN_SLOTS = 9;
 
   private Indexes() {}
+
+  static Index empty() {
+    return new World(1)
+        .addHost(
+            1,
+            _ -> {
+              throw new AssertionError("only its drive is used");
+            })
+        .drive()
+        .index();
+  }
 
   public static int idTablesIn(Index index) {
     try {
@@ -22,22 +36,40 @@ public final class Indexes {
     }
   }
 
-  /** Leaves the rows that an upgrade from format 1 reads, and none of those that it makes. */
-  public static void downgrade(Index index) throws IOException {
+  /** Leaves the rows that an upgrade from an older format reads, and none that it makes. */
+  public static void downgrade(Index index, int format) throws IOException {
+    ShardIndex shard = new ShardIndex(index, 1);
+    List<SpillFile> files = new ArrayList<>();
+    shard.forEachFile(row -> files.add(new SpillFile(row, 0)));
+    shard.slots.recover(files);
+
     List<Index.Change> changes = new ArrayList<>();
-    for (Rows.Stored stored : new ShardIndex(index, 1).slotsBetween(0, 1L << 40)) {
-      Rows.Slot slot = stored.slot();
-      ByteBuffer row = ByteBuffer.allocate(45).putLong(stored.file()).putLong(slot.sequence());
-      row.putLong(slot.hash()).putInt(slot.lane()).putInt(slot.offset()).putInt(slot.length());
-      row.putLong(slot.enqueuedAtMillis()).put((byte) (slot.plain() ? 1 : 0));
-      changes.add(new Index.Put(KEYS.of(Keys.FORMAT_1_SLOTS, slot.sequence()), row.array()));
-      changes.add(
-          new Index.Put(KEYS.of(Keys.FORMAT_1_RUN, slot.lane(), slot.sequence()), row.array()));
+    for (SpillFile file : files) {
+      for (Rows.Stored stored :
+          shard.slots.locate(LongStream.rangeClosed(file.first, file.last).toArray())) {
+        Rows.Slot slot = stored.slot();
+        byte[] row =
+            format == 1
+                ? inFormatOne(stored)
+                : SlotRow.encode(_ -> stored.file(), List.of(slot), false);
+        byte byNumber = format == 1 ? Keys.FORMAT_1_SLOTS : Keys.FORMAT_2_SLOTS;
+        byte byLane = format == 1 ? Keys.FORMAT_1_RUN : FORMAT_2_PLAIN_SLOTS;
+        changes.add(new Index.Put(KEYS.of(byNumber, slot.sequence()), row));
+        changes.add(new Index.Put(KEYS.of(byLane, slot.lane(), slot.sequence()), row));
+      }
     }
+
     byte[] shardRow = Objects.requireNonNull(index.get(KEYS.of(Keys.SHARD)));
-    shardRow[0] = 2; // The zigzag form of 1.
+    shardRow[0] = (byte) (2 * format); // Its zigzag form.
     changes.add(new Index.Put(KEYS.of(Keys.SHARD), shardRow));
-    changes.add(new Index.DeleteRange(KEYS.of(Keys.SLOTS), KEYS.after(Keys.ID_BUCKET)));
+    changes.add(new Index.DeleteRange(KEYS.of(Keys.SLOT_TABLE), KEYS.after(Keys.ID_BLOB)));
     index.write(changes);
+  }
+
+  private static byte[] inFormatOne(Rows.Stored stored) {
+    Rows.Slot slot = stored.slot();
+    ByteBuffer row = ByteBuffer.allocate(45).putLong(stored.file()).putLong(slot.sequence());
+    row.putLong(slot.hash()).putInt(slot.lane()).putInt(slot.offset()).putInt(slot.length());
+    return row.putLong(slot.enqueuedAtMillis()).put((byte) (slot.plain() ? 1 : 0)).array();
   }
 }

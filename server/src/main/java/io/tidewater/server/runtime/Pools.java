@@ -47,6 +47,11 @@ public final class Pools implements Background, AutoCloseable {
         .execute(() -> loop.execute(pool == Pool.READ, attempt(task, done, failed)));
   }
 
+  @Override
+  public void later(Runnable action) {
+    loop.execute(true, action);
+  }
+
   /** Runs the task, and returns what the state-machine thread should do about it. */
   private static <T> Runnable attempt(
       Task<T> task, Consumer<T> done, Consumer<IOException> failed) {

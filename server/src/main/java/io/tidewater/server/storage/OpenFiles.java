@@ -1,7 +1,9 @@
 package io.tidewater.server.storage;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidewater.platform.DiskFile;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +11,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Keeps the files that were last read open, as a drain reads one for each job of a rare type. */
 final class OpenFiles {
-  private static final int FILES_MAX = 512;
+  /** Enough for 200 million small jobs, if sockets leave that many descriptors. */
+  private static final long FILES_MAX =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+          ? Math.clamp(system.getMaxFileDescriptorCount() / 16, 128, 4_096)
+          : 512;
 
   interface Opener {
     DiskFile open(String name) throws IOException;

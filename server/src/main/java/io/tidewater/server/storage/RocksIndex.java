@@ -33,6 +33,7 @@ public final class RocksIndex implements Index, Closeable {
   private final long writeBufferBytes;
 
   private final WriteMark mark;
+  private final Blobs blobs;
 
   /** RocksDB cannot open without writing. */
   private final Reserve forOpening;
@@ -55,8 +56,10 @@ public final class RocksIndex implements Index, Closeable {
     forOpening = new Reserve(folder, "RESERVE-OPEN", 1 << 20);
     forWriting = new Reserve(folder, "RESERVE-WRITE", 4 * writeBufferBytes);
     mark = new WriteMark(folder.resolve("WRITTEN"));
+    blobs = new Blobs(folder.resolve("blobs"), this);
     try {
       open();
+      blobs.recover();
     } catch (IOException e) {
       close();
       throw e;
@@ -90,10 +93,12 @@ public final class RocksIndex implements Index, Closeable {
     if (ranOutOfRoom && usableBytes() > 2 * writeBufferBytes) {
       reopen();
     }
+    List<Change> toRows = blobs.prepare(changes);
     call(open -> {
-      open.write(changes);
+      open.write(toRows);
       mark.write(open.sequence());
     });
+    blobs.deleteFiles(changes);
     writtenSinceTidy.set(true);
   }
 
@@ -124,6 +129,16 @@ public final class RocksIndex implements Index, Closeable {
   }
 
   @Override
+  public byte @Nullable [] read(byte[] key, int from, int to) throws IOException {
+    return blobs.read(key, from, to);
+  }
+
+  @Override
+  public void compact(byte[] from, byte[] to) throws IOException {
+    call(open -> open.compact(from, to));
+  }
+
+  @Override
   public void hop(byte[] from, byte[] toExclusive, Hopper visitor) throws IOException {
     call(open -> open.hop(from, toExclusive, visitor));
   }
@@ -135,9 +150,10 @@ public final class RocksIndex implements Index, Closeable {
 
   @Override
   public long diskBytes() {
-    return Stream.of(Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]))
-        .mapToLong(File::length)
-        .sum();
+    return blobs.diskBytes()
+        + Stream.of(Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]))
+            .mapToLong(File::length)
+            .sum();
   }
 
   /**
@@ -189,7 +205,8 @@ public final class RocksIndex implements Index, Closeable {
   @Override
   public void close() throws IOException {
     lock.writeLock().lock();
-    try (mark) {
+    try (mark;
+        blobs) {
       if (store != null) {
         store.close();
         store = null;

@@ -68,6 +68,7 @@ final class RocksStore implements Closeable {
       for (Index.Change change : changes) {
         switch (change) {
           case Index.Put put -> batch.put(put.key(), put.value());
+          case Index.PutBlob put -> batch.put(put.key(), put.value());
           case Index.Delete delete -> batch.delete(delete.key());
           case Index.DeleteRange range -> batch.deleteRange(range.from(), range.toExclusive());
         }
@@ -94,6 +95,10 @@ final class RocksStore implements Closeable {
       }
       cursor.status();
     }
+  }
+
+  void compact(byte[] from, byte[] to) throws RocksDBException {
+    db.compactRange(from, to);
   }
 
   void startFlush() throws RocksDBException {

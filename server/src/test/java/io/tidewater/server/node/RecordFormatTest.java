@@ -43,6 +43,7 @@ class RecordFormatTest {
           "log.store.Rows$Lane",
           "log.store.Rows$Shard",
           "log.store.Rows$Stored",
+          "log.store.SlotTable$Summary",
           "protocol.Job",
           "protocol.LeaseToken",
           "protocol.MapDelta");
@@ -79,7 +80,7 @@ class RecordFormatTest {
     assertThat(declarations)
         .as("the format has changed; see docs/formats.md")
         .containsExactlyInAnyOrderElementsOf(
-            pinned("records-1.txt", "messages-added.txt", "index-2.txt"));
+            pinned("records-1.txt", "messages-added.txt", "index-3.txt"));
   }
 
   private static List<String> pinned(String... files) throws IOException {

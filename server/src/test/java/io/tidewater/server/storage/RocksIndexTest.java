@@ -8,18 +8,24 @@ import io.tidewater.platform.Index.Change;
 import io.tidewater.platform.Index.Delete;
 import io.tidewater.platform.Index.DeleteRange;
 import io.tidewater.platform.Index.Put;
+import io.tidewater.platform.Index.PutBlob;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksIndexTest {
   @TempDir Path folder;
@@ -135,6 +141,86 @@ class RocksIndexTest {
     Files.write(largest(".log"), prefix(-1), StandardOpenOption.APPEND);
     try (RocksIndex index = open()) {
       assertThat(index.get(key(198, 0))).isEqualTo(prefix(99));
+    }
+  }
+
+  private static byte[] blob(int bytes) {
+    byte[] blob = new byte[bytes];
+    new SplittableRandom(bytes).nextBytes(blob);
+    return blob;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000, 508 * 100, 3_000_001})
+  void anyPartOfABlobIsReadAfterARestart(int bytes) throws IOException {
+    byte[] blob = blob(bytes);
+    try (RocksIndex index = open()) {
+      index.write(List.of(new PutBlob(key(1, 0), blob)));
+    }
+
+    try (RocksIndex index = open()) {
+      assertThat(index.read(key(1, 0), 0, bytes)).isEqualTo(blob);
+      SplittableRandom random = new SplittableRandom(1);
+      for (int i = 0; i < 2_000; i++) {
+        int from = random.nextInt(bytes);
+        int to = Math.min(bytes, from + 1 + random.nextInt(1_500));
+        assertThat(index.read(key(1, 0), from, to)).isEqualTo(Arrays.copyOfRange(blob, from, to));
+      }
+    }
+  }
+
+  @Test
+  void aDeletedBlobGivesItsRoomBackAtOnce() throws IOException {
+    try (RocksIndex index = open()) {
+      for (int i = 1; i <= 3; i++) {
+        index.write(List.of(new PutBlob(key(i, 0), blob(1_000_000))));
+      }
+      long before = index.diskBytes();
+
+      index.write(List.of(new Delete(key(1, 0)), new DeleteRange(key(2, 0), key(3, 0))));
+      assertThat(before - index.diskBytes()).isBetween(2_000_000L, 2_100_000L);
+      assertThat(folder.resolve("blobs").toFile().list()).hasSize(1);
+      assertThat(index.read(key(1, 0), 0, 1)).isNull();
+      assertThat(index.read(key(2, 0), 0, 1)).isNull();
+      assertThat(index.read(key(3, 0), 0, 1)).isNotNull();
+    }
+  }
+
+  @Test
+  void aBlobWhoseWriteDidNotFinishIsDeletedAtTheNextStart() throws IOException {
+    try (RocksIndex index = open();
+        Blobs blobs = new Blobs(folder.resolve("blobs"), index)) {
+      blobs.prepare(List.of(new PutBlob(key(1, 0), blob(100_000))));
+      assertThat(folder.resolve("blobs")).isNotEmptyDirectory();
+    }
+
+    try (RocksIndex index = open()) {
+      assertThat(index.read(key(1, 0), 0, 1)).isNull();
+      assertThat(folder.resolve("blobs")).isEmptyDirectory();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "shifted", "cut", "lost"})
+  void aDamagedBlobIsNeverRead(String damage) throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(List.of(new PutBlob(key(1, 0), blob(100_000))));
+    }
+    Path file = folder.resolve("blobs").resolve(HexFormat.of().formatHex(key(1, 0)));
+    byte[] bytes = Files.readAllBytes(file);
+    switch (damage) {
+      case "flipped" -> bytes[50_500] ^= 1;
+      case "shifted" -> System.arraycopy(bytes, 512, bytes, 0, bytes.length - 512);
+      default -> bytes = Arrays.copyOf(bytes, 50_500);
+    }
+    Files.write(file, bytes);
+    if (damage.equals("lost")) {
+      Files.delete(file);
+    }
+
+    try (RocksIndex index = open()) {
+      assertThatThrownBy(() -> index.read(key(1, 0), 50_000, 50_200))
+          .isInstanceOf(DamagedIndexException.class);
     }
   }
 
