@@ -46,6 +46,10 @@ final class Backlog {
     return openPulls == 0 && pullable.isEmpty();
   }
 
+  boolean hasOpenPulls() {
+    return openPulls > 0;
+  }
+
   int windowJobs() {
     return windowJobs;
   }

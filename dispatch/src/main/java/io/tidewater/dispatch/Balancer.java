@@ -168,7 +168,7 @@ final class Balancer {
       stayMin = TURN;
     }
     for (Taker taker : movers) {
-      if (now - taker.openedAt >= stayMin) {
+      if (now - taker.admittedAt >= stayMin) {
         workers.dismiss(taker, new WorkerReply.Move(taker.id, node), now);
       }
     }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates queues, types and pools as they are named, pays for them, and forgets the idle. */
@@ -20,8 +21,8 @@ final class Catalog {
   /** Bridges the gap between one poll and the next. */
   private static final long POOL_LINGER = 5 * Nanos.SECOND;
 
-  /** It looks at every type, and one feed may name thousands. */
-  private static final long MAKE_WAY_EVERY = 10 * Nanos.MILLI;
+  /** Tidying looks at every type, and one feed may name thousands. */
+  private static final long TIDY_EVERY = 10 * Nanos.MILLI;
 
   private static final int TYPE_BYTES = 320 + Claim.BYTES;
 
@@ -29,14 +30,24 @@ final class Catalog {
   private static final PolicyInForce UNKNOWN_POLICY =
       PolicyInForce.of(new Policy(null, null, null, null, null, null, null, true, null));
 
+  /** A shard names its waiting types again about this often, while any goes unnoted. */
+  private static final long TYPE_TURN = 2 * Nanos.SECOND;
+
   private final Memory memory;
+  private final Records records;
+  private final Rota<JobType> rota;
+  private final ObjLongConsumer<JobType> changed;
   private final Map<String, JobQueue> queues = new LinkedHashMap<>();
   private @Nullable Topology topology;
   private long claimsMade;
-  private long madeWayAt = Nanos.NEVER;
+  private long tidiesAt;
 
-  Catalog(Memory memory) {
+  /** Calls {@code changed} for a type whose policy, limits or pools change, or that must leave. */
+  Catalog(Memory memory, Records records, ObjLongConsumer<JobType> changed) {
     this.memory = memory;
+    this.records = records;
+    this.changed = changed;
+    rota = records.newRota(Use.TYPES, TYPE_TURN, new TypeTurns());
   }
 
   Collection<JobQueue> queues() {
@@ -54,9 +65,9 @@ final class Catalog {
   /** Null if memory is short. */
   @Nullable JobQueue queue(String name) {
     JobQueue queue = queues.get(name);
-    if (queue == null && tryRecord(JobQueue.BYTES)) {
+    if (queue == null && memory.tryRecord(Use.WORKERS, JobQueue.BYTES)) {
       queue = new JobQueue(name);
-      queue.peers = topology == null ? Peers.UNKNOWN : Peers.of(topology, name);
+      queue.peers = peersOf(name);
       queues.put(name, queue);
     }
     return queue;
@@ -72,21 +83,21 @@ final class Catalog {
     }
     PolicyInForce policy = policyOf(queue.name, name);
     boolean served = !policy.paused() && queue.isHandled(name);
-    int moreBytes = bytes - (type == null ? 0 : type.recordBytes);
-    if (served && moreBytes > memory.typeRoomBytes()) {
-      makeWay(type, now);
-    }
     // In a wide queue, only a type that is noted here can call a worker from another dispatcher.
     boolean callsWorkers = queue.peers.wide() && !policy.paused();
     boolean fits =
-        (served || callsWorkers) ? moreBytes <= memory.typeRoomBytes() : !memory.isShortOfRecords();
-    if (!fits || !memory.tryTake(Use.RECORDS, moreBytes)) {
+        (served || callsWorkers)
+            ? records.makeRoom(rota, bytes, now)
+            : !memory.isShortOfRecords() && rota.fits(bytes);
+    type = queue.types.get(name);
+    if (!fits || !memory.tryRecord(Use.TYPES, bytes - (type == null ? 0 : type.recordBytes))) {
       session.missedTypes = true;
       session.missedWork |= served;
       return null;
     }
     if (type == null) {
-      type = new JobType(queue, name, policy);
+      type = new JobType(queue, name, policy, now);
+      rota.add(type);
       applyLimits(type);
       queue.types.put(name, type);
       for (Pool pool : queue.pools.values()) {
@@ -97,32 +108,9 @@ final class Catalog {
     return type;
   }
 
-  /** Forgets the types that have nothing to run, for the sake of work that has come. */
-  void makeWay(@Nullable JobType kept, long now) {
-    if (now - madeWayAt < MAKE_WAY_EVERY) {
-      return;
-    }
-    madeWayAt = now;
-    for (JobQueue queue : queues.values()) {
-      boolean missed = false;
-      for (JobType type : List.copyOf(queue.types.values())) {
-        if (!type.isServed() && !type.backlog.isEmpty()) {
-          type.backlog.forgetAll();
-          missed = true;
-        }
-        if (type.isIdle() && !type.equals(kept)) {
-          forget(type);
-        }
-      }
-      for (Session session : queue.sessions.values()) {
-        session.missedTypes |= missed;
-      }
-    }
-  }
-
   /** Null if memory is short. */
   @Nullable Pool addPool(JobQueue queue, Pool.Key key) {
-    if (!tryRecord(key.bytes())) {
+    if (!memory.tryRecord(Use.WORKERS, key.bytes())) {
       return null;
     }
     var pool = new Pool(queue, key);
@@ -132,12 +120,7 @@ final class Catalog {
     return pool;
   }
 
-  boolean tryRecord(long bytes) {
-    return bytes <= memory.recordRoomBytes() && memory.tryTake(Use.RECORDS, bytes);
-  }
-
-  /** Calls {@code changed} for each type whose policy or limits change. */
-  void topologyChanged(Topology next, Consumer<JobType> changed) {
+  void topologyChanged(Topology next, long now) {
     boolean samePolicies =
         topology != null && topology.map().policies().equals(next.map().policies());
     topology = next;
@@ -153,43 +136,53 @@ final class Catalog {
         if (type.isLimited() || !policy.equals(type.policy)) {
           type.policy = policy;
           applyLimits(type);
-          changed.accept(type);
+          changed.accept(type, now);
         }
       }
     }
   }
 
-  /** Calls {@code changed} for each type that loses a pool. */
-  void forgetIdle(long now, Consumer<JobType> changed) {
+  void forgetIdle(long now) {
     for (JobQueue queue : List.copyOf(queues.values())) {
       for (Pool pool : List.copyOf(queue.pools.values())) {
         if (pool.isUnused() && now - pool.usedAt > POOL_LINGER) {
-          forget(pool, changed);
+          forget(pool, now);
         }
       }
       long linger = memory.isShortOfRecords() ? 0 : TYPE_LINGER;
       List<JobType> idle = new ArrayList<>();
       for (JobType type : queue.types.values()) {
-        if (type.isIdle() && (type.claims.isEmpty() || now - type.activeAt > linger)) {
+        if (type.isIdle(now) && (type.claims.isEmpty() || now - type.activeAt > linger)) {
           idle.add(type);
         }
       }
       idle.forEach(this::forget);
-      if (queue.isUnused()) {
-        queues.remove(queue.name);
-        memory.free(Use.RECORDS, JobQueue.BYTES);
-      }
+      forgetIfUnused(queue);
     }
   }
 
-  private void forget(Pool pool, Consumer<JobType> changed) {
+  void forgetIfUnused(JobQueue queue) {
+    if (queue.isUnused() && queues.remove(queue.name, queue)) {
+      memory.free(Use.WORKERS, JobQueue.BYTES);
+    }
+  }
+
+  /** Without lingering, as its room is needed. */
+  void forgetIfUnused(Pool pool, long now) {
+    if (pool.isUnused()) {
+      forget(pool, now);
+      forgetIfUnused(pool.queue);
+    }
+  }
+
+  private void forget(Pool pool, long now) {
     pool.queue.pools.remove(pool.key);
-    memory.free(Use.RECORDS, pool.key.bytes());
+    memory.free(Use.WORKERS, pool.key.bytes());
     for (JobType type : pool.queue.types.values()) {
       if (pool.handles(type.name)) {
         type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
         type.claims.removeIf(claim -> claim.pool == pool);
-        changed.accept(type);
+        changed.accept(type, now);
       }
     }
   }
@@ -198,13 +191,18 @@ final class Catalog {
     type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
     type.queue.types.remove(type.name);
     type.queue.sharedLimits.remove(type);
-    memory.free(Use.RECORDS, type.recordBytes);
+    rota.remove(type);
+    memory.free(Use.TYPES, type.recordBytes);
   }
 
   private void link(JobType type, Pool pool) {
     if (pool.handles(type.name)) {
       type.claims.add(new Claim(type, pool, claimsMade++));
     }
+  }
+
+  Peers peersOf(String queue) {
+    return topology == null ? Peers.UNKNOWN : Peers.of(topology, queue);
   }
 
   PolicyInForce policyOf(String queue, String type) {
@@ -218,6 +216,57 @@ final class Catalog {
       type.queue.sharedLimits.add(type);
     } else {
       type.queue.sharedLimits.remove(type);
+    }
+  }
+
+  private final class TypeTurns implements Rota.Rules<JobType> {
+    /** Forgets the types that have nothing to run, and can call no worker. */
+    @Override
+    public void tidy(long now) {
+      if (now < tidiesAt) {
+        return;
+      }
+      List<JobType> all = new ArrayList<>();
+      forEachType(all::add);
+      tidiesAt = now + TIDY_EVERY * (1 + all.size() / 4_096);
+      for (JobType type : all) {
+        boolean callsWorkers = type.queue.peers.wide() && !type.policy.paused();
+        boolean useless = !type.isServed() && !(callsWorkers && !hasHadTurn(type, now));
+        if (type.isIdle(now) || (useless && !type.isPinned(now))) {
+          evict(type, now);
+        }
+      }
+    }
+
+    @Override
+    public boolean hasHadTurn(JobType type, long now) {
+      return now - type.admittedAt >= TYPE_TURN;
+    }
+
+    @Override
+    public boolean isPinned(JobType type, long now) {
+      return type.isPinned(now);
+    }
+
+    @Override
+    public void leavingChanged(JobType type, long now) {
+      changed.accept(type, now);
+    }
+
+    @Override
+    public void evict(JobType type, long now) {
+      if (!type.isIdle(now)) {
+        boolean hasWork = !type.claims.isEmpty() && !type.policy.paused();
+        for (Session session : type.queue.sessions.values()) {
+          session.missedTypes = true;
+          session.missedWork |= hasWork;
+        }
+        type.leaving = true;
+        changed.accept(type, now);
+        type.backlog.forgetAll();
+      }
+      forget(type);
+      forgetIfUnused(type.queue);
     }
   }
 }

@@ -29,6 +29,7 @@ public final class Dispatcher implements Component {
   private final long origin;
   private final Memory memory;
   private final Agenda agenda = new Agenda();
+  private final Records records;
   private final Catalog catalog;
   private final Prefetcher prefetcher;
   private final Leases leases;
@@ -43,29 +44,29 @@ public final class Dispatcher implements Component {
   private long tickedAt;
   private long tidiedAt;
 
-  /** The memory should be at least seven times the largest job. */
+  /** The memory should be at least four times the largest job. */
   public Dispatcher(Platform platform, long memoryBytesMax) {
     clock = platform.clock();
     origin = clock.monotonicNanos();
     memory = new Memory(memoryBytesMax);
-    catalog = new Catalog(memory);
+    records = new Records(memory, platform.random());
+    catalog = new Catalog(memory, records, this::typeChanged);
     prefetcher = new Prefetcher(clock, memory, catalog);
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
     leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
-    intake = new Intake(clock, memory, catalog, agenda, leases, prefetcher);
-    sessions = new Sessions(platform.network(), memory, catalog, intake, leases);
-    workers = new Workers(memory, catalog, agenda, leases, strays, prefetcher);
+    intake = new Intake(platform, memory, catalog, agenda, leases, prefetcher);
+    sessions = new Sessions(platform.network(), memory, records, catalog, intake, leases);
+    workers = new Workers(memory, records, catalog, agenda, leases, strays, prefetcher);
     balancer = new Balancer(platform.self(), platform.network(), catalog, workers);
     permits = new Permits(platform.network(), catalog, agenda, firstLeaseId);
     issuer = new PermitIssuer(platform.self(), platform.network(), memory, catalog);
   }
 
   public void topologyChanged(Topology topology) {
-    long now = now();
-    catalog.topologyChanged(topology, type -> typeChanged(type, now));
+    catalog.topologyChanged(topology, now());
   }
 
   public void receive(int from, RelayMessage.ToDispatcher message) {
@@ -96,6 +97,7 @@ public final class Dispatcher implements Component {
     sessions.tick(now);
     leases.tick(now);
     workers.tick(now);
+    records.tick(now);
     scheduler.tick();
     balancer.tick(now);
     permits.tick(now);
@@ -106,9 +108,9 @@ public final class Dispatcher implements Component {
       }
       tidiedAt = now;
       issuer.forgetSilent(now);
-      sessions.trim();
+      sessions.trim(now);
       leases.trim();
-      catalog.forgetIdle(now, type -> typeChanged(type, now));
+      catalog.forgetIdle(now);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.RelayMessage.Feed;
 import io.tidewater.protocol.message.RelayMessage.Pull;
@@ -13,11 +14,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what a relay feeds, and undoes it when a round ends. */
 final class Intake {
   private final Clock clock;
+  private final RandomGenerator random;
   private final Memory memory;
   private final Catalog catalog;
   private final Agenda agenda;
@@ -29,13 +32,14 @@ final class Intake {
   private final List<BufferedJob> fresh = new ArrayList<>();
 
   Intake(
-      Clock clock,
+      Platform platform,
       Memory memory,
       Catalog catalog,
       Agenda agenda,
       Leases leases,
       Prefetcher prefetcher) {
-    this.clock = clock;
+    clock = platform.clock();
+    random = platform.random();
     this.memory = memory;
     this.catalog = catalog;
     this.agenda = agenda;
@@ -64,15 +68,23 @@ final class Intake {
         return false;
       }
     }
-    for (Waiting waiting : feed.waiting()) {
-      noteWaiting(session, waiting, now);
+    // Every round names the types in the same order, and there may be no room for the last.
+    List<Waiting> waiting = feed.waiting();
+    int first = waiting.size() > 1 ? random.nextInt(waiting.size()) : 0;
+    for (int i = 0; i < waiting.size(); i++) {
+      noteWaiting(session, waiting.get((first + i) % waiting.size()), now);
     }
     if (feed.recall() && !session.recalled) {
-      session.recalled = true;
-      bufferedOf(session).forEach(prefetcher::giveBack);
-      lapse(session);
+      recall(session);
     }
     return true;
+  }
+
+  /** Returns what is buffered, and takes no more in this round. */
+  void recall(Session session) {
+    session.recalled = true;
+    bufferedOf(session).forEach(prefetcher::giveBack);
+    lapse(session);
   }
 
   /** Follows the scheduler: fresh jobs that found no slot may be too many. */
@@ -195,6 +207,7 @@ final class Intake {
       long now) {
     long sequence = relayed.key().sequence();
     session.inflowBytes += bytes;
+    session.servedSince = Math.min(session.servedSince, now);
     if (session.jobs.containsKey(sequence)) {
       memory.free(Use.BUFFER, bytes);
       return null;

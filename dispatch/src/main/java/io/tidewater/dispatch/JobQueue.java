@@ -53,13 +53,13 @@ final class JobQueue {
     loadPerSecond = Math.max(startsPerSecond, contended ? loadPerSecond : 0);
   }
 
-  Session addSession(int shard, List<Session> speakers) {
+  Session addSession(int shard, List<Session> speakers, long now) {
     int index = sessionsByIndex.indexOf(null);
     if (index < 0) {
       index = sessionsByIndex.size();
       sessionsByIndex.add(null);
     }
-    var session = new Session(this, shard, index, speakers);
+    var session = new Session(this, shard, index, speakers, now);
     sessionsByIndex.set(index, session);
     sessions.put(shard, session);
     return session;
@@ -81,6 +81,11 @@ final class JobQueue {
   /** Types that were not worth remembering may be now. */
   void lookAgainForMissedTypes() {
     sessions.values().forEach(session -> session.missedWork |= session.missedTypes);
+  }
+
+  /** Whether a worker is here for its jobs, or can be called from another dispatcher. */
+  boolean isWanted() {
+    return !pools.isEmpty() || peers.wide();
   }
 
   boolean isUnused() {

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One type in one queue: its buffered jobs in order of arrival, and who can run them. */
-final class JobType {
+final class JobType extends Tenant {
   /** A type is behind once its next job has waited this long. */
   static final long BEHIND = 250 * Nanos.MILLI;
 
@@ -36,7 +36,8 @@ final class JobType {
   private @Nullable BufferedJob oldest;
   private @Nullable BufferedJob newest;
 
-  JobType(JobQueue queue, String name, PolicyInForce policy) {
+  JobType(JobQueue queue, String name, PolicyInForce policy, long now) {
+    super(now);
     this.queue = queue;
     this.name = name;
     this.policy = policy;
@@ -44,7 +45,7 @@ final class JobType {
 
   /** Whether its jobs are wanted here at all. */
   boolean isServed() {
-    return !claims.isEmpty() && !policy.paused();
+    return !claims.isEmpty() && !policy.paused() && !leaving;
   }
 
   /** Whether a worker here could run it. A poller counts while it runs a job too. */
@@ -73,8 +74,13 @@ final class JobType {
     return waitedFor(now) > BEHIND;
   }
 
-  boolean isIdle() {
-    return buffered == 0 && leases == 0 && backlog.isEmpty();
+  boolean isIdle(long now) {
+    return buffered == 0 && backlog.isEmpty() && !isPinned(now);
+  }
+
+  /** Whether forgetting it would lose track of a lease or a pull, or let it pass its rate. */
+  boolean isPinned(long now) {
+    return leases > 0 || backlog.hasOpenPulls() || throttle.isTooSoon(now);
   }
 
   @Nullable BufferedJob oldest() {

@@ -60,6 +60,7 @@ final class Leases {
     (lease.timed ? byDeadline : young).add(lease);
     taker.busy++;
     type.leases++;
+    job.session.leases++;
     type.running++;
     type.startedAt = now;
     type.throttle.started(now);
@@ -258,6 +259,7 @@ final class Leases {
     lease.session.jobs.remove(lease.key.sequence());
     byId.remove(lease.token.leaseId());
     lease.type.leases--;
+    lease.session.leases--;
     memory.free(Use.LEASES, Lease.BYTES);
   }
 

@@ -86,7 +86,7 @@ final class PermitIssuer {
       Map<Integer, Share> shares = entries.next().getValue().shares;
       int before = shares.size();
       shares.values().removeIf(share -> now - share.heardAt > GONE_AFTER);
-      memory.free(Use.RECORDS, (long) SHARE_BYTES * (before - shares.size()));
+      memory.free(Use.WORKERS, (long) SHARE_BYTES * (before - shares.size()));
       if (shares.isEmpty()) {
         entries.remove();
       }
@@ -94,7 +94,7 @@ final class PermitIssuer {
   }
 
   private @Nullable Share shareOf(Account account, int node) {
-    if (!account.shares.containsKey(node) && catalog.tryRecord(SHARE_BYTES)) {
+    if (!account.shares.containsKey(node) && memory.tryRecord(Use.WORKERS, SHARE_BYTES)) {
       account.shares.put(node, new Share());
     }
     return account.shares.get(node);

@@ -14,7 +14,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
 /** This side of the conversation with one shard about one queue, and what it has yet to say. */
-final class Session {
+final class Session extends Tenant {
   static final int BYTES = 1_024;
 
   /** After this much silence, workers are sent to the shard with their outcomes. */
@@ -39,6 +39,11 @@ final class Session {
   long heardAt;
   long spokeAt;
   long feedNumber;
+  int leases;
+
+  /** When its first job came. */
+  long servedSince = Long.MAX_VALUE;
+
   boolean inRound;
   boolean closed;
   boolean recalled;
@@ -64,7 +69,8 @@ final class Session {
   private boolean speaking;
 
   /** The session adds itself to {@code speakers} when it has something to send. */
-  Session(JobQueue queue, int shard, int index, List<Session> speakers) {
+  Session(JobQueue queue, int shard, int index, List<Session> speakers, long now) {
+    super(now);
     this.queue = queue;
     this.shard = shard;
     this.index = index;
@@ -81,7 +87,7 @@ final class Session {
     demandNumber = 0;
     inRound = true;
     closed = false;
-    recalled = false;
+    recalled = leaving;
     missedTypes = false;
     missedWork = false;
     holds.clear();

@@ -13,16 +13,15 @@ import io.tidewater.protocol.message.RelayMessage.Referral;
 import io.tidewater.protocol.message.RelayMessage.Reopen;
 import io.tidewater.protocol.message.RelayMessage.Ruling;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The rounds of every session: opening, numbering, heartbeats, silence and closing. */
 final class Sessions {
-  private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
 
   private static final long SILENCE = RelayMessage.SILENCE_MILLIS * Nanos.MILLI;
   private static final long HEARTBEAT = RelayMessage.HEARTBEAT_MILLIS * Nanos.MILLI * 3 / 4;
@@ -38,7 +37,20 @@ final class Sessions {
   /** A type that went unnoted calls no worker here, so the shard is made to name it again. */
   private static final long STRANDED_MAX = 10 * Nanos.SECOND;
 
+  /** A relay that was put off asks again about this often. An idle session stays as long. */
+  private static final long IDLE_TURN = RelayMessage.HEARTBEAT_MILLIS * Nanos.MILLI;
+
+  private static final long BUSY_TURN = 500 * Nanos.MILLI;
+
+  /**
+   * The newest leader of a shard whose session was evicted, and with it the memory of its round.
+   */
+  private record Fence(long term, long until) {}
+
   private final Network network;
+  private final Records records;
+  private final Rota<Session> rota;
+  private final Map<Integer, Fence> fencesByShard = new HashMap<>();
   private final Memory memory;
   private final Catalog catalog;
   private final Intake intake;
@@ -48,7 +60,15 @@ final class Sessions {
   private final List<Session> speakers = new ArrayList<>();
   private long creditDividedAt = Nanos.NEVER;
 
-  Sessions(Network network, Memory memory, Catalog catalog, Intake intake, Leases leases) {
+  Sessions(
+      Network network,
+      Memory memory,
+      Records records,
+      Catalog catalog,
+      Intake intake,
+      Leases leases) {
+    this.records = records;
+    rota = records.newRota(Use.SESSIONS, IDLE_TURN, new SessionTurns());
     this.network = network;
     this.memory = memory;
     this.catalog = catalog;
@@ -100,20 +120,18 @@ final class Sessions {
       creditDividedAt = now;
       credit.divide(all);
     }
-    for (var sessions = all.iterator(); sessions.hasNext(); ) {
-      Session session = sessions.next();
+    List<Session> gone = new ArrayList<>();
+    for (Session session : all) {
       checkSilence(session, now);
       if (session.inRound) {
         tend(session, now);
       } else if (now - session.heardAt > (session.closed ? ROUND_MIN : FORGET_AFTER)) {
-        intake.forgetAll(session, now);
-        sessions.remove();
-        session.queue.removeSession(session);
-        memory.free(Use.RECORDS, Session.BYTES);
+        gone.add(session);
       } else if (session.isOutOfTouch(now)) {
         session.reports.values().forEach(report -> report.answer(Outcome.Status.UNKNOWN));
       }
     }
+    gone.forEach(session -> forget(session, now));
   }
 
   boolean isEmpty() {
@@ -124,7 +142,8 @@ final class Sessions {
     return all.stream().anyMatch(session -> session.inRound);
   }
 
-  void trim() {
+  void trim(long now) {
+    fencesByShard.values().removeIf(fence -> fence.until() < now);
     for (Session session : all) {
       LongMaps.trim(session.jobs);
       LongMaps.trim(session.reports);
@@ -161,8 +180,13 @@ final class Sessions {
       }
       return;
     }
+    Fence fence = known == null ? fencesByShard.get(open.shard()) : null;
+    if (fence != null && RelayMessage.termOf(open.round()) < fence.term()) {
+      return;
+    }
     Session session = known != null ? known : add(open, now);
     if (session == null) {
+      network.send(from, Reopen.later(open.shard(), open.queue(), open.round()));
       return;
     }
     leaveRound(session, now);
@@ -176,19 +200,29 @@ final class Sessions {
     network.send(from, new Opened(open.shard(), open.queue(), open.round(), held));
   }
 
-  /** Null if memory is short. The relay then tries again, or tries another dispatcher. */
+  /** Null if memory is short. */
   private @Nullable Session add(Open open, long now) {
-    if (memory.recordRoomBytes() < JobQueue.BYTES + Session.BYTES) {
-      catalog.makeWay(null, now);
-    }
-    JobQueue queue = catalog.queue(open.queue());
-    if (queue == null || !catalog.tryRecord(Session.BYTES)) {
-      LOG.warn("No dispatch memory is left for another queue of shard {}", open.shard());
+    JobQueue known = catalog.find(open.queue());
+    int bytes = Session.BYTES + (known == null ? JobQueue.BYTES : 0);
+    boolean wanted = known == null ? catalog.peersOf(open.queue()).wide() : known.isWanted();
+    boolean fits = wanted ? records.makeRoom(rota, bytes, now) : rota.fits(bytes);
+    JobQueue queue = fits ? catalog.queue(open.queue()) : null;
+    if (queue == null || !memory.tryRecord(Use.SESSIONS, Session.BYTES)) {
       return null;
     }
-    Session session = queue.addSession(open.shard(), speakers);
+    Session session = queue.addSession(open.shard(), speakers, now);
     all.add(session);
+    rota.add(session);
     return session;
+  }
+
+  private void forget(Session session, long now) {
+    intake.forgetAll(session, now);
+    all.remove(session);
+    rota.remove(session);
+    session.queue.removeSession(session);
+    memory.free(Use.SESSIONS, Session.BYTES);
+    catalog.forgetIfUnused(session.queue);
   }
 
   private void feed(int from, @Nullable Session session, Feed feed, long now) {
@@ -229,5 +263,42 @@ final class Sessions {
 
   private void askForRound(int relay, RelayMessage about, long round) {
     network.send(relay, new Reopen(about.shard(), about.queue(), round));
+  }
+
+  private final class SessionTurns implements Rota.Rules<Session> {
+    @Override
+    public boolean hasHadTurn(Session session, long now) {
+      if (session.jobs.isEmpty() && session.openPulls.isEmpty()) {
+        boolean hasSpoken = session.feedNumber > 0 || !session.inRound;
+        return hasSpoken && now - session.admittedAt >= IDLE_TURN;
+      }
+      // However slow its reads are, a turn brings some job.
+      return now - BUSY_TURN >= session.servedSince;
+    }
+
+    @Override
+    public boolean isPinned(Session session, long now) {
+      return session.leases > 0;
+    }
+
+    @Override
+    public void leavingChanged(Session session, long now) {
+      if (session.inRound && session.leaving) {
+        intake.recall(session);
+      } else if (session.inRound) {
+        endRound(session, now);
+      }
+    }
+
+    @Override
+    public void evict(Session session, long now) {
+      leaveRound(session, now);
+      forget(session, now);
+      fencesByShard.merge(
+          session.shard,
+          new Fence(RelayMessage.termOf(session.round), now + FORGET_AFTER),
+          (old, next) -> old.term() > next.term() ? old : next);
+      network.send(session.relay, Reopen.later(session.shard, session.queue.name, session.round));
+    }
   }
 }

@@ -19,7 +19,7 @@ final class Strays {
   void add(Taker taker, LeaseToken token) {
     if (!taker.ended
         && !taker.worker.strays.containsKey(token.leaseId())
-        && memory.tryTake(Use.RECORDS, BYTES)) {
+        && memory.tryRecord(Use.WORKERS, BYTES)) {
       taker.worker.strays.put(token.leaseId(), taker);
       taker.busy++;
     }
@@ -28,7 +28,7 @@ final class Strays {
   void reported(Worker worker, LeaseToken token) {
     Taker taker = worker.strays.isEmpty() ? null : worker.strays.remove(token.leaseId());
     if (taker != null) {
-      memory.free(Use.RECORDS, BYTES);
+      memory.free(Use.WORKERS, BYTES);
       taker.busy--;
       agenda.refresh(taker);
     }
@@ -39,7 +39,7 @@ final class Strays {
     int before = strays.size();
     if (before > 0 && !taker.pool.key.polled()) {
       strays.values().removeIf(holder -> holder == taker);
-      memory.free(Use.RECORDS, (long) BYTES * (before - strays.size()));
+      memory.free(Use.WORKERS, (long) BYTES * (before - strays.size()));
     }
   }
 }

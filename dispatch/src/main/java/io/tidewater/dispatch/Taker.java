@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription or a waiting poll: slots that a worker offers to one pool. */
-final class Taker {
+final class Taker extends Tenant {
   static final int BYTES = 208;
 
   /** A subscription takes this many jobs in a row, and then another has its turn. */
@@ -17,7 +17,6 @@ final class Taker {
   final Worker worker;
   final long id;
   final Pool pool;
-  final long openedAt;
 
   /** Zero leaves it to each type's policy. */
   long leaseMillis;
@@ -46,7 +45,7 @@ final class Taker {
   private int offeredSlots;
 
   Taker(Worker worker, long id, Pool pool, long serial, long now) {
-    this.openedAt = now;
+    super(now);
     this.worker = worker;
     this.id = id;
     this.pool = pool;

@@ -24,7 +24,12 @@ final class Workers {
   /** A poll is not told that there is nothing while jobs are being fetched, up to this long. */
   private static final long POLL_WAIT_FOR_PULLS = 500 * Nanos.MILLI;
 
+  /** The Java client asks again this long after it was refused. */
+  private static final long RETRY = 5 * Nanos.SECOND;
+
   private final Memory memory;
+  private final Records records;
+  private final Rota<Taker> rota;
   private final Catalog catalog;
   private final Agenda agenda;
   private final Leases leases;
@@ -39,12 +44,15 @@ final class Workers {
 
   Workers(
       Memory memory,
+      Records records,
       Catalog catalog,
       Agenda agenda,
       Leases leases,
       Strays strays,
       Prefetcher prefetcher) {
     this.memory = memory;
+    this.records = records;
+    rota = records.newRota(Use.WORKERS, RETRY, new WorkerTurns());
     this.catalog = catalog;
     this.agenda = agenda;
     this.leases = leases;
@@ -74,7 +82,7 @@ final class Workers {
     Worker worker = byLink.remove(link);
     if (worker != null) {
       List.copyOf(worker.takers.values()).forEach(taker -> end(taker, now));
-      memory.free(Use.RECORDS, Worker.BYTES);
+      memory.free(Use.WORKERS, Worker.BYTES);
     }
   }
 
@@ -97,8 +105,9 @@ final class Workers {
     taker.pool.takers.remove(taker);
     taker.pool.usedAt = now;
     polls.remove(taker);
+    rota.remove(taker);
     strays.forget(taker);
-    memory.free(Use.RECORDS, Taker.BYTES);
+    memory.free(Use.WORKERS, Taker.BYTES);
   }
 
   void dismiss(Taker taker, Reply lastWord, long now) {
@@ -197,19 +206,18 @@ final class Workers {
     if (pool == null && rejects(link, id, RequestChecks.checkTypes(key.types()))) {
       return null;
     }
-    Worker worker = byLink.get(link);
-    int bytes = Taker.BYTES + (worker == null ? Worker.BYTES : 0);
+    int bytes = Taker.BYTES + (byLink.containsKey(link) ? 0 : Worker.BYTES);
     long allBytes = bytes + (pool == null ? JobQueue.BYTES + key.bytes() : 0);
-    if (allBytes > memory.recordRoomBytes()) {
-      catalog.makeWay(null, now);
-    }
+    // Nobody is evicted for the sake of slots that would be idle.
+    boolean fits =
+        (pool == null || pool.freeSlots == 0 || rota.fits(allBytes))
+            && records.makeRoom(rota, allBytes, now);
     prefetcher.makeRoom(allBytes, now);
-    if (pool == null) {
-      pool = addPool(queueName, key, now);
-    }
-    if (pool == null || !catalog.tryRecord(bytes)) {
-      String why = "workers and their lists of types fill this node's dispatch memory; raise it";
-      link.send(new Refusal.Rejected(id, "dispatch_memory_full", why));
+    pool = fits ? poolOf(queueName, key, now) : null;
+    Worker worker = byLink.get(link);
+    if (pool == null
+        || !memory.tryRecord(Use.WORKERS, Taker.BYTES + (worker == null ? Worker.BYTES : 0))) {
+      link.send(noRoomFor(id));
       return null;
     }
     if (worker == null) {
@@ -220,11 +228,15 @@ final class Workers {
     var taker = new Taker(worker, id, pool, takersMade++, now);
     worker.takers.put(id, taker);
     pool.takers.add(taker);
+    rota.add(taker);
     return taker;
   }
 
-  private @Nullable Pool addPool(String queueName, Pool.Key key, long now) {
+  private @Nullable Pool poolOf(String queueName, Pool.Key key, long now) {
     JobQueue queue = catalog.queue(queueName);
+    if (queue != null && queue.pools.containsKey(key)) {
+      return queue.pools.get(key);
+    }
     Pool pool = queue == null ? null : catalog.addPool(queue, key);
     if (pool != null) {
       for (JobType type : pool.queue.types.values()) {
@@ -235,6 +247,11 @@ final class Workers {
       }
     }
     return pool;
+  }
+
+  private static Reply noRoomFor(long requestId) {
+    String why = "workers and their lists of types fill this node's dispatch memory; raise it";
+    return new Refusal.Rejected(requestId, "dispatch_memory_full", why);
   }
 
   private static boolean rejects(Link link, long requestId, @Nullable String problem) {
@@ -250,5 +267,43 @@ final class Workers {
     }
     String error = outcome.error().substring(0, Limits.ERROR_CHARS_MAX);
     return new Outcome(outcome.lease(), outcome.action(), error, outcome.millis());
+  }
+
+  private final class WorkerTurns implements Rota.Rules<Taker> {
+    private long tidiesAt;
+
+    /** Forgets the connections and pools that have nothing open. */
+    @Override
+    public void tidy(long now) {
+      if (now >= tidiesAt) {
+        tidiesAt = now + RETRY / 50;
+        List.copyOf(byLink.values()).forEach(worker -> forgetIfUnused(worker, now));
+        List.copyOf(catalog.queues()).stream()
+            .flatMap(queue -> List.copyOf(queue.pools.values()).stream())
+            .forEach(pool -> catalog.forgetIfUnused(pool, now));
+      }
+    }
+
+    @Override
+    public boolean hasHadTurn(Taker taker, long now) {
+      return now - taker.admittedAt >= RETRY / 2;
+    }
+
+    @Override
+    public void evict(Taker taker, long now) {
+      if (taker.pool.key.polled()) {
+        endEmpty(taker, now);
+      } else {
+        dismiss(taker, noRoomFor(taker.id), now);
+      }
+      forgetIfUnused(taker.worker, now);
+      catalog.forgetIfUnused(taker.pool, now);
+    }
+
+    private void forgetIfUnused(Worker worker, long now) {
+      if (worker.takers.isEmpty()) {
+        closed(worker.link, now);
+      }
+    }
   }
 }

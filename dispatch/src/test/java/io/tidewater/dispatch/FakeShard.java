@@ -49,7 +49,7 @@ final class FakeShard {
   long pulls;
   long pulledJobs;
   long returnedJobs;
-  int rounds;
+  long rounds;
 
   /** While set, messages are lost both ways. */
   boolean cut;
@@ -58,6 +58,7 @@ final class FakeShard {
 
   private final Rig rig;
   private final int id;
+  private final String queue;
   private final Rig.Node node;
   private final Map<String, Line> lines = new LinkedHashMap<>();
   private final LongArrayList dropped = new LongArrayList();
@@ -68,6 +69,7 @@ final class FakeShard {
   private List<Waiting> waiting = new ArrayList<>();
   private final long[] readersFreeAt = new long[2];
   private boolean open;
+  private boolean putOff;
   private boolean feedDue;
   private long number;
   private long creditBytes;
@@ -82,6 +84,11 @@ final class FakeShard {
   private FakeShard heir;
 
   FakeShard(Rig rig, int id, Rig.Node node) {
+    this(rig, id, node, Rig.QUEUE);
+  }
+
+  FakeShard(Rig rig, int id, Rig.Node node, String queue) {
+    this.queue = queue;
     this.spread = id;
     this.rig = rig;
     this.id = id;
@@ -142,7 +149,8 @@ final class FakeShard {
   void openRound() {
     rounds++;
     open = false;
-    send(new Open(id, Rig.QUEUE, epoch, rounds));
+    putOff = false;
+    send(new Open(id, queue, epoch, rounds));
   }
 
   void receive(RelayMessage.ToRelay message) {
@@ -152,6 +160,10 @@ final class FakeShard {
     switch (message) {
       case Opened opened when opened.round() == rounds -> reconcile(opened);
       case Reopen reopen when reopen.round() == rounds -> openRound();
+      case Reopen reopen when reopen.putsOff(rounds) -> {
+        open = false;
+        putOff = true;
+      }
       case Demand demand when demand.round() == rounds && open -> serve(demand);
       default -> {}
     }
@@ -174,12 +186,12 @@ final class FakeShard {
 
   private void heartbeat() {
     if (heir != null && unfinished.values().stream().noneMatch(job -> job.dispatched)) {
-      send(new RelayMessage.Close(id, Rig.QUEUE, rounds));
+      send(new RelayMessage.Close(id, queue, rounds));
       cut = true;
     } else if (open) {
       feedSoon();
-    } else {
-      openRound();
+    } else if (!putOff || !unfinished.isEmpty()) {
+      rig.after(putOff ? rig.random.nextLong(50 * Nanos.MILLI) : 0, this::openRound);
     }
   }
 
@@ -212,7 +224,7 @@ final class FakeShard {
   }
 
   private void serve(Demand demand) {
-    int round = rounds;
+    long round = rounds;
     creditBytes += demand.creditBytes();
     creditBytesPeak = Math.max(creditBytesPeak, creditBytes);
     spendCredit();
@@ -240,7 +252,7 @@ final class FakeShard {
     }
   }
 
-  private void record(Report report, int round) {
+  private void record(Report report, long round) {
     Outcome outcome = report.outcome();
     FakeJob job = unfinished.get(outcome.lease().key().sequence());
     boolean stale = job == null || !job.dispatched;
@@ -267,7 +279,7 @@ final class FakeShard {
     }
   }
 
-  private void answer(Pull pull, int round) {
+  private void answer(Pull pull, long round) {
     if (round != rounds) {
       return;
     }
@@ -333,9 +345,7 @@ final class FakeShard {
     feedDue = false;
     if (open) {
       long[] gone = dropped.toLongArray();
-      send(
-          new Feed(
-              id, Rig.QUEUE, rounds, ++number, verdicts, gone, fresh, pulled, waiting, recall));
+      send(new Feed(id, queue, rounds, ++number, verdicts, gone, fresh, pulled, waiting, recall));
       dropped.clear();
       verdicts = new ArrayList<>();
       fresh = new ArrayList<>();

@@ -7,8 +7,9 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerReply.Delivery;
 import io.tidewater.protocol.message.WorkerRequest;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A well-behaved worker. It subscribes, or polls again each time its last batch is done. */
@@ -23,17 +24,23 @@ final class FakeWorker {
   int started;
 
   private final Rig rig;
+  private final String queue;
   private final List<String> types;
   private final int slots;
   private final boolean polls;
   private final Handler handler;
   private final FakeLink[] links;
-  private final List<LeaseToken> leases = new ArrayList<>();
+  private final Set<LeaseToken> leases = new LinkedHashSet<>();
   private int home;
   private long lastId;
   private long lastAsk;
 
   FakeWorker(Rig rig, List<String> types, int slots, boolean polls, Handler handler) {
+    this(rig, Rig.QUEUE, types, slots, polls, handler);
+  }
+
+  FakeWorker(Rig rig, String queue, List<String> types, int slots, boolean polls, Handler handler) {
+    this.queue = queue;
     this.rig = rig;
     this.types = types;
     this.slots = slots;
@@ -55,7 +62,7 @@ final class FakeWorker {
   void followMap() {
     int node = anyNode();
     if (!polls && node != home) {
-      linkTo(home).request(new WorkerRequest.Subscribe(lastAsk, Rig.QUEUE, types, 0, 0, List.of()));
+      linkTo(home).request(new WorkerRequest.Subscribe(lastAsk, queue, types, 0, 0, List.of()));
       ask(node);
     }
   }
@@ -66,9 +73,9 @@ final class FakeWorker {
     linkTo(node)
         .request(
             polls
-                ? new WorkerRequest.Poll(lastAsk, Rig.QUEUE, types, slots, 20_000, 3_600_000)
+                ? new WorkerRequest.Poll(lastAsk, queue, types, slots, 20_000, 3_600_000)
                 : new WorkerRequest.Subscribe(
-                    lastAsk, Rig.QUEUE, types, slots, 3_600_000, List.copyOf(leases)));
+                    lastAsk, queue, types, slots, 3_600_000, List.copyOf(leases)));
   }
 
   private void receive(Message message) {
@@ -85,6 +92,8 @@ final class FakeWorker {
         }
       }
       case Refusal.Redirect redirect -> ask(redirect.leader());
+      case Refusal.Rejected rejected when rejected.code().equals("dispatch_memory_full") ->
+          rig.after(5 * Nanos.SECOND, () -> ask(anyNode()));
       case WorkerReply.Settled _ -> {}
       default -> throw new AssertionError("the worker was sent " + message);
     }
@@ -99,9 +108,7 @@ final class FakeWorker {
     }
     started++;
     running++;
-    if (links.length > 2) {
-      leases.add(lease);
-    }
+    leases.add(lease);
     handler.run(job, action -> finish(lease, action));
   }
 

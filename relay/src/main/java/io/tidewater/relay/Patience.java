@@ -74,7 +74,7 @@ final class Patience {
   }
 
   void heardFrom(int node, RelayMessage.ToRelay message) {
-    boolean lostTouch = message instanceof RelayMessage.Reopen;
+    boolean lostTouch = message instanceof RelayMessage.Reopen reopen && reopen.round() >= 0;
     spoke(node, !lostTouch);
     if (lostTouch) {
       lostTouchAtMillis.put(node, nowMillis());

@@ -80,6 +80,11 @@ final class QueueRelay {
     return sessions.stream().anyMatch(Session::hasUnknownJobs);
   }
 
+  /** Whether jobs are due, or go to a dispatcher that may not be the best. */
+  boolean needsDispatcher() {
+    return !due.isEmpty() || active != null;
+  }
+
   boolean feeds(Session session) {
     return session.equals(active);
   }
@@ -180,7 +185,7 @@ final class QueueRelay {
                 session.holder.node());
         suspectUntilMillis.put(session.holder.node(), now + SUSPECT_MILLIS);
         end(session);
-      } else if (session.isOpen() && session.jobs == 0 && (idle || isSuperseded(session))) {
+      } else if (session.isEmpty() && (idle || isSuperseded(session))) {
         end(session);
       }
     }

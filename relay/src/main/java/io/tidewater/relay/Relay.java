@@ -272,9 +272,8 @@ final class Relay implements ShardLeader.Listener {
     return alarms;
   }
 
-  /** Grows across leaders too, since the term is in its upper half. */
   long nextRound() {
-    return (leader.term() << Integer.SIZE) + ++rounds;
+    return RelayMessage.firstRoundOf(leader.term()) + ++rounds;
   }
 
   List<Integer> dispatchersOf(String queue) {

@@ -30,6 +30,8 @@ final class Session {
     CONFIRMING,
     OPENING,
     OPEN,
+    /** The dispatcher has no room. It is asked again if there is something to relay. */
+    PUT_OFF,
     CLOSED
   }
 
@@ -51,6 +53,7 @@ final class Session {
   private long received;
   private long sentAtMillis;
   private long heardAtMillis;
+  private long asksAgainAtMillis;
 
   Session(QueueRelay queue, Changes.Holder holder, boolean inherited) {
     this.queue = queue;
@@ -63,13 +66,21 @@ final class Session {
   }
 
   private void startRound() {
+    endRound();
+    confirm();
+  }
+
+  private void endRound() {
     queue.interrupted(this);
-    phase = Phase.CONFIRMING;
     round = relay.nextRound();
     sent = 0;
     received = 0;
     credit.revoke();
     outbox.clear();
+  }
+
+  private void confirm() {
+    phase = Phase.CONFIRMING;
     long started = round;
     relay.leader.afterCommit(() -> {
       if (round == started) {
@@ -89,10 +100,10 @@ final class Session {
       case Opened opened when opened.round() == round && phase == Phase.OPENING ->
           reconcile(opened);
       case Reopen reopen when reopen.round() == round -> startRound();
+      case Reopen reopen when reopen.putsOff(round) -> putOff();
       // The answer to the opening was lost, and the dispatcher will not repeat it.
       case Demand demand
-          when demand.round() == round
-              && (phase == Phase.OPENING || demand.number() > received + 1) ->
+          when demand.round() == round && (phase != Phase.OPEN || demand.number() > received + 1) ->
           startRound();
       case Demand demand when demand.round() == round && demand.number() == received + 1 ->
           accept(demand);
@@ -100,6 +111,27 @@ final class Session {
           referrals.ruled(ruling.id(), ruling.status());
       default -> {}
     }
+  }
+
+  private void putOff() {
+    if (phase == Phase.OPEN && jobs > 0) {
+      // Only the answer to an opening shows that the dispatcher has none of them.
+      startRound();
+    } else if (phase == Phase.OPEN || phase == Phase.OPENING) {
+      if (phase == Phase.OPEN) {
+        endRound();
+      }
+      phase = Phase.PUT_OFF;
+      long wait = RelayMessage.HEARTBEAT_MILLIS;
+      asksAgainAtMillis = now() + relay.platform.random().nextLong(wait / 2, wait * 3 / 2);
+      holdsNothing();
+    }
+  }
+
+  private void holdsNothing() {
+    takeBackAll(new LongHashSet());
+    hasUnknownJobs = false;
+    referrals.disownAll();
   }
 
   private void reconcile(Opened opened) {
@@ -139,6 +171,9 @@ final class Session {
   }
 
   private void takeBackAll(LongHashSet except) {
+    if (jobs == except.size()) {
+      return;
+    }
     for (long sequence : relay.select(out -> out.session.equals(this))) {
       if (!except.contains(sequence)) {
         relay.takeBack(this, sequence, false);
@@ -264,7 +299,10 @@ final class Session {
   boolean tick() {
     long now = now();
     referrals.giveUpOverdue(now);
-    if (phase == Phase.CONFIRMING) {
+    if (phase == Phase.PUT_OFF && now >= asksAgainAtMillis && queue.needsDispatcher()) {
+      confirm();
+    }
+    if (phase == Phase.CONFIRMING || phase == Phase.PUT_OFF) {
       heard();
     }
     if (now - sentAtMillis >= RelayMessage.HEARTBEAT_MILLIS) {
@@ -290,8 +328,7 @@ final class Session {
     }
     phase = Phase.CLOSED;
     round = -1;
-    takeBackAll(new LongHashSet());
-    referrals.disownAll();
+    holdsNothing();
   }
 
   /** Whether it has had a job since the last call. */
@@ -303,6 +340,11 @@ final class Session {
 
   boolean isOpen() {
     return phase == Phase.OPEN;
+  }
+
+  /** Whether its dispatcher is known to hold nothing. */
+  boolean isEmpty() {
+    return jobs == 0 && (phase == Phase.OPEN || phase == Phase.PUT_OFF);
   }
 
   boolean hasUnknownJobs() {

@@ -19,6 +19,15 @@ public sealed interface RelayMessage extends Message {
   long HEARTBEAT_MILLIS = 100;
   long SILENCE_MILLIS = 600;
 
+  /** A leader's rounds count up from here. */
+  static long firstRoundOf(long term) {
+    return term << Integer.SIZE;
+  }
+
+  static long termOf(long round) {
+    return round >> Integer.SIZE;
+  }
+
   int shard();
 
   String queue();
@@ -50,7 +59,19 @@ public sealed interface RelayMessage extends Message {
 
   /** The dispatcher is not in this round, or lost track of it. */
   @Tag(102)
-  record Reopen(int shard, String queue, long round) implements ToRelay {}
+  record Reopen(int shard, String queue, long round) implements ToRelay {
+    /**
+     * The dispatcher has no room for the conversation, and holds nothing of it. The round is
+     * inverted, so that a relay of the first release ignores this, and asks again all the same.
+     */
+    public static Reopen later(int shard, String queue, long round) {
+      return new Reopen(shard, queue, ~round);
+    }
+
+    public boolean putsOff(long theRound) {
+      return round == ~theRound;
+    }
+  }
 
   /** The dispatcher may forget the conversation, which holds no job. */
   @Tag(103)

@@ -30,9 +30,6 @@ public final class Cluster {
 
   private static final int WAL_RESERVE_FILES = 4;
 
-  /** What promise 5 asks for: 2 KB for each of the three queues. */
-  private static final long DISPATCH_BYTES_PER_SHARD = 3 * 2_048;
-
   private record Reign(int shard, long term) {}
 
   private final World world;
@@ -258,11 +255,6 @@ public final class Cluster {
   }
 
   private void checkNode(Node node) {
-    if (node.topology().map().shards().size() * DISPATCH_BYTES_PER_SHARD
-        > scenario.dispatchMemoryBytes()) {
-      world.count("shards outgrew dispatch memory");
-      audits.runs().excuseLateOffers();
-    }
     NodeStats stats = node.stats(false);
 
     Drive drive = Objects.requireNonNull(world.host(stats.id())).drive();

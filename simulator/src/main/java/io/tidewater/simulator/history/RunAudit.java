@@ -19,7 +19,6 @@ public final class RunAudit {
   private final World world;
   private final Map<Integer, TreeSet<Long>> dispatcherLosses = new HashMap<>();
   private boolean rerunsAllowed;
-  private boolean lateOffersExcused;
   private long promptFrom = History.NEVER;
 
   public RunAudit(History history, World world) {
@@ -40,11 +39,6 @@ public final class RunAudit {
   /** The cluster is well, so each beacon from now on is due at a worker within a second. */
   public void expectPromptOffers() {
     promptFrom = history.now();
-  }
-
-  /** The cluster has outgrown its dispatch memory, for which the promise does not hold. */
-  public void excuseLateOffers() {
-    lateOffersExcused = true;
   }
 
   JobStory delivered(WorkerReply.Delivery delivery) {
@@ -99,7 +93,6 @@ public final class RunAudit {
         history.now() >= dueAt - history.clockToleranceNanos() || history.mayRunEarly(submission),
         () -> "due at " + History.at(dueAt) + ": " + story);
     if (submission.kind == Kind.BEACON
-        && !lateOffersExcused
         && story.runs.isEmpty()
         && submission.calledAt >= promptFrom
         && submission.savedAt != History.NEVER) {

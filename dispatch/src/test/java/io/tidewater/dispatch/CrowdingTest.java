@@ -1,0 +1,142 @@
+package io.tidewater.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.message.RelayMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** More shards, queues, workers or types than dispatch memory has records for. */
+class CrowdingTest {
+  private static final long MEMORY = 64_000;
+
+  @ParameterizedTest(name = "jobs of {0} ms")
+  @ValueSource(longs = {1, 2_000})
+  void everyShardIsServedThoughAllHaveBacklogs(long millis) {
+    var rig = new Rig(1, MEMORY, 1, 150);
+    rig.runMillis(1_000);
+    List<FakeJob> firsts = new ArrayList<>();
+    for (FakeShard shard : rig.shards) {
+      firsts.add(shard.enqueue("mail", 100, 0));
+      rig.every(100 * Nanos.MILLI, () -> shard.enqueue("mail", 100, 0));
+    }
+    new FakeWorker(rig, List.of(), millis == 1 ? 1 : 60, false, FakeWorker.sleeping(rig, millis));
+    rig.runMillis(millis == 1 ? 20_000 : 240_000);
+    assertThat(firsts).allMatch(job -> job.finished && job.starts == 1);
+    assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(MEMORY);
+  }
+
+  @Test
+  void aJobIsOfferedWithinASecondAmongMoreQuietShardsThanFit() {
+    var rig = new Rig(1, MEMORY, 1, 300);
+    new FakeWorker(rig, List.of(), 4, false, FakeWorker.sleeping(rig, 1));
+    rig.runMillis(1_000);
+    List<FakeJob> jobs = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      jobs.add(rig.shards.get(rig.random.nextInt(300)).enqueue("mail", 100, 0));
+      rig.runMillis(20);
+    }
+    rig.runMillis(1_000);
+    assertThat(jobs)
+        .allMatch(job -> job.finished && job.firstStartAt - job.firstDueAt <= Nanos.SECOND);
+  }
+
+  @Test
+  void backlogsThatNobodyWorksDoNotDelayAQueueThatHasAWorker() {
+    var rig = new Rig(1, MEMORY, 1, 0);
+    IntStream.range(0, 300).forEach(i -> addShard(rig, "unworked" + i).enqueue("mail", 100, 0));
+    rig.runMillis(3_000);
+    new FakeWorker(rig, "worked", List.of(), 4, false, FakeWorker.sleeping(rig, 1));
+    FakeJob job = addShard(rig, "worked").enqueue("mail", 100, 0);
+    rig.runMillis(500);
+    assertThat(job.finished).isTrue();
+  }
+
+  @ParameterizedTest(name = "polling: {0}")
+  @ValueSource(booleans = {false, true})
+  void everyQueueIsServedThoughTheirWorkersDoNotAllFit(boolean polls) {
+    var rig = new Rig(1, MEMORY, 1, 0);
+    List<FakeJob> jobs = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      new FakeWorker(rig, "queue" + i, List.of(), 2, polls, FakeWorker.sleeping(rig, 1));
+      for (int shard = 0; shard < 3; shard++) {
+        jobs.add(addShard(rig, "queue" + i).enqueue("mail", 100, 0));
+      }
+    }
+    rig.runMillis(300_000);
+    assertThat(jobs).allMatch(job -> job.finished && job.starts == 1);
+    assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(MEMORY);
+  }
+
+  @ParameterizedTest(name = "{0} slots")
+  @ValueSource(ints = {4, 100})
+  void everyTypeIsServedThoughAllHaveBacklogs(int slots) {
+    var rig = new Rig(1, MEMORY, 1, 2);
+    new FakeWorker(rig, List.of(), slots, false, FakeWorker.sleeping(rig, 10L * slots));
+    List<FakeJob> jobs = new ArrayList<>();
+    for (int i = 0; i < 60_000; i++) {
+      jobs.add(rig.shards.get(i % 2).enqueue("type" + i / 400, 100, 0));
+    }
+    rig.runMillis(120_000);
+    assertThat(jobs.stream().filter(job -> job.finished).map(job -> job.type).distinct())
+        .hasSize(150);
+  }
+
+  @Test
+  void aTypeThatLosesItsRecordKeepsItsRate() {
+    var rig = new Rig(1, MEMORY, 1, 1);
+    rig.setPolicy("paced", Policies.rate(1));
+    new FakeWorker(rig, List.of(), 4, false, FakeWorker.sleeping(rig, 1));
+    FakeShard shard = rig.shards.getFirst();
+    List<FakeJob> paced = new ArrayList<>();
+    for (int i = 0; i < 10_000; i++) {
+      shard.enqueue("type" + i, 100, 0);
+      if (i % 250 == 0 && paced.stream().allMatch(job -> job.finished)) {
+        paced.add(shard.enqueue("paced", 100, 0));
+      }
+      rig.runMillis(1);
+    }
+    assertThat(paced.stream().filter(job -> job.finished).count()).isBetween(3L, 11L);
+  }
+
+  @Test
+  void aDeposedLeaderCannotOpenWhatItsSuccessorWasEvictedFrom() {
+    var rig = new Rig(1, MEMORY, 1, 100);
+    FakeShard first = rig.shards.getFirst();
+    new FakeWorker(rig, List.of(), 4, false, FakeWorker.sleeping(rig, 1));
+    first.rounds = RelayMessage.firstRoundOf(2);
+    first.openRound();
+    rig.shards.subList(1, 100).forEach(shard -> shard.enqueue("mail", 100, 0));
+    rig.runMillis(3_000);
+    first.rounds = RelayMessage.firstRoundOf(1);
+    FakeJob job = first.enqueue("mail", 100, 0);
+    rig.runMillis(3_000);
+    assertThat(job.starts).isZero();
+    first.rounds = RelayMessage.firstRoundOf(3);
+    rig.runMillis(1_000);
+    assertThat(job.finished).isTrue();
+  }
+
+  @Test
+  void noJobRunsTwiceWhileSessionsAndTypesTakeRoomFromEachOther() {
+    var rig = new Rig(1, MEMORY, 1, 29);
+    new FakeWorker(rig, List.of(), 16, false, FakeWorker.sleeping(rig, 50));
+    rig.runMillis(500);
+    List<FakeJob> jobs = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      jobs.add(rig.shards.get(rig.random.nextInt(29)).enqueue("type" + i, 10, 0));
+      rig.runMillis(i % 30 == 0 ? 15_000 : 0);
+    }
+    rig.runMillis(15_000);
+    assertThat(jobs).allMatch(job -> job.finished && job.starts == 1);
+  }
+
+  private static FakeShard addShard(Rig rig, String queue) {
+    rig.shards.add(new FakeShard(rig, rig.shards.size() + 1, rig.node(1), queue));
+    return rig.shards.getLast();
+  }
+}
