@@ -39,6 +39,7 @@ public final class Dispatcher implements Component {
   private final Sessions sessions;
   private final Workers workers;
   private final Balancer balancer;
+  private final Mandates mandates;
   private final Permits permits;
   private final PermitIssuer issuer;
   private long tickedAt;
@@ -61,8 +62,9 @@ public final class Dispatcher implements Component {
     sessions = new Sessions(platform.network(), memory, records, catalog, intake, leases);
     workers = new Workers(memory, records, catalog, agenda, leases, strays, prefetcher);
     balancer = new Balancer(platform.self(), platform.network(), catalog, workers);
-    permits = new Permits(platform.network(), catalog, agenda, firstLeaseId);
-    issuer = new PermitIssuer(platform.self(), platform.network(), memory, catalog);
+    mandates = new Mandates(platform.self(), platform.network(), catalog, ~firstLeaseId);
+    permits = new Permits(platform.network(), catalog, agenda, mandates, firstLeaseId);
+    issuer = new PermitIssuer(platform.self(), platform.network(), memory, catalog, mandates);
   }
 
   public void topologyChanged(Topology topology) {
@@ -76,8 +78,11 @@ public final class Dispatcher implements Component {
   public void receive(int from, DispatchMessage message) {
     switch (message) {
       case DispatchMessage.Hunger hunger -> balancer.receive(from, hunger, now());
+      case DispatchMessage.PermitsWanted canvass when canvass.wants().isEmpty() ->
+          mandates.canvassed(from, canvass, now());
+      case DispatchMessage.Backing backing -> mandates.receive(from, backing);
       case DispatchMessage.PermitsWanted wanted -> issuer.receive(from, wanted, now());
-      case DispatchMessage.PermitsGranted granted -> permits.receive(granted);
+      case DispatchMessage.PermitsGranted granted -> permits.receive(from, granted, now());
     }
   }
 
@@ -101,6 +106,7 @@ public final class Dispatcher implements Component {
     scheduler.tick();
     balancer.tick(now);
     permits.tick(now);
+    mandates.tick(now);
     outbox.closeStuckLinks(now);
     if (now - tidiedAt >= Nanos.SECOND) {
       for (JobQueue queue : catalog.queues()) {

@@ -27,6 +27,7 @@ final class JobQueue {
   final BitSet lapsed = new BitSet(0);
 
   Peers peers = Peers.UNKNOWN;
+  Mandates.@Nullable Mandate mandate;
   long permitsAskedAt = Nanos.NEVER;
 
   /** The number of the request for permits that is unanswered; 0 if there is none. */
@@ -89,6 +90,6 @@ final class JobQueue {
   }
 
   boolean isUnused() {
-    return types.isEmpty() && pools.isEmpty() && sessions.isEmpty();
+    return types.isEmpty() && pools.isEmpty() && sessions.isEmpty() && mandate == null;
   }
 }

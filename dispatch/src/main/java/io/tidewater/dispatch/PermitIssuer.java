@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Divides the limits of a wide queue's types among its dispatchers. The first of them does it. */
+/** Divides the limits of a wide queue's types among its dispatchers, given a mandate. */
 final class PermitIssuer {
   /** A dispatcher that has been silent this long is taken to be gone, and its jobs with it. */
   private static final long GONE_AFTER = 3 * Nanos.SECOND;
@@ -50,9 +50,11 @@ final class PermitIssuer {
   private final Network network;
   private final Memory memory;
   private final Catalog catalog;
+  private final Mandates mandates;
   private final Map<TypeName, Account> accounts = new LinkedHashMap<>();
 
-  PermitIssuer(int self, Network network, Memory memory, Catalog catalog) {
+  PermitIssuer(int self, Network network, Memory memory, Catalog catalog, Mandates mandates) {
+    this.mandates = mandates;
     this.self = self;
     this.network = network;
     this.memory = memory;
@@ -61,9 +63,10 @@ final class PermitIssuer {
 
   void receive(int from, PermitsWanted wanted, long now) {
     JobQueue queue = catalog.queue(wanted.queue());
-    if (queue == null || queue.peers.first() != self) {
+    if (queue == null || !queue.peers.issuers().contains(self)) {
       return;
     }
+    boolean issues = mandates.mayIssue(queue, now);
     List<Permit> permits = new ArrayList<>();
     for (Want want : wanted.wants()) {
       var name = new TypeName(wanted.queue(), want.type());
@@ -72,13 +75,19 @@ final class PermitIssuer {
       if (share != null
           && (wanted.number() > share.number || now - share.heardAt > Permits.VALID)) {
         share.number = wanted.number();
-        Permit permit = issue(catalog.policyOf(queue.name, want.type()), account, share, want, now);
+        share.heardAt = now;
+        share.held = want.running();
+        share.hasJobs = want.hasJobs();
+        PolicyInForce policy = catalog.policyOf(queue.name, want.type());
+        Permit permit = issues ? issue(policy, account, share, want, now) : null;
         if (permit != null) {
           permits.add(permit);
         }
       }
     }
-    network.send(from, new PermitsGranted(wanted.queue(), wanted.number(), permits));
+    if (issues) {
+      network.send(from, new PermitsGranted(wanted.queue(), wanted.number(), permits));
+    }
   }
 
   void forgetSilent(long now) {
@@ -102,9 +111,6 @@ final class PermitIssuer {
 
   private static @Nullable Permit issue(
       PolicyInForce policy, Account account, Share share, Want want, long now) {
-    share.heardAt = now;
-    share.held = want.running();
-    share.hasJobs = want.hasJobs();
     int wanting = 0;
     int ahead = 0;
     int heldByOthers = 0;

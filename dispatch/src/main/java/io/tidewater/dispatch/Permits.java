@@ -18,12 +18,14 @@ final class Permits {
   private final Network network;
   private final Catalog catalog;
   private final Agenda agenda;
+  private final Mandates mandates;
   private long lastNumber;
 
-  Permits(Network network, Catalog catalog, Agenda agenda, long firstNumber) {
+  Permits(Network network, Catalog catalog, Agenda agenda, Mandates mandates, long firstNumber) {
     this.network = network;
     this.catalog = catalog;
     this.agenda = agenda;
+    this.mandates = mandates;
     this.lastNumber = firstNumber;
   }
 
@@ -36,8 +38,11 @@ final class Permits {
     }
   }
 
-  void receive(PermitsGranted granted) {
+  void receive(int from, PermitsGranted granted, long now) {
     JobQueue queue = catalog.find(granted.queue());
+    if (queue != null) {
+      mandates.issuerSpoke(from, queue, now);
+    }
     if (queue == null || queue.permitsAwaited != granted.number()) {
       return;
     }
@@ -64,7 +69,9 @@ final class Permits {
     if (!wants.isEmpty()) {
       queue.permitsAskedAt = now;
       queue.permitsAwaited = ++lastNumber;
-      network.send(queue.peers.first(), new PermitsWanted(queue.name, lastNumber, wants));
+      // The one that does not answer thereby knows what runs, should it have to take over.
+      var wanted = new PermitsWanted(queue.name, lastNumber, wants);
+      queue.peers.issuers().forEach(issuer -> network.send(issuer, wanted));
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.NullUnmarked;
 
@@ -45,6 +46,9 @@ final class Rig implements Clock {
   final List<FakeShard> shards = new ArrayList<>();
   Topology topology;
   long now;
+
+  /** Whether messages get from one dispatcher to another. */
+  BiPredicate<Integer, Integer> carries = (_, _) -> true;
 
   /** An HTTP worker waits for the answer to its report before it polls again. */
   long pollGapNanos = 4 * Nanos.MILLI;
@@ -182,7 +186,9 @@ final class Rig implements Clock {
     @Override
     public void send(int to, Message message) {
       if (message instanceof DispatchMessage between) {
-        after(HOP, () -> node(to).handle(other -> other.receive(id, between)));
+        if (carries.test(id, to)) {
+          after(HOP, () -> node(to).handle(other -> other.receive(id, between)));
+        }
       } else {
         FakeShard shard = shards.get(to - SHARD_NODES - 1);
         after(HOP, () -> shard.receive((RelayMessage.ToRelay) message));

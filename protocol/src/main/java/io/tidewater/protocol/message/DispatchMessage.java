@@ -29,7 +29,10 @@ public sealed interface DispatchMessage extends Message {
     }
   }
 
-  /** To the queue's issuer of permits. The sender has given up all its earlier ones. */
+  /**
+   * To those that may issue the queue's permits. The sender has given up all its earlier ones. With
+   * no wants it asks for {@link Backing} instead, which only a node that knows of that ever does.
+   */
   @Tag(181)
   record PermitsWanted(String queue, long number, List<Want> wants) implements DispatchMessage {}
 
@@ -37,6 +40,10 @@ public sealed interface DispatchMessage extends Message {
   @Tag(182)
   record PermitsGranted(String queue, long number, List<Permit> permits)
       implements DispatchMessage {}
+
+  /** If {@code backs}, the sender will back no other issuer for half a second. */
+  @Tag(183)
+  record Backing(String queue, long number, boolean backs) implements DispatchMessage {}
 
   /** A limited type that runs at the sender, or has jobs there. */
   record Want(String type, int running, boolean hasJobs, int unusedStarts) {}
