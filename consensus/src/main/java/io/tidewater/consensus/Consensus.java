@@ -75,6 +75,20 @@ public final class Consensus implements Component {
     return host.wal.ring.diskBytes();
   }
 
+  /** Of all groups' entries that their machines have yet to see. */
+  public long unappliedBytes() {
+    long bytes = 0;
+    for (Store store : host.wal.stores.values()) {
+      bytes += store.log.bytesBetween(store.applied, store.log.last());
+    }
+    return bytes;
+  }
+
+  /** The log never shrinks below this. */
+  public int walBytesMin() {
+    return Ring.RESERVE_FILES * walSegmentBytes();
+  }
+
   public int walSegmentBytes() {
     return host.wal.ring.segmentBytes;
   }

@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -7,6 +8,8 @@ import org.slf4j.LoggerFactory;
 /** Takes a leader's entries and heartbeats, and answers them once a flush. */
 final class Following {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
+
+  final Intake intake;
 
   private final Replica replica;
   private final Store store;
@@ -30,6 +33,7 @@ final class Following {
     this.replica = replica;
     store = replica.store;
     log = store.log;
+    intake = new Intake(replica.host);
   }
 
   void termChanged() {
@@ -42,6 +46,7 @@ final class Following {
   void logReplaced() {
     matched = 0;
     ackedDurable = 0;
+    intake.forget();
     needsState = false;
   }
 
@@ -103,6 +108,9 @@ final class Following {
     if (replica.leader() == 0) {
       return "no leader; it needs a majority of nodes " + log.membership().named();
     }
+    if (declinesCargo()) {
+      return "its disk has no room for what the leader, node %d, has added".formatted(leader);
+    }
     if (needsState) {
       return "too far behind for the log; fetching the state of node " + leader;
     }
@@ -159,21 +167,32 @@ final class Following {
   }
 
   private void take(Signal.Append append) {
+    List<Entry> entries = append.entries();
     long index = append.previous().index();
-    for (Entry entry : append.entries()) {
-      if (++index <= log.last() && log.termAt(index) != entry.term()) {
-        if (index <= store.commit) {
-          contradict(index);
-          return;
-        }
-        LOG.debug("Group {} drops its uncommitted entries from {}", store.group, index);
-        store.truncateAfter(index - 1);
-      }
-      if (index > log.last()) {
-        replica.append(entry);
-      }
+    int known = 0;
+    while (known < entries.size()
+        && index < log.last()
+        && log.termAt(index + 1) == entries.get(known).term()) {
+      known++;
+      index++;
     }
-    matched = Math.max(matched, index);
+    List<Entry> lacking = entries.subList(known, entries.size());
+    if (!lacking.isEmpty() && index < store.commit) {
+      contradict(index + 1);
+      return;
+    }
+    int admitted = intake.admit(lacking, index + 1, Math.max(leaderCommit, append.commit()));
+    if (admitted > 0 && index < log.last()) {
+      LOG.debug("Group {} drops its uncommitted entries from {}", store.group, index + 1);
+      store.truncateAfter(index);
+    }
+    lacking.subList(0, admitted).forEach(replica::append);
+    matched = Math.max(matched, index + admitted);
+    ackDue |= admitted < lacking.size();
+  }
+
+  boolean declinesCargo() {
+    return !replica.isLeader() && intake.isClosedAfter(matched, leaderCommit);
   }
 
   /** Harmless if the leader is a deposed one, whose successor's checkpoint this replica holds. */

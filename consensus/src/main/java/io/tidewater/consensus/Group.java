@@ -26,6 +26,12 @@ public interface Group {
    */
   Room majorityRoom();
 
+  /** While the machine has no room for cargo, this replica follows the log only up to the next. */
+  void limitCargo(Cargo cargo);
+
+  /** Whether the log waits at such an entry. */
+  boolean declinesCargo();
+
   /** The leader as far as is known, or 0. */
   int leader();
 

@@ -253,6 +253,7 @@ final class Replica implements Group {
     long unappliedBytes = log.bytesBetween(store.applied, store.commit);
     boolean accepting =
         room != Room.OVERRUN
+            && !following.declinesCargo()
             && host.wal.backlogFactor() < 2
             && (unappliedBytes <= 2 * host.windowBytes() || store.applied >= store.durable);
     return new Health(
@@ -296,7 +297,19 @@ final class Replica implements Group {
 
   @Override
   public Room majorityRoom() {
-    return leadership == null ? Room.RECLAIMING : leadership.majorityRoom();
+    Room room = leadership == null ? Room.RECLAIMING : leadership.majorityRoom();
+    // A leader that cannot keep a copy itself is about to hand over.
+    return room == Room.AVAILABLE && !following.intake.cargo.hasRoom() ? Room.RECLAIMING : room;
+  }
+
+  @Override
+  public boolean declinesCargo() {
+    return following.declinesCargo();
+  }
+
+  @Override
+  public void limitCargo(Cargo cargo) {
+    following.intake.cargo = cargo;
   }
 
   @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ring implements WalReader {
   /** Written in full at the first start and used last, so that a full disk leaves room to work. */
-  private static final int RESERVE_FILES = 4;
+  static final int RESERVE_FILES = 4;
 
   private static final int OUTCOME_FILES_MAX = 10;
   private static final int FILES_MIN = 8;

@@ -2,6 +2,7 @@ package io.tidewater.log;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
+import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
@@ -60,11 +61,13 @@ public final class LogTier implements Component {
   /**
    * Reads the shards on disk. Blocks.
    *
+   * @param platform one that the ballast backs, as is that of consensus
    * @param memoryBytes the heap for describing jobs that are not yet spilled
    */
   public LogTier(
       Platform platform,
       Consensus consensus,
+      Ballast ballast,
       long quotaBytes,
       long memoryBytes,
       Function<ShardLeader, ShardLeader.Listener> relays)
@@ -72,7 +75,7 @@ public final class LogTier implements Component {
     this.platform = platform;
     this.consensus = consensus;
     sizes = Sizes.of(quotaBytes, memoryBytes);
-    quota = new Quota(platform, sizes, this::usage, consensus);
+    quota = new Quota(platform, sizes, this::usage, consensus, ballast);
     storage =
         new Storage(
             platform,

@@ -1,7 +1,10 @@
 package io.tidewater.log;
 
+import io.tidewater.consensus.Cargo;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Room;
+import io.tidewater.log.ballast.Ballast;
+import io.tidewater.log.store.JobRecords;
 import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
 import io.tidewater.platform.Background;
@@ -12,7 +15,7 @@ import java.util.function.Supplier;
 /**
  * A node's disk and memory budget. A hot job counts against the disk at once, for its spill copy.
  */
-final class Quota implements Storage.Space {
+final class Quota implements Storage.Space, Cargo {
   private static final long MEASURE_EVERY_MILLIS = 250;
   private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
 
@@ -22,12 +25,8 @@ final class Quota implements Storage.Space {
   /** Room for statuses and small rows, until it is as large as the reserve. */
   private static final long SPARE_INDEX_BYTES_PER_JOB = 64;
 
-  /**
-   * Small files, such as the map, need room too, but can wait out a program that is still trying.
-   */
-  private static final int MEASURES_WITH_NO_ROOM_MAX = 12;
-
-  private record Measured(long usableBytes, long indexBytes) {}
+  /** The usable bytes include the ballast. */
+  private record Measured(long usableBytes, long ballastBytes, long indexBytes) {}
 
   private final Platform platform;
   private final Sizes sizes;
@@ -38,94 +37,92 @@ final class Quota implements Storage.Space {
   private long fileBytesAtMeasure = Long.MAX_VALUE;
   private long measureAtMillis = Long.MIN_VALUE;
   private Room room = Room.RECLAIMING;
-  private long lastUsableBytes;
-  private long measuresWithNoRoom;
   private long walBytesAtMeasure;
   private boolean pinched;
-  private boolean roomWanted;
+  private boolean measuring;
+  private boolean levelling;
   private boolean full;
   private boolean hasMemory;
   private boolean worthCompacting;
 
-  Quota(Platform platform, Sizes sizes, Supplier<Usage> usage, Consensus consensus)
+  Quota(Platform platform, Sizes sizes, Supplier<Usage> usage, Consensus consensus, Ballast ballast)
       throws IOException {
     this.platform = platform;
     this.sizes = sizes;
     this.usage = usage;
     this.consensus = consensus;
-    ballast = new Ballast(platform, ballastBytes());
-    ballast.recover();
-    measured = measure(platform);
+    this.ballast = ballast;
+    ballast.want(ballastBytes());
+    measured = measure();
     walBytesAtMeasure = consensus.walBytes();
-    pinched = !ballast.isHeld() && !isPlenty(measured.usableBytes());
   }
 
-  private static Measured measure(Platform platform) throws IOException {
-    return new Measured(platform.disk().usableBytes(), platform.index().diskBytes());
+  private Measured measure() throws IOException {
+    return new Measured(ballast.roomBytes(), ballast.heldBytes(), platform.index().diskBytes());
   }
 
   void tick() {
-    if (platform.clock().monotonicMillis() >= measureAtMillis) {
-      measureAtMillis = Long.MAX_VALUE;
+    // A write that draws on the ballast has found the disk full.
+    boolean stale = !pinched && ballast.heldBytes() < measured.ballastBytes();
+    if (!measuring && (stale || platform.clock().monotonicMillis() >= measureAtMillis)) {
+      measuring = true;
       long fileBytes = usage.get().fileBytes();
       long walBytes = consensus.walBytes();
       platform
           .background()
           .run(
               Background.Pool.READ,
-              () -> measure(platform),
+              this::measure,
               result -> {
+                measuring = false;
                 measured = result;
                 fileBytesAtMeasure = fileBytes;
                 walBytesAtMeasure = walBytes;
                 measureAtMillis = platform.clock().monotonicMillis() + MEASURE_EVERY_MILLIS;
-                adjustBallast(result.usableBytes());
+                levelBallast();
               });
     }
     update();
+    pinched = isPinched(usage.get());
     consensus.limitWal(walLimitBytes());
   }
 
-  /** Room for the index, and for the jobs of one segment of the write-ahead log. */
-  private int ballastBytes() {
-    return sizes.indexRoomBytes() + consensus.walSegmentBytes();
-  }
-
-  private boolean isPlenty(long usableBytes) {
-    return usableBytes > 4L * sizes.indexRoomBytes();
-  }
-
-  /** Room that is given up while another program fills the disk would only go to that program. */
-  private void adjustBallast(long usableBytes) {
-    boolean filling = lastUsableBytes - usableBytes > sizes.indexRoomBytes() / 8;
-    lastUsableBytes = usableBytes;
-    measuresWithNoRoom = usableBytes < sizes.indexRoomBytes() / 8 ? measuresWithNoRoom + 1 : 0;
-    if (isPlenty(usableBytes)) {
-      pinched = false;
-      if (!ballast.isHeld()) {
-        ballast.take();
-      }
-    } else if ((roomWanted || measuresWithNoRoom >= MEASURES_WITH_NO_ROOM_MAX) && !filling) {
-      pinched = true;
-      if (ballast.isHeld()) {
-        ballast.release();
-      }
-    }
-    roomWanted = false;
-  }
-
   /**
-   * On a full disk the log pays for each spill with the segment that the spill frees. It pays one
-   * ahead, as it would otherwise reuse that segment before the debt is measured.
+   * Room for the index, and for all the jobs in the smallest write-ahead log. A larger log pays for
+   * the rest of its jobs with its own files.
    */
+  private int ballastBytes() {
+    return sizes.indexRoomBytes() + consensus.walBytesMin();
+  }
+
+  private void levelBallast() {
+    if (!levelling && !ballast.isLevel()) {
+      levelling = true;
+      platform
+          .background()
+          .run(
+              Background.Pool.MAINTENANCE,
+              () -> {
+                ballast.level();
+                return ballast;
+              },
+              _ -> levelling = false);
+    }
+  }
+
+  /** It ends later than it begins, so that the file which the log gives up does not end it. */
+  private boolean isPinched(Usage used) {
+    long marginBytes = (pinched ? 3L : 1L) * consensus.walSegmentBytes();
+    return usableBytes(used) - used.writingBytes() < ballastBytes() + marginBytes;
+  }
+
+  /** On a full disk the log makes good what spills take, with the segments that they free. */
   private long walLimitBytes() {
     if (!pinched) {
       return Consensus.UNLIMITED;
     }
     Usage used = usage.get();
-    long wantedBytes = ballastBytes() + consensus.walSegmentBytes() + used.writingBytes();
-    long owedBytes = wantedBytes - usableBytes(used) - ballast.heldBytes();
-    return walBytesAtMeasure - owedBytes;
+    return walBytesAtMeasure - (ballastBytes() + used.writingBytes() - usableBytes(used));
   }
 
   void update() {
@@ -140,10 +137,14 @@ final class Quota implements Storage.Space {
         sizes.quotaBytes()
             - sizes.reserveBytes()
             - sizes.walBytes()
+            - consensus.walBytesMin()
             - used.fileBytes()
             - indexBytes;
     long onFileSystem =
-        usableBytes(used) - Math.min(sizes.reserveBytes() / 2, FILE_SYSTEM_RESERVE_BYTES_MAX);
+        usableBytes(used)
+            - ballastBytes()
+            - spareBytes
+            - Math.min(sizes.reserveBytes() / 3, FILE_SYSTEM_RESERVE_BYTES_MAX);
     long freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
     full = freeBytes <= 0;
     hasMemory =
@@ -161,7 +162,7 @@ final class Quota implements Storage.Space {
     }
   }
 
-  /** The ballast is spent, and its room is only for spills that free the log. */
+  /** Little but the ballast is left, and its room is only for spills that free the log. */
   @Override
   public boolean isPinched() {
     return pinched;
@@ -187,22 +188,52 @@ final class Quota implements Storage.Space {
     return canWrite(used.writingBytes() + bytes, used);
   }
 
-  /** Spills that followed the last measurement can take more than the ballast gives back. */
+  @Override
+  public boolean canSpill(long bytes, boolean freesLog) {
+    if (pinched) {
+      return canWrite(bytes + (freesLog ? 0 : consensus.walSegmentBytes()));
+    }
+    // Compaction has the first claim on the last room, since only it gives room back.
+    return canWrite(bytes + (needsCompaction() ? sizes.fileBytes() : 0));
+  }
+
+  @Override
+  public boolean isIn(byte[] proposal) {
+    return JobRecords.anyIn(proposal);
+  }
+
+  /** Every job in the log could be spilled, if the log gave up all the files that it can. */
+  @Override
+  public boolean hasRoom() {
+    if (!full) {
+      return true;
+    }
+    Usage used = usage.get();
+    long neededBytes = used.hotBytes() + consensus.unappliedBytes() + consensus.walSegmentBytes();
+    long fromLogBytes = walBytesAtMeasure - consensus.walBytesMin();
+    return neededBytes + sizes.indexRoomBytes() <= usableBytes(used) + fromLogBytes
+        && neededBytes <= leftOfQuota(used);
+  }
+
+  /** Spills that followed the last measurement can take all that it found. */
   private long usableBytes(Usage used) {
     return measured.usableBytes() - Math.max(0, used.fileBytes() - fileBytesAtMeasure);
   }
 
-  private boolean canWrite(long bytes, Usage used) {
+  private long leftOfQuota(Usage used) {
     // A catch-up can add more to the index between two measurements than its room holds.
     long indexBytes = Math.max(measured.indexBytes(), used.jobs() * INDEX_BYTES_PER_JOB);
-    return bytes + sizes.indexRoomBytes() / (pinched ? 2 : 1) <= usableBytes(used)
-        && bytes
-                + used.fileBytes()
-                + indexBytes
-                + sizes.walBytes()
-                + sizes.indexRoomBytes()
-                + ballastBytes()
-            <= sizes.quotaBytes();
+    return sizes.quotaBytes()
+        - used.fileBytes()
+        - indexBytes
+        - sizes.walBytes()
+        - sizes.indexRoomBytes()
+        - ballastBytes();
+  }
+
+  private boolean canWrite(long bytes, Usage used) {
+    long keptBytes = pinched ? sizes.indexRoomBytes() / 2 : ballastBytes();
+    return bytes + keptBytes <= usableBytes(used) && bytes <= leftOfQuota(used);
   }
 
   @Override
@@ -217,12 +248,6 @@ final class Quota implements Storage.Space {
 
   @Override
   public void ranOut() {
-    measured = new Measured(0, measured.indexBytes());
-    wantRoom();
-  }
-
-  @Override
-  public void wantRoom() {
-    roomWanted = true;
+    measured = new Measured(0, 0, measured.indexBytes());
   }
 }

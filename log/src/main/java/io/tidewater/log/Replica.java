@@ -57,7 +57,16 @@ final class Replica implements Machine {
     this.context = context;
     platform = context.platform();
     checkpointer = new Checkpointer(store, group);
-    catchUp = new CatchUp(shard, store, group, checkpointer, platform, context.quota()::hasMemory);
+    catchUp =
+        new CatchUp(
+            shard,
+            store,
+            group,
+            checkpointer,
+            platform,
+            context.quota()::hasMemory,
+            context.quota());
+    group.limitCargo(context.quota());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
   }
 
@@ -156,10 +165,10 @@ final class Replica implements Machine {
     if (leader != null) {
       leader.tick();
       importIfChild(leader);
-    } else if (checkpointer.isOutOfSpace()
+    } else if ((checkpointer.isOutOfSpace() || group.declinesCargo())
         && group.leader() != 0
         && platform.clock().monotonicMillis() - appliedAtMillis > OUT_OF_SPACE_PATIENCE_MILLIS) {
-      // A log that cannot be spilled takes no more entries, not even those that would free it.
+      // Its log takes no more entries, not even those that would give it room again.
       catchUp.from(group.leader());
     }
     catchUp.tick();

@@ -3,6 +3,7 @@ package io.tidewater.log;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
+import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.JobRef;
@@ -22,13 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A node with only consensus and the log tier, whose relay takes nothing. */
 final class LogNode implements Program {
+  final Ballast ballast;
   final Consensus consensus;
   final LogTier log;
   final Map<Integer, Group> groups = new TreeMap<>();
 
-  LogNode(Platform platform, long quotaBytes) throws IOException {
+  LogNode(Platform bare, long quotaBytes) throws IOException {
+    ballast = new Ballast(bare);
+    Platform platform = ballast.platform();
     consensus = new Consensus(platform, LogTier.walBytesFor(quotaBytes));
-    log = new LogTier(platform, consensus, quotaBytes, 200_000, _ -> new IdleRelay());
+    log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, _ -> new IdleRelay());
   }
 
   @Override

@@ -22,7 +22,12 @@ class QuotaTest {
             platform -> {
               LogNode node = new LogNode(platform, QUOTA_BYTES);
               quotas.add(
-                  new Quota(platform, Sizes.of(QUOTA_BYTES, 200_000), () -> used, node.consensus));
+                  new Quota(
+                      platform,
+                      Sizes.of(QUOTA_BYTES, 200_000),
+                      () -> used,
+                      node.consensus,
+                      node.ballast));
               return node;
             })
         .start();

@@ -17,6 +17,9 @@ public interface DiskFile extends Closeable {
   /** Fills the buffer, or stops at the file's end. */
   void read(long position, ByteBuffer into) throws IOException;
 
+  /** Frees all that lies past this size. */
+  void truncate(long size) throws IOException;
+
   /** Makes earlier writes durable. After a failure nothing is known of them. */
   void sync() throws IOException;
 

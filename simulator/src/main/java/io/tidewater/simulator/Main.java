@@ -1,5 +1,6 @@
 package io.tidewater.simulator;
 
+import io.tidewater.simulator.cluster.Scenario;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,7 +10,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,6 +31,11 @@ public final class Main implements Callable<Integer> {
 
   @Option(names = "--count", description = "How many seeds to run. Default: 1.")
   private long count = 1;
+
+  @Option(
+      names = "--weather",
+      description = "Pass over seeds of any other weather. One of: ${COMPLETION-CANDIDATES}.")
+  private Scenario.@Nullable Weather weather;
 
   @Option(names = "--threads", description = "Default: one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -85,12 +93,17 @@ public final class Main implements Callable<Integer> {
   }
 
   private void runRange() throws InterruptedException, ExecutionException {
-    AtomicLong next = new AtomicLong(first);
+    long[] seeds =
+        LongStream.iterate(first, seed -> seed + 1)
+            .filter(seed -> weather == null || Simulation.weatherOf(seed) == weather)
+            .limit(count)
+            .toArray();
+    AtomicInteger next = new AtomicInteger();
     Callable<Boolean> runner =
         () -> {
-          long seed = next.getAndIncrement();
-          while (seed < first + count && tally(Simulation.run(seed, null))) {
-            seed = next.getAndIncrement();
+          int at = next.getAndIncrement();
+          while (at < seeds.length && tally(Simulation.run(seeds[at], null))) {
+            at = next.getAndIncrement();
           }
           return true;
         };

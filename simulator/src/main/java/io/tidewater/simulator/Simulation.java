@@ -54,7 +54,7 @@ public final class Simulation {
     if (tracer != null) {
       world.traceTo(tracer);
     }
-    Scenario scenario = Scenario.draw(world.random().split());
+    Scenario scenario = draw(world);
     Throwable failure = null;
     try {
       ScopedValue.where(LogTap.WORLD, world).run(() -> new Simulation(world, scenario).play());
@@ -63,6 +63,14 @@ public final class Simulation {
     }
     return new Result(
         seed, scenario, world.fingerprint(), world.nowMillis(), world.counts(), failure);
+  }
+
+  static Scenario.Weather weatherOf(long seed) {
+    return draw(new World(seed)).weather();
+  }
+
+  private static Scenario draw(World world) {
+    return Scenario.draw(world.random().split());
   }
 
   private void play() {
@@ -74,14 +82,19 @@ public final class Simulation {
     load.stop();
     if (faults.keepsDisksFull()) {
       await(Check.DRAINS_ON_A_FULL_DISK, this::leadersHaveNoJobs);
-      faults.freeDisks();
+      faults.freeDisks(RESUME_MILLIS);
       // Shards may hold enqueues whose clients have given up, and will now save them.
       world.runFor(RESUME_MILLIS);
+      load.sendBeacon();
     }
     if (scenario.smallFileSystem() && scenario.growing()) {
       // Dead letters may fill such disks, and a split rightly waits for room.
       await(Check.EVERY_JOB_FINISHES, this::leadersHaveNoJobs);
       if (!world.runUntil(() -> cluster.map().forming().isEmpty(), 10_000)) {
+        cluster
+            .audits()
+            .quota()
+            .requireFullOfJobs(Check.CLUSTER_RECOVERS, () -> "a split waits" + cluster.describe());
         world.count("a split needed larger disks");
         cluster.nodes().forEach(host -> host.drive().setCapacityBytes(2 * scenario.quotaBytes()));
       }
@@ -90,7 +103,7 @@ public final class Simulation {
     await(Check.EVERY_CALL_ANSWERED, load::isQuiet);
     await(Check.EVERY_JOB_FINISHES, this::isDrained);
     sendBeacons();
-    if (scenario.weather() == Scenario.Weather.STORM && world.chance(0.25)) {
+    if (scenario.weather().isStormy() && world.chance(0.25)) {
       cutPowerAtRest();
     }
     List<JobView> dead = load.listDead();

@@ -186,6 +186,10 @@ public final class Drive implements Disk {
     if (file == null) {
       throw new NoSuchFileException(from);
     }
+    if (!folderOf(from).equals(folderOf(to))) {
+      // A journal never keeps a move and loses what came before it.
+      syncFolder(folderOf(from));
+    }
     change(new NameChange(folderOf(to), from, to, file));
   }
 
@@ -310,6 +314,13 @@ public final class Drive implements Disk {
     public void read(long position, ByteBuffer into) throws IOException {
       checkOpen();
       file.read(position, into);
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      checkOpen();
+      beforeChange();
+      file.truncate(Math.toIntExact(size));
     }
 
     @Override

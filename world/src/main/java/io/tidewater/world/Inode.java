@@ -41,6 +41,15 @@ final class Inode {
     }
   }
 
+  /** Takes effect on the disk at once, with all that was written before. */
+  void truncate(int newSize) {
+    if (newSize < size) {
+      Arrays.fill(bytes, newSize, size, (byte) 0);
+      size = newSize;
+      sync();
+    }
+  }
+
   void sync() {
     unsynced.clear();
     syncedSize = size;

@@ -1,5 +1,6 @@
 package io.tidewater.log.copy;
 
+import io.tidewater.consensus.Cargo;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.Changes;
@@ -30,6 +31,7 @@ public final class CatchUp {
   private final Checkpointer checkpointer;
   private final Platform platform;
   private final BooleanSupplier hasMemory;
+  private final Cargo cargo;
   private @Nullable Pass pass;
   private int source;
   private boolean hasAllJobs;
@@ -42,7 +44,9 @@ public final class CatchUp {
       Group group,
       Checkpointer checkpointer,
       Platform platform,
-      BooleanSupplier hasMemory) {
+      BooleanSupplier hasMemory,
+      Cargo cargo) {
+    this.cargo = cargo;
     this.shard = shard;
     this.store = store;
     this.group = group;
@@ -89,6 +93,11 @@ public final class CatchUp {
     if (current == null
         || !current.awaits(page)
         || page.place().index() <= group.applied().index()) {
+      return;
+    }
+    if (!page.records().isEmpty() && !cargo.hasRoom()) {
+      hasAllJobs = false;
+      current.askAgainWithin(0);
       return;
     }
     LogMessage.Ending ending = page.ending();

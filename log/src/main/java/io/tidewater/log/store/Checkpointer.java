@@ -9,7 +9,6 @@ import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +20,7 @@ public final class Checkpointer {
 
   private static final long INTERVAL_MILLIS = 1_000;
   private static final long HURRIED_INTERVAL_MILLIS = 50;
+  private static final long DRAINING_INTERVAL_MILLIS = 200;
   private static final long RETRY_MILLIS = 200;
   private static final int UNFLUSHED_MAX = 20_000;
   private static final int SMALL_JOB_BYTES = 512;
@@ -30,12 +30,14 @@ public final class Checkpointer {
   private final Group group;
   private final Platform platform;
   private final ReadGate deletions;
+  private final Trimmer trimmer;
   private long releasedIndex;
   private long spillThroughIndex;
   private long spillBelowSequence;
   private @Nullable Checkpoint toInstall;
   private boolean running;
   private boolean outOfSpace;
+  private boolean pinched;
   private long notBeforeMillis;
   private long nextRoutineMillis;
   private @Nullable Runnable retry;
@@ -46,6 +48,7 @@ public final class Checkpointer {
     this.group = group;
     platform = store.storage.platform();
     deletions = new ReadGate(platform.background());
+    trimmer = new Trimmer(store);
     releasedIndex = store.checkpoint().index();
   }
 
@@ -76,6 +79,7 @@ public final class Checkpointer {
   /** Runs the action once nothing more is being read or written. */
   public void stop(Runnable action) {
     afterStop = action;
+    trimmer.stop();
     if (!running || retry != null) {
       whenQuiet(action);
     }
@@ -92,23 +96,18 @@ public final class Checkpointer {
       return;
     }
     Storage.Space space = store.storage.space();
-    if (space.isPinched()) {
-      spillBelowSequence = 0;
+    if (space.isPinched() && !pinched) {
+      // The log asks again, and for less now that it knows that the disk is full.
+      spillThroughIndex = 0;
     }
+    pinched = space.isPinched();
     Spill spill = chooseSpill(JOBS_PER_FILE_MAX);
-    // Compaction has the first claim on the last room, since only it gives room back.
-    long keptBytes =
-        space.needsCompaction() && !space.isPinched() ? store.storage.fileBytesMax() : 0;
-    while (spill.size() > 1 && !space.canWrite(spill.bytes() + keptBytes)) {
+    while (spill.size() > 1 && !fits(spill)) {
       spill = chooseSpill(spill.size() / 2);
     }
     long spillBytes = spill.bytes();
-    outOfSpace = spillBytes > 0 && !space.canWrite(spillBytes + keptBytes);
+    outOfSpace = spillBytes > 0 && !fits(spill);
     if (outOfSpace) {
-      space.wantRoom();
-      // The log asks again, and for less once it knows that the disk is full.
-      long oldestIndex = Objects.requireNonNull(store.hot.firstFrom(0)).addedIndex();
-      spillThroughIndex = Math.min(spillThroughIndex, oldestIndex);
       spill = Spill.NONE;
       spillBytes = 0;
       notBeforeMillis = now + RETRY_MILLIS;
@@ -125,6 +124,7 @@ public final class Checkpointer {
       rewriteBytes = 0;
     }
     if (routine) {
+      trimmer.start();
       nextRoutineMillis =
           now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
     }
@@ -142,6 +142,11 @@ public final class Checkpointer {
     }
   }
 
+  private boolean fits(Spill spill) {
+    boolean freesLog = spill.getLast().addedIndex() <= spillThroughIndex;
+    return store.storage.space().canSpill(spill.bytes(), freesLog);
+  }
+
   /** Small jobs cost about as much to describe in memory as to write out, so they go early. */
   private boolean isCrowded() {
     Tally hot = store.hot.lanes.total();
@@ -149,7 +154,7 @@ public final class Checkpointer {
   }
 
   private Spill chooseSpill(int jobsMax) {
-    boolean all = toInstall != null || (isCrowded() && !store.storage.space().isPinched());
+    boolean all = toInstall != null || isCrowded();
     return store.hot.choose((chosen, sequence, addedIndex, length) -> {
       boolean aged = all || addedIndex <= spillThroughIndex || sequence < spillBelowSequence;
       boolean fits =
@@ -247,8 +252,14 @@ public final class Checkpointer {
    */
   private void adopt(
       CheckpointAdoption adoption, CheckpointWriter written, @Nullable Checkpoint installing) {
+    long liveBytes = store.cold.total().bytes();
     adoption.adopt(written);
-    long droppedBytes = written.dropped.stream().mapToLong(file -> file.bytes).sum();
+    if (store.cold.total().bytes() < liveBytes / 32 * 31 - store.storage.fileBytesMax() / 8) {
+      // Disk use trails a drain by the time between checkpoints.
+      nextRoutineMillis = Math.min(nextRoutineMillis, store.nowMillis() + DRAINING_INTERVAL_MILLIS);
+    }
+    trimmer.start();
+    long droppedBytes = written.dropped.stream().mapToLong(file -> file.sizeBytes).sum();
     store.writingBytes = 0;
     store.deletingBytes += droppedBytes;
     Runnable cleanUp =

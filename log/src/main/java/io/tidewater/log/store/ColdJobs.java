@@ -77,7 +77,7 @@ final class ColdJobs {
     firsts[at] = file.first;
     ordered.add(at, file);
     filesByFirst.put(file.first, file);
-    fileBytes += file.bytes;
+    fileBytes += file.sizeBytes;
   }
 
   void remove(SpillFile file) {
@@ -86,7 +86,18 @@ final class ColdJobs {
     System.arraycopy(firsts, at + 1, firsts, at, ordered.size() - at);
     filesByFirst.remove(file.first);
     dirty.remove(file);
-    fileBytes -= file.bytes;
+    fileBytes -= file.sizeBytes;
+  }
+
+  boolean has(SpillFile file) {
+    return file.equals(filesByFirst.get(file.first));
+  }
+
+  void shrink(SpillFile file, long sizeBytes) {
+    if (has(file)) {
+      fileBytes -= file.sizeBytes - sizeBytes;
+      file.sizeBytes = sizeBytes;
+    }
   }
 
   void putLane(Rows.Lane lane) {

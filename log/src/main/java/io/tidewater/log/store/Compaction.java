@@ -24,7 +24,8 @@ final class Compaction {
     int bytesMax = store.storage.fileBytesMax();
     // Each file costs memory, rows and seeks, which counts as this much garbage.
     long overheadBytes = bytesMax / 64;
-    long quietBefore = urgent ? Long.MAX_VALUE : store.nowMillis() - QUIET_MILLIS;
+    long quietBefore =
+        urgent || isBloated(store) ? Long.MAX_VALUE : store.nowMillis() - QUIET_MILLIS;
     List<SpillFile> files = new ArrayList<>(store.cold.filesByFirst.values());
     List<SpillFile> best = List.of();
     // Gain for each byte copied. One half keeps files within 1.5 times their live bytes.
@@ -37,12 +38,12 @@ final class Compaction {
         SpillFile file = files.get(to);
         live += file.liveBytes;
         jobs += file.live.getCardinality();
-        gain += file.bytes - file.liveBytes + overheadBytes;
+        gain += file.sizeBytes - file.liveBytes + overheadBytes;
         boolean tooLarge =
             live > bytesMax
                 || jobs > Checkpointer.JOBS_PER_FILE_MAX
                 || file.last - files.get(from).first >= SpillFile.SPAN_MAX;
-        if (file.sweptAtMillis > quietBefore || (tooLarge && to > from)) {
+        if (file.sweptAtMillis > quietBefore || file.awaitsTrim() || (tooLarge && to > from)) {
           break;
         }
         double ratio = gain / (live + 1.0);
@@ -53,5 +54,14 @@ final class Compaction {
       }
     }
     return List.copyOf(best);
+  }
+
+  /** Trimming has left more garbage than the shard may keep while it waits for files to empty. */
+  private static boolean isBloated(ShardStore store) {
+    long garbageBytes = 0;
+    for (SpillFile file : store.cold.filesByFirst.values()) {
+      garbageBytes += file.awaitsTrim() ? 0 : file.sizeBytes - file.liveBytes;
+    }
+    return garbageBytes > store.cold.total().bytes() / 2 + store.storage.fileBytesMax();
   }
 }

@@ -60,4 +60,8 @@ public final class JobRecords {
     return Unpooled.wrappedBuffer(bytes)
         .setIndex(offset + JOB_AT, offset + lengthAt(bytes, offset));
   }
+
+  public static boolean anyIn(byte[] entry) {
+    return EntryBuilder.recordsEnd(entry) > EntryBuilder.RECORDS_AT;
+  }
 }

@@ -24,6 +24,11 @@ final class SpillFile {
 
   long liveBytes;
 
+  /** What is left of {@link #bytes}, as far as {@link Trimmer} has found. */
+  long sizeBytes;
+
+  long liveBytesAtTrim;
+
   /** No status here was set by a later log entry, so catch-up can pass over the file. */
   long statusIndex;
 
@@ -34,6 +39,8 @@ final class SpillFile {
     first = row.first();
     last = row.last();
     bytes = row.bytes();
+    sizeBytes = bytes;
+    liveBytesAtTrim = bytes;
     liveBytes = row.liveBytes();
     statusIndex = row.statusIndex();
     live = Bitmaps.fromBytes(row.live());
@@ -85,6 +92,11 @@ final class SpillFile {
         Bitmaps.toBytes(withStatus),
         Bitmaps.toBytes(dead),
         Bitmaps.toBytes(remembered));
+  }
+
+  /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */
+  boolean awaitsTrim() {
+    return liveBytes < liveBytesAtTrim / 8 * 7;
   }
 
   int bit(long sequence) {

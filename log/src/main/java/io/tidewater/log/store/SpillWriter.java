@@ -6,18 +6,34 @@ import io.tidewater.platform.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
-/** Writes one spill file: a header, then records grouped by type, so that a type drains in runs. */
+/**
+ * Writes one spill file: a header, then records grouped by type, so that a type drains in runs. The
+ * runs that should finish first come last, for {@link Trimmer}.
+ */
 final class SpillWriter {
   private static final int MAGIC = 0x54575350; // "TWSP"
   private static final int VERSION = 1;
-  private static final int HEADER_BYTES = 24;
+  static final int HEADER_BYTES = 24;
   private static final int WRITE_BYTES_MAX = 1 << 20;
+
+  /** Jobs with a status are delayed, retried or dead, and may stay for long. */
+  private static final Comparator<Run> LAST_TO_FINISH_FIRST =
+      Comparator.comparing((Run run) -> run.plain).thenComparingLong(run -> -run.jobsToFinish);
+
+  /** A type's jobs with a status, or those without. */
+  private static final class Run {
+    boolean plain;
+    long jobsToFinish;
+    int bytes;
+    int offset;
+  }
 
   private final ShardStore store;
   private final long fileId;
@@ -40,30 +56,32 @@ final class SpillWriter {
    * Returns the slots in the order added. A damaged record keeps its place, as zeros, until mended.
    */
   List<Rows.Slot> write(List<Long> damaged) throws IOException {
-    Int2ObjectHashMap<int[]> laneOffsets = new Int2ObjectHashMap<>();
-    unplaced.forEach(slot ->
-        laneOffsets.computeIfAbsent(slot.lane(), (int _) -> new int[1])[0] += slot.length());
+    Int2ObjectHashMap<Run> runs = new Int2ObjectHashMap<>();
+    for (Rows.Slot slot : unplaced) {
+      Run run = runs.computeIfAbsent(runOf(slot), (int _) -> startRun(slot));
+      run.bytes += slot.length();
+      run.jobsToFinish++;
+    }
     int size = HEADER_BYTES;
-    for (int[] lane : laneOffsets.values()) {
-      int laneBytes = lane[0];
-      lane[0] = size;
-      size += laneBytes;
+    for (Run run : runs.values().stream().sorted(LAST_TO_FINISH_FIRST).toList()) {
+      run.offset = size;
+      size += run.bytes;
     }
     List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
     Long2LongHashMap offsets = new Long2LongHashMap(2 * unplaced.size(), 0.65f, -1);
     for (Rows.Slot slot : unplaced) {
-      int[] next = Objects.requireNonNull(laneOffsets.get(slot.lane()));
+      Run run = Objects.requireNonNull(runs.get(runOf(slot)));
       slots.add(
           new Rows.Slot(
               slot.sequence(),
               slot.hash(),
               slot.lane(),
-              next[0],
+              run.offset,
               slot.length(),
               slot.enqueuedAtMillis(),
               slot.plain()));
-      offsets.put(slot.sequence(), next[0]);
-      next[0] += slot.length();
+      offsets.put(slot.sequence(), run.offset);
+      run.offset += slot.length();
     }
     // The whole file is put together in memory, so that both the reads and the write are
     // sequential.
@@ -76,6 +94,19 @@ final class SpillWriter {
                     bytes, offset, image, (int) offsets.get(extent.sequence()), extent.length())));
     save(image);
     return slots;
+  }
+
+  private static int runOf(Rows.Slot slot) {
+    return slot.plain() ? slot.lane() : -slot.lane();
+  }
+
+  /** Types share the workers, so one with a longer line ahead of its jobs gets to them later. */
+  private Run startRun(Rows.Slot slot) {
+    Rows.Lane lane = store.cold.lanesByNumber.get(slot.lane());
+    Run run = new Run();
+    run.plain = slot.plain();
+    run.jobsToFinish = lane == null ? 0 : lane.tally().unfinished();
+    return run;
   }
 
   private void save(byte[] image) throws IOException {

@@ -22,6 +22,9 @@ public record Storage(
     /** Whether writing this much more stays within the quota and the file system. */
     boolean canWrite(long bytes);
 
+    /** Like {@link #canWrite}, and leaves room for work that matters more. */
+    boolean canSpill(long bytes, boolean freesLog);
+
     /** Enqueues are waiting or being refused. */
     boolean isFull();
 
@@ -33,9 +36,6 @@ public record Storage(
 
     /** A write found the file system full. */
     void ranOut();
-
-    /** A spill waits for room. It says so again for as long as that lasts. */
-    void wantRoom();
   }
 
   /** Reads every shard on disk, and deletes the spill files that a crash left unlisted. Blocks. */

@@ -8,6 +8,7 @@ import io.tidewater.control.Control;
 import io.tidewater.control.ControlMessage;
 import io.tidewater.control.Tiers;
 import io.tidewater.log.LogTier;
+import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
@@ -61,7 +62,9 @@ public final class Node implements Side {
   private boolean stopping;
 
   /** Recovers from the disk, and so blocks. */
-  public Node(Platform platform, NodeSettings settings, AddressBook book) throws IOException {
+  public Node(Platform bare, NodeSettings settings, AddressBook book) throws IOException {
+    Ballast ballast = new Ballast(bare);
+    Platform platform = ballast.platform();
     this.self = platform.self();
     this.settings = settings;
     consensus = new Consensus(platform, LogTier.walBytesFor(settings.diskQuotaBytes()));
@@ -70,6 +73,7 @@ public final class Node implements Side {
         new LogTier(
             platform,
             consensus,
+            ballast,
             settings.diskQuotaBytes(),
             settings.logMemoryBytes(),
             relays::attach);

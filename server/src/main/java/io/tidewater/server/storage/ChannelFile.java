@@ -20,6 +20,9 @@ final class ChannelFile implements DiskFile {
   /** The alignment that writes past the page cache need, on any usual disk. */
   private static final int BLOCK_BYTES = 4096;
 
+  private static final long SHRINK_STEP_BYTES = 2 << 20;
+  private static final Object SHRINKING = new Object();
+
   private final Path path;
   private final FileChannel channel;
   private @Nullable FileChannel uncached;
@@ -96,6 +99,16 @@ final class ChannelFile implements DiskFile {
   private static ByteBuffer nextStep(ByteBuffer bytes) {
     int length = bytes.isDirect() ? bytes.remaining() : Math.min(bytes.remaining(), STEP_BYTES);
     return bytes.slice(bytes.position(), length);
+  }
+
+  /** Freeing much in one go can hold up the log's syncs while the device discards it. */
+  @Override
+  public void truncate(long size) throws IOException {
+    synchronized (SHRINKING) {
+      for (long left = channel.size(); left > size; left = channel.size()) {
+        channel.truncate(Math.max(size, left - SHRINK_STEP_BYTES));
+      }
+    }
   }
 
   /** Never reports a full disk: the kernel may have dropped the pages, so no retry is safe. */

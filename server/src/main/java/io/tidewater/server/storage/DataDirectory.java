@@ -22,7 +22,6 @@ public final class DataDirectory implements Disk, Closeable {
   /** As large as a segment of the log, which must never be left half deleted. */
   private static final long FREED_AT_ONCE_BYTES_MAX = 16 << 20;
 
-  private static final long SHRINK_STEP_BYTES = 2 << 20;
   private static final String LOCK = "tidewater.lock";
   private static final String DAMAGED = "damaged";
   private static final String DISCARDING = "discarding";
@@ -169,22 +168,16 @@ public final class DataDirectory implements Disk, Closeable {
     shared.forget(name);
     Path path = root.resolve(name);
     if (path.toFile().length() > FREED_AT_ONCE_BYTES_MAX) {
-      shrink(path);
+      try (DiskFile file = new ChannelFile(path)) {
+        file.truncate(0);
+      }
     }
     Files.deleteIfExists(path);
   }
 
-  /** Freeing a large file in one go can hold up the log's syncs while the device discards it. */
-  private static synchronized void shrink(Path path) throws IOException {
-    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      for (long size = file.size(); size > 0; size = file.size()) {
-        file.truncate(Math.max(0, size - SHRINK_STEP_BYTES));
-      }
-    }
-  }
-
   @Override
   public void rename(String from, String to) throws IOException {
+    shared.forget(from);
     Path target = root.resolve(to);
     try {
       createFolder(Objects.requireNonNull(target.getParent()));

@@ -41,6 +41,11 @@ final class OpenFiles {
     }
 
     @Override
+    public void truncate(long size) throws IOException {
+      file.truncate(size);
+    }
+
+    @Override
     public void sync() throws IOException {
       file.sync();
     }

@@ -54,7 +54,7 @@ public final class RocksIndex implements Index, Closeable {
     writeBufferBytes = Math.max(Math.min(cacheBytes / 4, quotaBytes / 256), 1 << 20);
 
     forOpening = new Reserve(folder, "RESERVE-OPEN", 1 << 20);
-    forWriting = new Reserve(folder, "RESERVE-WRITE", 4 * writeBufferBytes);
+    forWriting = new Reserve(folder, "RESERVE-WRITE", workingBytes());
     mark = new WriteMark(folder.resolve("WRITTEN"));
     blobs = new Blobs(folder.resolve("blobs"), this);
     try {
@@ -156,6 +156,11 @@ public final class RocksIndex implements Index, Closeable {
             .sum();
   }
 
+  @Override
+  public long workingBytes() {
+    return 4 * writeBufferBytes;
+  }
+
   /**
    * To be called every few seconds. It keeps up the reserves. Once writes pause it flushes the last
    * deletions, which would otherwise keep what they delete on disk.
@@ -164,7 +169,7 @@ public final class RocksIndex implements Index, Closeable {
 
     forOpening.restore();
     forWriting.restore();
-    if (!writtenSinceTidy.getAndSet(false) && usableBytes() > 4 * writeBufferBytes) {
+    if (!writtenSinceTidy.getAndSet(false) && usableBytes() > workingBytes()) {
       call(RocksStore::startFlush);
     }
   }

@@ -42,13 +42,19 @@ public record Scenario(
     ROLLING_RESTARTS,
     /** Nodes stand still again and again, each time for under a second, so no job runs twice. */
     STARVATION,
+    /** A storm in which another program always takes the last byte of every disk. */
+    FULL_DISKS,
     /** Any fault. */
-    STORM
+    STORM;
+
+    public boolean isStormy() {
+      return this == FULL_DISKS || this == STORM;
+    }
   }
 
   public static Scenario draw(RandomGenerator random) {
     int die = random.nextInt(14);
-    Weather weather = die < 5 ? Weather.values()[die] : Weather.STORM;
+    Weather weather = die < 6 ? Weather.values()[die] : Weather.STORM;
     boolean apart =
         weather == Weather.RELAY_FAILOVERS
             || weather == Weather.DISPATCHER_LOSSES

@@ -86,33 +86,42 @@ final class HostFaults {
           Math.min(
               stage.scenario.fileSystemBytes(),
               drive.usedBytes() + world.random().nextInt(20_000)));
-      stage.undoAfter(millis, () -> drive.setCapacityBytes(stage.scenario.fileSystemBytes()));
+      stage.undoAfter(
+          millis,
+          () -> {
+            if (!stage.isFilledForGood()) {
+              drive.setCapacityBytes(stage.scenario.fileSystemBytes());
+            }
+          });
     }
   }
 
   /**
    * Another program writes until every disk is full, and keeps the space until all jobs are done.
+   * It may go on to take whatever is freed, for a while or to the end.
    */
-  private void takeLastByte() {
+  void takeLastByte() {
     if (stage.fillsForGood()) {
+      world.trace("the last byte is taken");
       stage.cluster.audits().quota().diskFullFor(Integer.MAX_VALUE);
-      // A disk that was full a moment ago has given up its ballast, and this would take that too.
-      stage.cluster.nodes().stream()
-          .filter(host ->
-              host.drive().fileSizes().getOrDefault("ballast", 0) > 0
-                  && host.drive().usableBytes() > stage.scenario.quotaBytes() / 12)
-          .forEach(host -> fill(host, stage.anyOf(List.of(1, 30))));
+      for (Host<WatchedNode> host : stage.cluster.nodes()) {
+        long untilMillis = world.nowMillis() + stage.anyOf(List.of(0, 1_000, Integer.MAX_VALUE));
+        fill(host, stage.anyOf(List.of(1, 30)), untilMillis);
+      }
     }
   }
 
-  private void fill(Host<WatchedNode> host, int steps) {
+  private void fill(Host<WatchedNode> host, int steps, long untilMillis) {
+    Drive drive = host.drive();
     // An empty node has nothing to drain, and needs room for its first files.
-    if (host.isUp()) {
-      Drive drive = host.drive();
-      drive.setCapacityBytes(drive.usedBytes() + drive.usableBytes() * (steps - 1) / (steps + 3));
+    boolean empty = drive.index().rowCount() == 0 && !drive.fileSizes().containsKey("ballast");
+    if (empty || !stage.isFilledForGood()) {
+      drive.setCapacityBytes(stage.scenario.fileSystemBytes());
+      return;
     }
-    if (steps > 1) {
-      stage.thenAfter(20, () -> fill(host, steps - 1));
+    drive.setCapacityBytes(drive.usedBytes() + drive.usableBytes() * (steps - 1) / (steps + 3));
+    if (steps > 1 || world.nowMillis() < untilMillis) {
+      world.afterMillis(20, () -> fill(host, Math.max(1, steps - 1), untilMillis));
     }
   }
 

@@ -33,6 +33,11 @@ public final class Schedule {
       case ROLLING_RESTARTS ->
           repeat(List.of(new Fault("rolling restart", this::restartOne)), 1_000);
       case STARVATION -> cluster.nodes().forEach(this::starve);
+      case FULL_DISKS -> {
+        startStorm();
+        long millis = world.random().nextLong(stage.scenario.loadMillis());
+        stage.thenAfter(millis, new HostFaults(stage)::takeLastByte);
+      }
       case STORM -> startStorm();
     }
     if (stage.scenario.growing()) {
@@ -51,10 +56,9 @@ public final class Schedule {
   }
 
   /** The other program gives its space back. */
-  public void freeDisks() {
-    cluster
-        .nodes()
-        .forEach(host -> host.drive().setCapacityBytes(stage.scenario.fileSystemBytes()));
+  public void freeDisks(long resumeMillis) {
+    cluster.audits().quota().expectRoomIn(resumeMillis);
+    stage.freeDisks();
   }
 
   private void expectCalm() {

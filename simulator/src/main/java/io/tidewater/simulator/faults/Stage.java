@@ -97,6 +97,11 @@ final class Stage {
     return first;
   }
 
+  void freeDisks() {
+    filledForGood = false;
+    cluster.nodes().forEach(host -> host.drive().setCapacityBytes(scenario.fileSystemBytes()));
+  }
+
   boolean isFilledForGood() {
     return filledForGood;
   }

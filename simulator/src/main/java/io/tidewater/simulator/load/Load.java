@@ -43,7 +43,7 @@ public final class Load {
     this.scenario = scenario;
     console = new Console(world, cluster);
     mix = new Mix(world, cluster.audits().history(), scenario);
-    stormy = scenario.weather() == Scenario.Weather.STORM;
+    stormy = scenario.weather().isStormy();
   }
 
   /** Sets each type's policy, with the backlog type paused. */

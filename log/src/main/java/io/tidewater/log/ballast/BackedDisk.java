@@ -1,0 +1,96 @@
+package io.tidewater.log.ballast;
+
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A disk that is full only once its {@link Ballast} is spent. */
+record BackedDisk(Disk disk, Ballast ballast) implements Disk {
+  @Override
+  public DiskFile open(String name) throws IOException {
+    DiskFile[] opened = new DiskFile[1];
+    // Even an empty file may need a block of its folder.
+    ballast.back(0, () -> opened[0] = disk.open(name));
+    return new BackedFile(opened[0], ballast);
+  }
+
+  @Override
+  public DiskFile openShared(String name) throws IOException {
+    return disk.openShared(name);
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    return disk.list(folder);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    if (!ballast.adopt(name)) {
+      disk.delete(name);
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    disk.rename(from, to);
+    ballast.level();
+  }
+
+  @Override
+  public void syncFolder(String folder) throws IOException {
+    disk.syncFolder(folder);
+  }
+
+  @Override
+  public long usableBytes() throws IOException {
+    return disk.usableBytes();
+  }
+
+  @Override
+  public DiskFile openBootFile() throws IOException {
+    return disk.openBootFile();
+  }
+
+  private record BackedFile(DiskFile file, Ballast ballast) implements DiskFile {
+    @Override
+    public void write(long position, ByteBuffer bytes) throws IOException {
+      ballast.back(bytes.remaining(), () -> file.write(position, bytes.slice()));
+      bytes.position(bytes.limit());
+    }
+
+    @Override
+    public void writeUncached(long position, ByteBuffer bytes) throws IOException {
+      ballast.back(bytes.remaining(), () -> file.writeUncached(position, bytes.slice()));
+      bytes.position(bytes.limit());
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) throws IOException {
+      file.read(position, into);
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      file.truncate(size);
+      ballast.level();
+    }
+
+    @Override
+    public void sync() throws IOException {
+      file.sync();
+    }
+
+    @Override
+    public long size() throws IOException {
+      return file.size();
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+}

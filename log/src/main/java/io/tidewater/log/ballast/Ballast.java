@@ -1,0 +1,191 @@
+package io.tidewater.log.ballast;
+
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * Files that hold nothing but room. A write that finds the disk full takes what it needs from them,
+ * and a deleted file joins them while they are short. So the room passes from one of the node's
+ * files to the next, and never lies free for whatever is filling the disk. Thread-safe and
+ * blocking.
+ */
+public final class Ballast {
+  private static final String NAME = "ballast";
+  private static final int BLOCK_BYTES = 4096;
+  private static final int WRITE_BYTES = 1 << 20;
+
+  interface Write {
+    void run() throws IOException;
+  }
+
+  private final Platform bare;
+  private final Disk disk;
+  private final NavigableMap<Long, Long> bytesByPiece = new TreeMap<>();
+  private volatile long heldBytes;
+  private volatile long wantedBytes;
+
+  /** Picks up the files that an earlier life left. */
+  public Ballast(Platform bare) throws IOException {
+    this.bare = bare;
+    disk = bare.disk();
+    for (String name : disk.list("")) {
+      if (name.matches(NAME + "(-\\d+)?")) {
+        note(
+            name.equals(NAME) ? 0 : Long.parseLong(name.substring(NAME.length() + 1)),
+            sizeOf(name));
+      }
+    }
+    wantedBytes = heldBytes;
+  }
+
+  /** The platform with a disk and an index whose writes this ballast backs. */
+  public Platform platform() {
+    return new Platform(
+        bare.self(),
+        bare.clock(),
+        bare.random(),
+        bare.network(),
+        bare.background(),
+        new BackedDisk(disk, this),
+        new BackedIndex(bare.index(), this));
+  }
+
+  /** Does not block. */
+  public void want(long bytes) {
+    wantedBytes = bytes;
+  }
+
+  /** Does not block. */
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Whether it holds just what is wanted. Does not block. */
+  public boolean isLevel() {
+    return heldBytes == wantedBytes;
+  }
+
+  /** All that the node can still write: the free space, and the ballast. */
+  public synchronized long roomBytes() throws IOException {
+    return disk.usableBytes() + heldBytes;
+  }
+
+  /** Comes as near to the wanted size as the free space allows. */
+  public void level() throws IOException {
+    while (!isLevel() && step()) {
+      // In steps, so that a write which needs room does not wait for all of them.
+    }
+  }
+
+  /** Runs a write of about this size, again and again with more room if it finds none. */
+  void back(long bytes, Write write) throws IOException {
+    long step = Math.max(bytes, BLOCK_BYTES);
+    for (boolean drawnOn = false; ; drawnOn = true, step *= 2) {
+      try {
+        write.run();
+        if (drawnOn) {
+          level();
+        }
+        return;
+      } catch (DiskFullException e) {
+        if (!giveUp(step)) {
+          level();
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Takes a file that is to be deleted, if there is a use for its room. */
+  boolean adopt(String name) throws IOException {
+    if (heldBytes >= wantedBytes) {
+      return false;
+    }
+    synchronized (this) {
+      try {
+        long bytes = sizeOf(name);
+        if (bytes < BLOCK_BYTES) {
+          return false;
+        }
+        long piece = bytesByPiece.isEmpty() ? 0 : bytesByPiece.lastKey() + 1;
+        disk.rename(name, nameOf(piece));
+        note(piece, bytes);
+      } catch (DiskFullException _) {
+        return false;
+      }
+    }
+    disk.syncFolder("");
+    return true;
+  }
+
+  /** Returns whether there was anything to give. */
+  private synchronized boolean giveUp(long bytes) throws IOException {
+    long heldBefore = heldBytes;
+    while (heldBytes > Math.max(0, heldBefore - bytes)) {
+      long piece = bytesByPiece.lastKey();
+      long keptBytes = bytesByPiece.lastEntry().getValue() - (heldBytes - (heldBefore - bytes));
+      if (keptBytes > 0) {
+        try (DiskFile file = disk.open(nameOf(piece))) {
+          file.truncate(keptBytes);
+        }
+      } else {
+        disk.delete(nameOf(piece));
+      }
+      note(piece, Math.max(0, keptBytes));
+    }
+    return heldBytes < heldBefore;
+  }
+
+  private synchronized boolean step() throws IOException {
+    return giveUp(heldBytes - wantedBytes) || grow();
+  }
+
+  private boolean grow() throws IOException {
+    long spareBytes = disk.usableBytes() - bare.index().workingBytes();
+    int bytes = Math.clamp(Math.min(wantedBytes - heldBytes, spareBytes), 0, WRITE_BYTES);
+    if (bytes == 0) {
+      return false;
+    }
+    // Some file systems store zeros in no space, and equal blocks only once.
+    byte[] noise = new byte[bytes];
+    new SplittableRandom(heldBytes).nextBytes(noise);
+    long piece = bytesByPiece.isEmpty() ? 0 : bytesByPiece.lastKey();
+    try (DiskFile file = disk.open(nameOf(piece))) {
+      try {
+        file.write(file.size(), ByteBuffer.wrap(noise));
+        file.sync();
+      } finally {
+        note(piece, file.size());
+      }
+      return true;
+    } catch (DiskFullException _) {
+      return false;
+    }
+  }
+
+  private void note(long piece, long bytes) {
+    if (bytes == 0) {
+      bytesByPiece.remove(piece);
+    } else {
+      bytesByPiece.put(piece, bytes);
+    }
+    heldBytes = bytesByPiece.values().stream().mapToLong(size -> size).sum();
+  }
+
+  private long sizeOf(String name) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      return file.size();
+    }
+  }
+
+  private static String nameOf(long piece) {
+    return piece == 0 ? NAME : NAME + "-" + piece;
+  }
+}
