@@ -29,8 +29,45 @@ is waiting and free space has stopped falling.
 - A node whose identity file lagged behind its map rewrote it at start-up, and so could not start on a full disk.
 - The model kept a wiped disk full. A node with no data and no room cannot start, and its peers rightly wait for it.
 
-## What cannot be promised
+## Second design: room that never lies free
 
-A program that takes every byte the moment it is freed still wins. Each failed attempt adds a status, so the state to record grows
-with the backlog, and RocksDB cannot overwrite in place: room reserved for it must be released before it can be used.
-Only a file system of the node's own rules that out.
+Seven seeds in 200,000 still did not drain, and the fault spared any disk that was nearly full already. A weather of full disks, chosen with `--weather`,
+made it 2 in 3,000 once no disk with a ballast was spared. We had blamed the size of the ballast: a log at its minimum of four files can give nothing back,
+so it needs room for four segments, not one.
+
+That is true, and **a larger ballast alone changed nothing: 3 in 3,000.** The traces showed the other program still writing, for half a second, when the ballast
+was deleted. "Free space has stopped falling" cannot be seen on a disk that has none. So we made the fault as bad as it can be: on a third of the disks the program takes
+every free byte every 20 ms until all jobs are done, on a third it does so for a second, and it spares only a node with no data at all.
+
+| Design | Seeds of that weather that never drained |
+|---|---|
+| The first | 957 of 1,500 |
+| Writes draw on the ballast as they fail, and deleted files are renamed into it | 4 of 3,000 |
+| And a full follower declines new jobs | 1 of 4,000, in which the model kept an empty node's disk full |
+| With the model mended | 0 of 8,000 |
+
+Two of the four were that error of the model too.
+
+### Why it drains
+
+Let room be the free space plus the ballast. The log can be emptied of jobs while
+
+    room + (the log's size - four segments) >= the bytes of the jobs in the log + room for the index
+
+The ballast is four segments and the index's room, so this holds with no byte free, whatever the log contains. Then:
+
+- **Another program cannot lower it.** Room passes from one of the node's files to the next, within one disk task. This removed three heuristics about when to let the ballast go.
+- **A spill leaves it as it is,** and the log deletes a segment whenever room is below the ballast's size. Only a spill of the oldest segment may use the last segment's worth.
+- **New jobs would lower it, so they stay out.** Leaders admit none without a majority's room, but a follower in the minority used to take them anyway, until its log could not
+  record a vote. In seed 5026907 two such nodes had the longest logs, so after a restart only they could be elected. Such a follower now stops at the first entry with jobs, keeps learning
+  of finished ones by catch-up, and rejoins when what it lacks has finished or fits. An entry that stays uncommitted for 300 ms is taken after all, or a leader's last admissions could block the outcomes behind them.
+
+### Options not built
+
+- `fallocate` in place of renaming. It leaves a moment in which the room is free, and reserves nothing on ZFS.
+- A follower that votes for jobs whose payloads it lacks. It would drain a shard whose second copy was lost while all disks are full, but a replica would no longer be a copy.
+
+### What still cannot be promised
+
+RocksDB flushes and compacts in its own time, in room that must lie free, and the simulator's index needs none. And every failed attempt adds a status.
+A leader could hold back first attempts while the index is short, but then one failing type would stop the others.
