@@ -1,80 +1,106 @@
 package io.tidewater.protocol.wire;
 
+import static java.lang.invoke.MethodType.genericMethodType;
+import static java.lang.invoke.MethodType.methodType;
+
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A record is its components in order. A {@code @Nullable} one follows a presence byte. */
+/**
+ * A record is its components in order. A {@code @Nullable} one follows a presence byte. The steps
+ * are joined into one method handle each way, which the JVM compiles like code written for it.
+ */
 final class RecordLayout {
-  private record Field(MethodHandle getter, Layout layout, boolean optional) {}
-
-  private final Field[] fields;
-  private final MethodHandle constructor;
-
-  private RecordLayout(Class<?> type) throws ReflectiveOperationException {
-    RecordComponent[] components = type.getRecordComponents();
-    Class<?>[] parameters = new Class<?>[components.length];
-    fields = new Field[components.length];
-    for (int i = 0; i < components.length; i++) {
-      Method accessor = components[i].getAccessor();
-      accessor.setAccessible(true);
-      parameters[i] = components[i].getType();
-      fields[i] =
-          new Field(
-              MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1)),
-              Layouts.of(components[i].getGenericType()),
-              components[i].getAnnotatedType().isAnnotationPresent(Nullable.class));
+  private record Field(Layout layout, boolean optional) {
+    @SuppressWarnings("UnusedMethod") // Called through a method handle.
+    void write(ByteBuf out, @Nullable Object value) {
+      if (optional) {
+        out.writeBoolean(value != null);
+      }
+      if (value != null || !optional) {
+        layout.write(out, Objects.requireNonNull(value));
+      }
     }
-    Constructor<?> canonical = type.getDeclaredConstructor(parameters);
-    canonical.setAccessible(true);
-    constructor =
-        MethodHandles.lookup()
-            .unreflectConstructor(canonical)
-            .asType(MethodType.genericMethodType(fields.length))
-            .asSpreader(Object[].class, fields.length);
+
+    @SuppressWarnings("UnusedMethod")
+    @Nullable Object read(ByteBuf in) {
+      return !optional || in.readBoolean() ? layout.read(in) : null;
+    }
   }
 
+  private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+
+  private RecordLayout() {}
+
   static Layout of(Class<?> type) {
+    RecordComponent[] components = type.getRecordComponents();
+    Field[] fields = Arrays.stream(components).map(RecordLayout::fieldOf).toArray(Field[]::new);
     try {
-      RecordLayout layout = new RecordLayout(type);
-      return new Layout(layout::write, layout::read);
+      MethodHandle writer = writerOf(components, fields);
+      MethodHandle reader = readerOf(type, components, fields);
+      return new Layout((out, record) -> write(writer, out, record), in -> read(reader, in));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot encode " + type, e);
     }
   }
 
-  private void write(ByteBuf out, Object record) {
-    for (Field field : fields) {
-      Object value;
-      try {
-        value = field.getter.invokeExact(record);
-      } catch (Throwable e) {
-        throw unchecked(e);
-      }
-      if (field.optional) {
-        out.writeBoolean(value != null);
-      }
-      if (value != null || !field.optional) {
-        field.layout.write(out, Objects.requireNonNull(value));
-      }
+  private static Field fieldOf(RecordComponent component) {
+    return new Field(
+        Layouts.of(component.getGenericType()),
+        component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+  }
+
+  private static MethodHandle writerOf(RecordComponent[] components, Field[] fields)
+      throws ReflectiveOperationException {
+    var shape = methodType(void.class, ByteBuf.class, Object.class);
+    MethodHandle writeField = LOOKUP.findVirtual(Field.class, "write", shape);
+    MethodHandle rest = MethodHandles.empty(shape);
+    for (int i = fields.length - 1; i >= 0; i--) {
+      Method accessor = components[i].getAccessor();
+      accessor.setAccessible(true);
+      MethodHandle getter = LOOKUP.unreflect(accessor).asType(genericMethodType(1));
+      rest =
+          MethodHandles.foldArguments(
+              rest, MethodHandles.filterArguments(writeField.bindTo(fields[i]), 1, getter));
+    }
+    return rest;
+  }
+
+  private static MethodHandle readerOf(Class<?> type, RecordComponent[] components, Field[] fields)
+      throws ReflectiveOperationException {
+    var shape = methodType(Object.class, ByteBuf.class);
+    MethodHandle readField = LOOKUP.findVirtual(Field.class, "read", shape);
+    Constructor<?> canonical =
+        type.getDeclaredConstructor(
+            Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    canonical.setAccessible(true);
+    // Filters run from left to right, and each is given the one buffer.
+    MethodHandle fromBuffers =
+        MethodHandles.filterArguments(
+            LOOKUP.unreflectConstructor(canonical).asType(genericMethodType(fields.length)),
+            0,
+            Arrays.stream(fields).map(readField::bindTo).toArray(MethodHandle[]::new));
+    return MethodHandles.permuteArguments(fromBuffers, shape, new int[fields.length]);
+  }
+
+  private static void write(MethodHandle writer, ByteBuf out, Object record) {
+    try {
+      writer.invokeExact(out, record);
+    } catch (Throwable e) {
+      throw unchecked(e);
     }
   }
 
-  private Object read(ByteBuf in) {
-    Object[] values = new Object[fields.length];
-    for (int i = 0; i < values.length; i++) {
-      if (!fields[i].optional || in.readBoolean()) {
-        values[i] = fields[i].layout.read(in);
-      }
-    }
+  private static Object read(MethodHandle reader, ByteBuf in) {
     try {
-      return constructor.invokeExact(values);
+      return (Object) reader.invokeExact(in);
     } catch (Throwable e) {
       throw unchecked(e);
     }
