@@ -28,6 +28,9 @@ final class BatchWriter {
     this.segmentBytes = segmentBytes;
     this.lineage = lineage;
     this.life = life;
+    if (segmentBytes > Batcher.BATCH_BYTES_MAX) {
+      buffer = HugePages.allocate(Batcher.BATCH_BYTES_MAX);
+    }
   }
 
   /** Returns where the batch ends. It may be tried again only after a {@link DiskFullException}. */

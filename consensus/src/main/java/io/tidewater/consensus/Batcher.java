@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Batcher {
   private static final Logger LOG = LoggerFactory.getLogger(Batcher.class);
-  private static final int BATCH_BYTES_MAX = 4 << 20;
+  static final int BATCH_BYTES_MAX = 4 << 20;
   private static final long IDLE_MOVE_MILLIS = 250;
 
   /** Groups whose removal is not yet on disk. */

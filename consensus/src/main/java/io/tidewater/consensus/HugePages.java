@@ -1,0 +1,50 @@
+package io.tidewater.consensus;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+
+/**
+ * Memory for writes that pass the page cache by. A disk takes such a write page by page, and far
+ * faster when the pages are huge. Linux is asked for those, and is free to decline.
+ */
+final class HugePages {
+  static final int BYTES = 2 << 20;
+
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+
+  private HugePages() {}
+
+  static ByteBuffer allocate(int bytes) {
+    MemorySegment memory =
+        Arena.ofAuto().allocate(Math.ceilDiv(bytes, BYTES) * (long) BYTES, BYTES);
+    if (System.getProperty("os.name").equals("Linux")) {
+      advise(memory, MADV_HUGEPAGE);
+      // The arena has filled it with zeros, and so with small pages.
+      advise(memory, MADV_DONTNEED);
+    }
+    return memory.asByteBuffer();
+  }
+
+  @SuppressWarnings("restricted")
+  private static void advise(MemorySegment memory, int advice) {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle madvise =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("madvise"),
+            FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
+    try {
+      madvise.invokeExact(memory, memory.byteSize(), advice);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call madvise", e);
+    }
+  }
+}
