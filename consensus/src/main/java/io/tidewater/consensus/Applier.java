@@ -41,6 +41,10 @@ final class Applier {
     return machine().room();
   }
 
+  Entry abridge(Entry applied) {
+    return new Entry(applied.term(), applied.kind(), machine().abridge(applied.data()));
+  }
+
   void wantCheckpoint(long index) {
     checkpointWanted = Math.max(checkpointWanted, index);
   }

@@ -26,6 +26,7 @@ final class Leadership {
   final long firstIndex;
 
   final List<Peer> peers = new ArrayList<>();
+  final Trail trail;
   private final long term;
   private final Replica replica;
   private final Host host;
@@ -49,6 +50,7 @@ final class Leadership {
     term = store.term();
     reconfiguration = new Reconfiguration(replica, this);
     handover = new Handover(replica, this);
+    trail = new Trail(replica, this);
     updatePeers();
     peers.forEach(Peer::assumeUpToDate);
     firstIndex = replica.append(Entry.Kind.MARKER, Entry.NO_DATA);
@@ -114,6 +116,7 @@ final class Leadership {
       activeMillis = host.now();
     }
     peers.forEach(Peer::tick);
+    trail.tick();
     if (beat != lastBeat) {
       beat(beat);
     }
@@ -128,13 +131,14 @@ final class Leadership {
       reconfiguration.step();
     }
     updatePeers();
+    trail.review();
     long sentToAll = store.applied;
     for (Peer peer : peers) {
       peer.flush();
       sentToAll = Math.min(sentToAll, peer.needsMemoryAfter());
     }
     log.forget(sentToAll, 0);
-    log.forget(store.applied, host.windowBytes());
+    log.forget(trail.agedIndex(), host.windowBytes());
     handover.proceed();
   }
 

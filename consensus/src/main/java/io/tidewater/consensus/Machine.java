@@ -17,6 +17,15 @@ public interface Machine {
    */
   void apply(long index, byte[] data, long walPosition);
 
+  /**
+   * A shorter form of an applied proposal, for a follower that lacks it. It may leave out whatever
+   * the entries applied since have undone: those are committed, so that follower applies them too
+   * before it could lead.
+   */
+  default byte[] abridge(byte[] data) {
+    return data;
+  }
+
   /** This replica leads, and has applied every entry of earlier terms. */
   void startedLeading(long term);
 

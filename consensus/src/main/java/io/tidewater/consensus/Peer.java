@@ -12,6 +12,7 @@ final class Peer {
   private static final long UNKNOWN_LAG_MILLIS = Long.MAX_VALUE;
 
   final int node;
+  final RoundTrip roundTrip;
   private final Replica replica;
   private final Leadership leadership;
   private final Host host;
@@ -27,6 +28,7 @@ final class Peer {
   /** The last index sent, or while probing the one being tried. */
   private long sent;
 
+  private long heldAfter = Long.MAX_VALUE;
   private long streamStart;
   private long received;
   private long receivedAtLastBeat;
@@ -49,6 +51,7 @@ final class Peer {
     host = replica.host;
     store = replica.store;
     log = store.log;
+    roundTrip = new RoundTrip(host.platform.clock());
     heardMillis = host.now();
     forgetProgress();
   }
@@ -56,6 +59,15 @@ final class Peer {
   /** Saves a new leader the round trip of a probe. */
   void assumeUpToDate() {
     stream();
+  }
+
+  /** It is sent no entry after this one. */
+  void holdAfter(long index) {
+    heldAfter = index;
+  }
+
+  boolean isStreaming() {
+    return !probing;
   }
 
   long durable() {
@@ -98,6 +110,7 @@ final class Peer {
     }
     heard(ack.health());
     durable = Math.max(durable, ack.durable());
+    roundTrip.durable(durable);
     if (ack.round() == round) {
       received = Math.max(received, ack.received());
       if (received >= sent) {
@@ -163,7 +176,7 @@ final class Peer {
     if (heartbeatDue) {
       sendHeartbeat(false);
     }
-    while (!probing && !reading && sent < log.last() && health.accepting() && hasWindow()) {
+    while (!probing && !reading && sent < lastToSend() && health.accepting() && hasWindow()) {
       sendNext();
     }
   }
@@ -181,7 +194,7 @@ final class Peer {
             store.term(),
             round,
             placeToCheck(),
-            store.commit,
+            commitToTell(),
             probing && sent == oldest,
             quiet));
   }
@@ -194,6 +207,15 @@ final class Peer {
     return received > 0 && received >= log.base() ? log.positionAt(received) : null;
   }
 
+  private long lastToSend() {
+    return Math.min(log.last(), heldAfter);
+  }
+
+  /** A follower that is held back must not take itself for one that has fallen behind. */
+  private long commitToTell() {
+    return Math.min(store.commit, Math.max(sent, heldAfter));
+  }
+
   private boolean hasWindow() {
     return log.bytesBetween(Math.max(durable, streamStart), sent) < host.windowBytes();
   }
@@ -201,7 +223,7 @@ final class Peer {
   private void sendNext() {
     List<Entry> entries = new ArrayList<>();
     long bytesMax = Math.min(Outbox.MESSAGE_BYTES, host.windowBytes());
-    for (long index = sent + 1; index <= log.last(); index++) {
+    for (long index = sent + 1; index <= lastToSend(); index++) {
       byte[] data = log.dataAt(index);
       if (data == null || log.bytesBetween(sent, index - 1) >= bytesMax) {
         break;
@@ -225,11 +247,21 @@ final class Peer {
   }
 
   private void sendEntries(List<Entry> entries) {
-    Signal.Append append =
-        new Signal.Append(
-            store.group, store.term(), round, log.positionAt(sent), store.commit, entries);
-    host.outbox.replicate(node, append, log.bytesBetween(sent, sent + entries.size()));
-    sent += entries.size();
+    Position previous = log.positionAt(sent);
+    List<Entry> toSend = new ArrayList<>(entries.size());
+    long bytes = 0;
+    for (Entry entry : entries) {
+      boolean mayShrink = ++sent <= store.applied && entry.kind() == Entry.Kind.PROPOSAL;
+      toSend.add(mayShrink ? leadership.trail.abridge(entry) : entry);
+      bytes += WalRecord.HEADER_BYTES + toSend.getLast().data().length;
+    }
+    host.outbox.replicate(
+        node,
+        new Signal.Append(store.group, store.term(), round, previous, commitToTell(), toSend),
+        bytes);
+    if (!entries.isEmpty()) {
+      roundTrip.sent(sent);
+    }
   }
 
   private void heard(Health reported) {
@@ -248,6 +280,7 @@ final class Peer {
     heartbeatDue = true;
     sent = index;
     received = 0;
+    roundTrip.abandon();
   }
 
   private void forgetProgress() {

@@ -86,15 +86,17 @@ final class ReadBack {
     done.accept(entries.subList(0, current));
     if (entries.size() < wanted.size()) {
       Wanted failed = wanted.get(entries.size());
-      if (isInLog(failed) && replica.log.walPositionAt(failed.index) == failed.position) {
+      if (isInLog(failed)) {
         replica.foundDamaged(failed.index);
       }
     }
     replica.stir();
   }
 
+  /** An entry that was dropped and taken again may be abridged, so its place counts too. */
   private boolean isInLog(Wanted entry) {
     return entry.index > replica.log.base()
-        && replica.log.contains(new Position(entry.term, entry.index));
+        && replica.log.contains(new Position(entry.term, entry.index))
+        && replica.log.walPositionAt(entry.index) == entry.position;
   }
 }

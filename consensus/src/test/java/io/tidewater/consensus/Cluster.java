@@ -100,6 +100,10 @@ final class Cluster {
 
   final World world;
   final long walBytes;
+
+  /** The rest of a proposal has no effect, and so may be abridged. */
+  int essentialBytes = Integer.MAX_VALUE;
+
   private final List<Host<Node>> hosts = new ArrayList<>();
   private final TreeMap<Integer, Plan> plans = new TreeMap<>();
   private final Set<Integer> damagedNodes = new HashSet<>();

@@ -31,6 +31,7 @@ final class DigestMachine implements Machine {
   long lastIndex;
   boolean leading;
   int catchUps;
+  int abridged;
   int leftInDoubt;
   boolean checkpointing = true;
   Room room = Room.AVAILABLE;
@@ -79,13 +80,19 @@ final class DigestMachine implements Machine {
   public void apply(long index, byte[] data, long walPosition) {
     assertThat(index).isGreaterThan(lastIndex).isEqualTo(group.applied().index());
     lastIndex = index;
-    digest = digest * 1_000_003 + Arrays.hashCode(data) + index;
+    digest = digest * 1_000_003 + Arrays.hashCode(essenceOf(data)) + index;
     cluster.history(id).applied(platform.self(), index, group.applied().term(), digest);
     kept.add(new Kept(index, walPosition, data));
     byte[] own = proposed.remove(index);
     if (own != null) {
       assertThat(Arrays.equals(data, own)).as("a leader applies what it proposed").isTrue();
     }
+  }
+
+  @Override
+  public byte[] abridge(byte[] data) {
+    abridged++;
+    return essenceOf(data);
   }
 
   @Override
@@ -130,6 +137,12 @@ final class DigestMachine implements Machine {
   @Override
   public Room room() {
     return room;
+  }
+
+  private byte[] essenceOf(byte[] data) {
+    return data.length > cluster.essentialBytes
+        ? Arrays.copyOf(data, cluster.essentialBytes)
+        : data;
   }
 
   private void install(State state) {

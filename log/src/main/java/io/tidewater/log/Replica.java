@@ -12,6 +12,7 @@ import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.Checkpointer;
+import io.tidewater.log.store.EntryBuilder;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
 import io.tidewater.platform.Platform;
@@ -85,6 +86,11 @@ final class Replica implements Machine {
       leader.applied(index);
     }
     context.quota().update();
+  }
+
+  @Override
+  public byte[] abridge(byte[] data) {
+    return EntryBuilder.abridge(data, store::contains);
   }
 
   @Override

@@ -18,6 +18,12 @@ public record Changes(
     @Nullable Range range,
     long nextSequence) {
 
+  /** The same changes, after which no job gets a number below the given one. */
+  Changes usingUp(long sequencesBelow) {
+    return new Changes(
+        statuses, finished, marks, holders, range, Math.max(nextSequence, sequencesBelow));
+  }
+
   /**
    * A sender's jobs that this shard has saved, from the lowest serial that it may still resend.
    * With a negative floor it is a block of {@link Endings}.

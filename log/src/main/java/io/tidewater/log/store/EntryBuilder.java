@@ -6,6 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.wire.Codec;
 import java.nio.ByteBuffer;
+import java.util.function.LongPredicate;
+import org.agrona.collections.IntArrayList;
 
 /** Builds a shard's log entry: where its records end, the records, then its {@link Changes}. */
 public final class EntryBuilder {
@@ -41,6 +43,29 @@ public final class EntryBuilder {
     byte[] entry = ByteBufUtil.getBytes(bytes);
     bytes = (bytes.capacity() > RETAINED_BYTES_MAX ? Unpooled.buffer() : bytes.clear()).writeInt(0);
     return entry;
+  }
+
+  /** The entry with only some of its jobs. The numbers of the others stay used. */
+  public static byte[] abridge(byte[] entry, LongPredicate isKept) {
+    IntArrayList kept = new IntArrayList();
+    int keptEnd = RECORDS_AT;
+    int end = recordsEnd(entry);
+    long nextSequence = 0;
+    for (int offset = RECORDS_AT, length; offset < end; offset += length) {
+      length = JobRecords.lengthAt(entry, offset);
+      nextSequence = JobRecords.sequenceAt(entry, offset) + 1;
+      if (isKept.test(nextSequence - 1)) {
+        kept.addInt(offset);
+        keptEnd += length;
+      }
+    }
+    if (keptEnd == end) {
+      return entry;
+    }
+    byte[] changes = CHANGES.encode(changesOf(entry).usingUp(nextSequence));
+    ByteBuffer abridged = ByteBuffer.allocate(keptEnd + changes.length).putInt(keptEnd);
+    kept.forEachOrderedInt(at -> abridged.put(entry, at, JobRecords.lengthAt(entry, at)));
+    return abridged.put(changes).array();
   }
 
   static int recordsEnd(byte[] entry) {
