@@ -26,7 +26,7 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
 
   /** These take a node out of service, and leave the others' leases alone. */
   private static final Set<String> LOSSES =
-      Set.of("kill", "pause", "cut-off", "isolate", "wipe", "old-disk", "power");
+      Set.of("kill", "pause", "cut-off", "isolate", "deposed", "wipe", "old-disk", "power");
 
   RerunChecks(History history, Verdict verdict) {
     this(history, verdict, history.faults);

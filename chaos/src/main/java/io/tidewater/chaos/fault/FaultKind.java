@@ -11,6 +11,7 @@ public enum FaultKind {
   RESTART,
   CUT_OFF,
   ISOLATE,
+  DEPOSED,
   ONE_WAY,
   ONE_LINK,
   REFUSE,

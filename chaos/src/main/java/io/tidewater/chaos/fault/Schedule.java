@@ -4,6 +4,7 @@ import io.tidewater.chaos.history.Event;
 import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.load.Load;
+import io.tidewater.chaos.load.Sleeper;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,7 @@ public final class Schedule {
           partition(
               minority,
               (from, to) -> betweenNodes(from, to) && side.contains(from) != side.contains(to));
+      case DEPOSED -> depose(nodes.getFirst());
       case ONE_WAY ->
           partition(
               nodes.subList(0, 1),
@@ -131,6 +133,26 @@ public final class Schedule {
     }
     cluster.network.heal();
     return nodes;
+  }
+
+  /**
+   * A leader sleeps through its replacement, and wakes where no peer can tell it. For some hundred
+   * milliseconds it believes that it leads, and so does a client that has been idle meanwhile.
+   */
+  private List<Node> depose(Node node) throws IOException, InterruptedException {
+    try (Sleeper client = load.sleeper(cluster.addresses())) {
+      client.enqueue();
+      cluster.network.cut(
+          (from, to) -> betweenNodes(from, to) && (from == node.id) != (to == node.id));
+      node.signal("STOP");
+      rest(1_500, 2_500);
+      client.haveOthersCancel();
+      node.signal("CONT");
+      client.askAgain();
+    }
+    rest(500, 1_500);
+    cluster.network.heal();
+    return List.of(node);
   }
 
   /** Each node in turn cannot be dialled for less than it takes to record a lease. */

@@ -105,6 +105,15 @@ public final class Load implements AutoCloseable {
     history.breach(Promise.REFUSAL, "a whole quota of payloads was saved, and nothing was refused");
   }
 
+  public Sleeper sleeper(List<String> servers) {
+    return new Sleeper(
+        new JavaPort(Tidewater.builder(servers).connect()),
+        ports.java(0),
+        producers,
+        history,
+        queues.mixed(0));
+  }
+
   public void drainFlood() throws IOException {
     operator.resume(Kind.FLOOD);
   }

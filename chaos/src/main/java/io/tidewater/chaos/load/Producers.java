@@ -149,7 +149,7 @@ final class Producers {
     }
   }
 
-  private Send send(Port port, String id, String queue, Kind kind, int bytes, long delayMillis) {
+  Send send(Port port, String id, String queue, Kind kind, int bytes, long delayMillis) {
     long send = sends.incrementAndGet();
     byte[] payload = Payloads.make(send, bytes, port.via() == Via.SQS);
     String header = port.via() + "-" + send;
@@ -179,7 +179,7 @@ final class Producers {
     return sent;
   }
 
-  private void lookUp(Port.ById port, String id) throws IOException {
+  void lookUp(Port.ById port, String id) throws IOException {
     long start = history.now();
     Optional<Port.Found> found = port.lookUp(id);
     long end = history.now();
@@ -207,7 +207,7 @@ final class Producers {
     return purged;
   }
 
-  private boolean cancel(Port.ById port, String id) {
+  boolean cancel(Port.ById port, String id) {
     long start = history.now();
     try {
       Copy job = port.cancel(id).map(Port.Found::job).orElse(null);
