@@ -20,7 +20,6 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.Link;
-import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.function.Function;
@@ -47,6 +46,7 @@ final class Replica implements Machine {
   private final Checkpointer checkpointer;
   private final CatchUp catchUp;
   private final Repair repair;
+  private final Anteroom anteroom;
   private @Nullable ShardLeader leader;
   private @Nullable SplitImport splitImport;
   private long appliedAtMillis;
@@ -69,6 +69,7 @@ final class Replica implements Machine {
             context.quota());
     group.limitCargo(context.quota());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
+    anteroom = new Anteroom(group, platform, () -> topology().map().version());
   }
 
   @Override
@@ -105,7 +106,7 @@ final class Replica implements Machine {
   @Override
   public void stoppedLeading() {
     if (leader != null) {
-      leader.stop();
+      leader.stop(anteroom::addInterrupted);
     }
     leader = null;
     splitImport = null;
@@ -127,12 +128,8 @@ final class Replica implements Machine {
   }
 
   void receive(Link client, ShardRequest request) {
-    if (leader != null) {
-      leader.receive(client, request);
-    } else {
-      client.send(
-          new Refusal.Redirect(request.requestId(), group.leader(), topology().map().version()));
-    }
+    anteroom.add(client, request);
+    anteroom.flush(leader);
   }
 
   void receive(int from, LogMessage message) {
@@ -192,6 +189,7 @@ final class Replica implements Machine {
   }
 
   void flush() {
+    anteroom.flush(leader);
     if (leader != null) {
       leader.flush();
     }
@@ -203,6 +201,7 @@ final class Replica implements Machine {
 
   void stop(Runnable whenIdle) {
     stoppedLeading();
+    anteroom.redirectAll();
     checkpointer.stop(whenIdle);
   }
 

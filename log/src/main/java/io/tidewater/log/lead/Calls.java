@@ -3,9 +3,9 @@ package io.tidewater.log.lead;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Reply;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 
 /** The clients' requests that a leader has yet to answer, so that each gets exactly one reply. */
 final class Calls {
@@ -47,7 +47,8 @@ final class Calls {
     return call;
   }
 
-  void redirectAll() {
-    List.copyOf(open).forEach(Call::redirect);
+  void giveUpAll(ObjLongConsumer<Link> heir) {
+    open.forEach(call -> heir.accept(call.client, call.requestId));
+    open.clear();
   }
 }

@@ -136,10 +136,11 @@ public final class ShardLeader {
     }
   }
 
-  public void stop() {
+  /** Leaves each open call, by its client and number, to be redirected. */
+  public void stop(ObjLongConsumer<Link> interrupted) {
     proposals.stop();
     store.listen(null);
-    calls.redirectAll();
+    calls.giveUpAll(interrupted);
     if (relay != null) {
       relay.stopped();
     }
