@@ -38,13 +38,19 @@ final class QueueRelay {
   private final Map<Integer, Long> suspectUntilMillis = new HashMap<>();
   private List<Integer> candidates;
   private @Nullable Session active;
+
+  /** Takes fresh jobs, which no other can hold, while an inherited session has yet to answer. */
+  private @Nullable Session interim;
+
+  private final long createdAtMillis;
   private long busyAtMillis;
 
   QueueRelay(Relay relay, String name) {
     this.relay = relay;
     this.name = name;
     candidates = relay.dispatchersOf(name);
-    busyAtMillis = now();
+    createdAtMillis = now();
+    busyAtMillis = createdAtMillis;
   }
 
   /** Nothing is relayed until these have said what they hold, or have been written off. */
@@ -92,11 +98,12 @@ final class QueueRelay {
   /** Hands a job over straight from its commit, if its type is flowing and there is credit. */
   boolean tryPush(JobRef ref, Job job) {
     Lane lane = lanes.get(job.type());
-    return active != null && (lane == null || !lane.held) && active.tryPush(ref, job);
+    Session to = active != null ? active : interim;
+    return to != null && (lane == null || !lane.held) && to.tryPush(ref, job);
   }
 
   void setHeld(Session session, String type, boolean held) {
-    if (feeds(session)) {
+    if (feeds(session) || session.equals(interim)) {
       lane(type).held = held;
     }
   }
@@ -161,7 +168,7 @@ final class QueueRelay {
 
   /** The session's round has ended, and with it all that its dispatcher knew of the lanes. */
   void interrupted(Session session) {
-    if (feeds(session)) {
+    if (feeds(session) || session.equals(interim)) {
       activate(null);
     }
   }
@@ -223,7 +230,9 @@ final class QueueRelay {
           sessions.add(new Session(this, new Changes.Holder(node, relay.nextRound()), false));
           recordHolders();
         }
-        if (!relay.platform.network().isBroken(node)) {
+        boolean overdue =
+            now - createdAtMillis > RelayMessage.HEARTBEAT_MILLIS && inheritedFrom(node) != null;
+        if (!relay.platform.network().isBroken(node) && !overdue) {
           break;
         }
       }
@@ -236,12 +245,19 @@ final class QueueRelay {
           .min(Comparator.comparingInt(this::rank))
           .filter(best -> active == null || rank(best) < rank(active))
           .ifPresent(this::activate);
+    } else if (interim == null) {
+      interim =
+          sessions.stream()
+              .filter(session -> session.isOpen() && hasWorkers(session))
+              .min(Comparator.comparingInt(this::rank))
+              .orElse(null);
     }
   }
 
   private void activate(@Nullable Session session) {
     Session before = active;
     active = session;
+    interim = null;
     if (before != null && session != null) {
       LOG.debug("shard {} moves a queue to a better dispatcher", relay.leader.shard());
       before.recall();

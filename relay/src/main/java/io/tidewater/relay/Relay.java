@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,14 @@ import org.jspecify.annotations.Nullable;
  * One shard's relay, for one term. It knows which jobs are out, and where each type's others wait.
  */
 final class Relay implements ShardLeader.Listener {
+  /**
+   * Listing a backlog takes tens of milliseconds. The enqueues that waited for this leader go
+   * first, and so do the latest jobs, which the last one may not have relayed.
+   */
+  private static final long SCAN_AFTER_MILLIS = 50;
+
+  private static final int LATEST_JOBS = 2_048;
+
   final ShardLeader leader;
   final Platform platform;
   final Patience patience;
@@ -37,6 +46,7 @@ final class Relay implements ShardLeader.Listener {
   private final Map<String, QueueRelay> queues = new LinkedHashMap<>();
   private final Set<Session> unflushed = new LinkedHashSet<>();
   private final LaneAlarms alarms = new LaneAlarms();
+  private long scanAtMillis;
   private int rounds;
   private boolean stopped;
 
@@ -52,7 +62,12 @@ final class Relay implements ShardLeader.Listener {
     this.topology = topology;
     this.detach = detach;
     leader.store().holders().forEach(holders -> queue(holders.queue()).inherit(holders.holders()));
-    rescan();
+    long next = leader.store().nextSequence();
+    LongStream.range(Math.max(0, next - LATEST_JOBS), next)
+        .mapToObj(leader.store()::resident)
+        .filter(Objects::nonNull)
+        .forEach(this::waitIfFree);
+    scanAtMillis = platform.clock().monotonicMillis() + SCAN_AFTER_MILLIS;
   }
 
   @Override
@@ -233,7 +248,7 @@ final class Relay implements ShardLeader.Listener {
   }
 
   boolean hasQueues() {
-    return !queues.isEmpty();
+    return !queues.isEmpty() || scanAtMillis != Long.MAX_VALUE;
   }
 
   boolean isStopped() {
@@ -252,6 +267,10 @@ final class Relay implements ShardLeader.Listener {
   }
 
   void tick() {
+    if (platform.clock().monotonicMillis() >= scanAtMillis) {
+      scanAtMillis = Long.MAX_VALUE;
+      rescan();
+    }
     alarms.ring(platform.clock().wallMillis());
     queues.values().removeIf(queue -> !queue.tick());
   }
