@@ -10,6 +10,10 @@ final class Lease extends HeldJob {
 
   final LeaseToken token;
   final Claim claim;
+
+  /** The number of the subscription or poll that was sent the job. */
+  final long sentTo;
+
   final long startedAt;
   final long lengthMillis;
   Taker taker;
@@ -38,6 +42,7 @@ final class Lease extends HeldJob {
     this.claim = claim;
     this.lane = lane;
     this.taker = taker;
+    sentTo = taker.id;
     this.lengthMillis = lengthMillis;
     this.startedAt = now;
     this.deadline = now + lengthMillis * Nanos.MILLI;

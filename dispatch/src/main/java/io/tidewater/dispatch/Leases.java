@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,13 @@ final class Leases {
             1,
             results -> ruling.accept(results.getFirst() == Status.OK ? Status.OK : Status.UNKNOWN));
     receive(outcome, answer, 0, now);
+  }
+
+  void releaseIf(Predicate<Lease> test, long now) {
+    for (Lease lease :
+        byId.values().stream().filter(any -> any.running && test.test(any)).toList()) {
+      apply(lease, Outcome.of(lease.token, Action.RELEASE), now);
+    }
   }
 
   /** Lets a running lease fill a slot of a worker's new subscription. False if it is not here. */

@@ -34,6 +34,7 @@ final class Workers {
   private final Agenda agenda;
   private final Leases leases;
   private final Strays strays;
+  private final LostDeliveries lost;
   private final Prefetcher prefetcher;
   private final Map<Link, Worker> byLink = new LinkedHashMap<>();
   private final TreeSet<Taker> polls =
@@ -57,6 +58,7 @@ final class Workers {
     this.agenda = agenda;
     this.leases = leases;
     this.strays = strays;
+    lost = new LostDeliveries(catalog, leases, this);
     this.prefetcher = prefetcher;
   }
 
@@ -87,6 +89,7 @@ final class Workers {
   }
 
   void tick(long now) {
+    lost.tick(now);
     while (!polls.isEmpty() && polls.first().deadline <= now) {
       Taker poll = polls.removeFirst();
       if (poll.pool.queue.openPulls > 0 && now < poll.deadlineMax) {
@@ -162,6 +165,8 @@ final class Workers {
     if (request.slots() == 0) {
       if (taker != null) {
         end(taker, now);
+      } else if (request.tellsOfLoss()) {
+        lost.note(request);
       }
       link.send(new WorkerReply.Deliveries(id, List.of()));
       return;

@@ -54,6 +54,8 @@ final class Cluster {
     this.unclaimed = unclaimed;
     nextSeed = scheduler.alarm(this::changed);
     turn = random.nextInt(1 << 20);
+    // A dispatcher knows a subscription by its number alone once the connection has gone.
+    requestCount = random.nextLong(1L << 47);
     leaders = new Leaders(this);
     entrances = new Entrances(this, turn);
     addresses.forEach(address -> seeds.add(new Peer(0, address, this)));
@@ -125,7 +127,7 @@ final class Cluster {
     }
     return rankings.computeIfAbsent(
         new Place(queue, Math.floorMod(spread, topology.widthOf(queue))),
-        place -> topology.dispatchersOf(queue, spread));
+        place -> topology.dispatchersOf(queue, place.spread()));
   }
 
   /** For the queues that have a worker here, which are few. */

@@ -25,6 +25,7 @@ final class Feeds {
   private static final long RATION_REVIEW_MILLIS = 10;
   private static final long IDLE_AFTER_MILLIS = 10_000;
   private static final int SHARE_SLOTS_MIN = 16;
+  private static final int SPARE_SLOTS = 2;
   private static final String MEMORY_FULL = "dispatch_memory_full";
 
   interface Owner {
@@ -60,6 +61,9 @@ final class Feeds {
 
   private final Set<Integer> refusing = new HashSet<>();
   private List<Integer> ranking = List.of();
+  private List<Peer> lastWanted = List.of();
+  private boolean shared;
+  private boolean shrinking;
   private int referral;
   private int source;
   private long busyUntilMillis = Long.MIN_VALUE;
@@ -109,7 +113,10 @@ final class Feeds {
         feed.resize(0);
       }
     }
-    if (width > 1 && !shares) {
+    boolean regrouped = !wanted.equals(lastWanted);
+    lastWanted = wanted;
+    shrinking = false;
+    if (width > 1 && (!shares || regrouped)) {
       // The worker has left the dispatchers of any other jobs that it runs, however long they take.
       wanted.forEach(peer -> ration(peer.id));
     }
@@ -122,11 +129,30 @@ final class Feeds {
       Feed feed =
           feeds.stream().filter(f -> f.slots > 0 && f.peer.equals(peer)).findAny().orElse(null);
       if (feed != null) {
-        feed.resize(Math.max(slots, 0));
+        feed.resize(Math.max(shares && shared ? Math.min(free, towards(feed, slots)) : slots, 0));
       } else if (slots > 0 && !refusing.contains(peer.id)) {
         open(peer, slots);
       }
     }
+    shared = shares;
+  }
+
+  /**
+   * A dispatcher that loses slots starts nothing until it is within the rest. So it gives up only
+   * slots that are free, and only once the newcomer that it makes way for has jobs.
+   */
+  private int towards(Feed feed, int share) {
+    if (share >= feed.slots) {
+      return share;
+    }
+    if (feeds.stream().filter(other -> other.slots > 0 && other.hasDelivered).count()
+        < lastWanted.size()) {
+      return feed.slots;
+    }
+    int slots =
+        Math.max(share, Math.min(feed.slots, owner.busyAt(feed.peer.id).size() + SPARE_SLOTS));
+    shrinking |= slots > share;
+    return slots;
   }
 
   /**
@@ -148,7 +174,7 @@ final class Feeds {
   }
 
   void slotFreed() {
-    if (!rationed.isEmpty()) {
+    if (shrinking || !rationed.isEmpty()) {
       rationReview.ringWithin(RATION_REVIEW_MILLIS);
     }
   }
@@ -199,8 +225,10 @@ final class Feeds {
 
   private final class Feed extends Call {
     private final Peer peer;
+    private List<LeaseToken> lastReceived = List.of();
     private int slots;
     private boolean resized;
+    private boolean hasDelivered;
 
     Feed(Peer peer, int slots) {
       super(Kind.STREAM);
@@ -229,9 +257,12 @@ final class Feeds {
           source = peer.id;
           feeds.forEach(feed -> feed.peer.probeIfQuiet());
         }
+        lastReceived = List.of(got.jobs().get(got.jobs().size() - 1).lease());
         owner.delivered(got.jobs());
         busyUntilMillis = cluster.scheduler.now() + IDLE_AFTER_MILLIS;
-        if (lingering) {
+        boolean first = !hasDelivered;
+        hasDelivered = true;
+        if (lingering || (first && shared)) {
           reconcile();
         }
         return;
@@ -266,6 +297,9 @@ final class Feeds {
     @Override
     void lost(boolean mayHaveArrived) {
       feeds.remove(this);
+      if (mayHaveArrived) {
+        peer.tellOfLoss(this, demand.queue(), lastReceived);
+      }
     }
 
     private Message subscribe(long number, List<String> types, List<LeaseToken> busy) {

@@ -105,7 +105,8 @@ final class Leaders {
   /** The node turned a request away, and named this leader or none (0). */
   void turnedAway(int shard, int node, int named) {
     Route route = Objects.requireNonNull(routes.get(shard));
-    if (route.leader == node) {
+    // Requests that went out together come back together, and are one setback.
+    if (route.leader == node && cluster.scheduler.now() >= route.pausedUntilMillis) {
       route.leader = named;
       if (route.setbacks++ > 0 || named == node) {
         route.pausedUntilMillis =

@@ -1,8 +1,12 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,7 @@ final class Peer {
   private final Scheduler.Alarm watch;
   private final Scheduler.Alarm nextProbe;
   private final Scheduler.Alarm upkeep;
+  private final List<Message> lossNotices = new ArrayList<>(0);
   private Channel general;
   private Channel bulk;
   private Health health = Health.UP;
@@ -129,7 +134,16 @@ final class Peer {
     }
   }
 
+  /** Has the jobs that a lost call may have been sent released, once the node is reached again. */
+  void tellOfLoss(Call call, String queue, List<LeaseToken> lastReceived) {
+    lossNotices.add(WorkerRequest.Subscribe.lossOf(call.id(), queue, lastReceived));
+  }
+
   void heard() {
+    if (!lossNotices.isEmpty() && general.isOpen()) {
+      lossNotices.forEach(general::send);
+      lossNotices.clear();
+    }
     quietSinceMillis = scheduler.now();
     if (health != Health.UP) {
       health = Health.UP;

@@ -199,6 +199,9 @@ public final class Poll {
     @Override
     void lost(boolean mayHaveArrived) {
       legs.remove(this);
+      if (mayHaveArrived) {
+        peer.tellOfLoss(this, demand.queue(), List.of());
+      }
     }
   }
 }

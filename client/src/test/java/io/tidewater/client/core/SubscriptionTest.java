@@ -165,9 +165,57 @@ final class SubscriptionTest implements Subscription.Listener {
     feeds.get(first).link().breakOff();
     cluster.run(100);
     assertThat(cluster.take(Subscribe.class))
-        .filteredOn(again -> again.node() == first)
+        .filteredOn(again -> again.node() == first && again.message().slots() > 0)
         .flatExtracting(again -> again.message().busy())
         .containsExactly(started.get(0).delivery().lease());
+  }
+
+  @Test
+  void aNewConnectionNamesTheLastJobThatTheOldOneBrought() {
+    subscribe();
+    deliver(first, 2);
+    feeds.get(first).link().breakOff();
+    cluster.run(100);
+    assertThat(cluster.take(Subscribe.class))
+        .filteredOn(again -> again.node() == first && again.message().slots() == 0)
+        .extracting(Arrival::message)
+        .containsExactly(
+            Subscribe.lossOf(
+                feeds.get(first).message().subscription(),
+                FakeCluster.QUEUE,
+                List.of(started.get(1).delivery().lease())));
+  }
+
+  @Test
+  void everyLargeWorkerUsesAllDispatchersOfAQueueThatIsWiderThanThey() {
+    for (int workers = 0; workers < 12; workers++) {
+      cluster.publish(1, Map.of(FakeCluster.QUEUE, 4));
+      Subscription large =
+          cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 90, 0), this);
+      cluster.run(20);
+      assertThat(slotsAsked()).isEqualTo(Map.of(1, 30, 2, 30, 3, 30));
+      large.stop();
+      slotsAsked();
+    }
+  }
+
+  @Test
+  void aLargeWorkerTakesOnlyFreeSlotsFromADispatcherAndOnlyForOneThatHasJobs() {
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
+    cluster.dead.add(third);
+    worker = cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 60, 0), this);
+    cluster.run(300);
+    cluster.take(Subscribe.class).forEach(feed -> feeds.put(feed.node(), feed));
+    deliver(first, 25);
+    deliver(standby, 1);
+
+    cluster.dead.clear();
+    feeds.put(third, cluster.expect(Subscribe.class, 600));
+    assertThat(feeds.get(third).node()).isEqualTo(third);
+    deliver(third, 1);
+    assertThat(slotsAsked()).isEqualTo(Map.of(first, 27, standby, 20));
+    started.subList(0, 10).forEach(this::complete);
+    assertThat(slotsAsked()).isEqualTo(Map.of(first, 20));
   }
 
   @Test
@@ -254,6 +302,13 @@ final class SubscriptionTest implements Subscription.Listener {
     int before = cluster.probes;
     cluster.run(120_000);
     assertThat(cluster.probes - before).isBetween(6, 8);
+  }
+
+  private Map<Integer, Integer> slotsAsked() {
+    cluster.run(20);
+    Map<Integer, Integer> slots = new HashMap<>();
+    cluster.take(Subscribe.class).forEach(ask -> slots.put(ask.node(), ask.message().slots()));
+    return slots;
   }
 
   private void subscribe() {

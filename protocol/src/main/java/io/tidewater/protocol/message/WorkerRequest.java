@@ -25,7 +25,22 @@ public sealed interface WorkerRequest extends Message {
       int slots,
       long leaseMillis,
       List<LeaseToken> busy)
-      implements WorkerRequest {}
+      implements WorkerRequest {
+    /**
+     * Says that a subscription or poll has gone with its connection, and that no job of it after
+     * {@code last} has arrived. An older node takes it for the end of a subscription that it does
+     * not have.
+     *
+     * @param number must be drawn from a range so wide that no other client has it too
+     */
+    public static Subscribe lossOf(long number, String queue, List<LeaseToken> last) {
+      return new Subscribe(-number, queue, List.of(), 0, 0, last);
+    }
+
+    public boolean tellsOfLoss() {
+      return subscription < 0 && slots == 0;
+    }
+  }
 
   /** Asks for one {@link WorkerReply.Deliveries}: when there is a job, or empty after the wait. */
   @Tag(31)

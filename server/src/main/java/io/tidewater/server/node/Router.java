@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Takes clients' requests to the leaders of their shards. It never sends one twice: it tells the
@@ -107,11 +108,17 @@ final class Router {
     checkAtMillis = now() + CHECK_MILLIS;
     Map<Integer, List<Long>> slowByNode = new TreeMap<>();
     List<Trip> lost = new ArrayList<>();
+    // The client sends nothing more until all are back, so the later ones do not wait their turn.
+    Set<Integer> silent =
+        trips.values().stream()
+            .filter(trip -> now() - trip.heardAtMillis >= SILENCE_MILLIS)
+            .map(trip -> trip.node)
+            .collect(Collectors.toSet());
     for (var each = trips.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<Long, Trip> entry = each.next();
       Trip trip = entry.getValue();
       long silentMillis = now() - trip.heardAtMillis;
-      if (silentMillis >= SILENCE_MILLIS || platform.network().isBroken(trip.node)) {
+      if (silent.contains(trip.node) || platform.network().isBroken(trip.node)) {
         lost.add(trip);
         each.remove();
       } else if (silentMillis >= CHECK_MILLIS) {

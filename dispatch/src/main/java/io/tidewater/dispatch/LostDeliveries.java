@@ -1,0 +1,56 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Releases the jobs that went down with a connection, once their worker has said how far it got. A
+ * tick looks at every lease once, however many workers have come back.
+ */
+final class LostDeliveries {
+  private record Loss(JobQueue queue, long lastLeaseId) {}
+
+  private final Catalog catalog;
+  private final Leases leases;
+  private final Workers workers;
+  private Long2ObjectHashMap<Loss> byTaker = new Long2ObjectHashMap<>();
+
+  LostDeliveries(Catalog catalog, Leases leases, Workers workers) {
+    this.catalog = catalog;
+    this.leases = leases;
+    this.workers = workers;
+  }
+
+  void note(WorkerRequest.Subscribe notice) {
+    JobQueue queue = catalog.find(notice.queue());
+    if (queue != null) {
+      long last = notice.busy().stream().mapToLong(LeaseToken::leaseId).max().orElse(0);
+      byTaker.put(-notice.subscription(), new Loss(queue, last));
+    }
+  }
+
+  void tick(long now) {
+    if (byTaker.isEmpty()) {
+      return;
+    }
+    // This side may not have noticed yet that the connection has gone.
+    List<Taker> ghosts =
+        byTaker.values().stream()
+            .map(Loss::queue)
+            .distinct()
+            .flatMap(queue -> queue.pools.values().stream())
+            .flatMap(pool -> pool.takers.stream())
+            .filter(taker -> isLost(taker.id, taker.pool.queue, Long.MAX_VALUE))
+            .toList();
+    ghosts.forEach(taker -> workers.end(taker, now));
+    leases.releaseIf(lease -> isLost(lease.sentTo, lease.type.queue, lease.token.leaseId()), now);
+    byTaker = new Long2ObjectHashMap<>();
+  }
+
+  private boolean isLost(long taker, JobQueue queue, long leaseId) {
+    Loss loss = byTaker.get(taker);
+    return loss != null && loss.queue().equals(queue) && leaseId > loss.lastLeaseId();
+  }
+}
