@@ -22,6 +22,12 @@ every enqueue would go to another thread and back. The first fix kept the exact 
 65,536. It gave up in just the case that matters: at 10 million keys a RocksDB miss measured 5 to 8 us, plus two thread hand-offs. A Bloom
 filter of about a byte a job, kept only on the leader, works at every depth, so it replaced that.
 
+## A remembered ID came back with the clock
+
+A finished job leaves a stand-in that holds its ID until a time on the wall clock, and a janitor removes it some time after. In simulator seed 6000584 a stand-in
+expired, a new job took the ID, and the clock then went back, so the stand-in answered for the ID again. We had taken expiry for a one-way step.
+Admitting a job now finishes the ID's stand-ins in the same entry, and among several holders the unfinished one, or else the latest, answers.
+
 ## Resends are a different question
 
 Most jobs finish in milliseconds, before a client notices that a reply was lost. The ID is then free, and the resend would be a

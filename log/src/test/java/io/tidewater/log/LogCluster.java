@@ -6,7 +6,9 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
@@ -36,6 +38,7 @@ final class LogCluster {
   private final List<Integer> nodes;
   private final Set<Integer> groups = new TreeSet<>();
   private Topology topology = new Topology(ClusterMap.NONE);
+  private Map<TypeName, Policy> policies = Map.of();
   private int preferredLeader = 1;
   private long serials;
 
@@ -82,7 +85,7 @@ final class LogCluster {
                 List.of(),
                 nodes,
                 shards,
-                Map.of(),
+                policies,
                 Map.of(),
                 forming,
                 splits,
@@ -90,6 +93,12 @@ final class LogCluster {
                 0,
                 List.of()));
     onEach(node -> node.log.topologyChanged(topology));
+  }
+
+  void rememberRareIdsFor(long millis) {
+    Policy policy = new Policy(null, null, null, millis, null, null, null, null, null);
+    policies = Map.of(new TypeName("q", "rare"), policy);
+    publish(topology.map().shards(), List.of());
   }
 
   /** Splits the one shard in half. Requests then play the control group's part in finishing it. */

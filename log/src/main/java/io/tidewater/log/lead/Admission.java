@@ -5,6 +5,7 @@ import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Status.State;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Job;
@@ -155,7 +156,8 @@ final class Admission {
     if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return OVERTAKEN;
     }
-    TypeName existing = holderOfId(job.id(), jobsWithId.of(job.id(), next.hashes()[i]));
+    List<JobRef> sameId = jobsWithId.of(job.id(), next.hashes()[i]);
+    TypeName existing = holderOfId(job.id(), sameId);
     List<JobRef> damaged = jobsWithId.damagedWith(next.hashes()[i]);
     boolean inDoubt = !damaged.isEmpty() && holderOfId(job.id(), damaged) != null;
     long floor = Math.max(0, request.floor());
@@ -176,9 +178,19 @@ final class Admission {
             job.delayMillis() == 0 ? now : now + job.delayMillis() + 1,
             Math.min(job.dueAtMillis(), now + Limits.DELAY_MILLIS_MAX));
     proposals.add(Job.of(job, now, dueAt));
+    forgetStandIns(sameId);
     proposals.mark(new Changes.Mark(request.sender(), floor, 0, new long[] {serial}));
     leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
     return EnqueueResult.SAVED;
+  }
+
+  /** They have expired, but would hold the ID again if the clock went back. */
+  private void forgetStandIns(List<JobRef> sameId) {
+    for (JobRef job : sameId) {
+      if (job.state() == State.REMEMBERED) {
+        proposals.finish(job.sequence());
+      }
+    }
   }
 
   /** The job that keeps this ID from being used again, if there is one. */
@@ -187,13 +199,16 @@ final class Admission {
     if (added != null) {
       return new TypeName(added.queue(), added.type());
     }
+    JobRef holder = null;
     for (JobRef candidate : applied) {
       JobRef job = proposals.current(candidate);
-      if (job != null && holdsId(job)) {
-        return job.name();
+      if (job != null
+          && holdsId(job)
+          && (holder == null || JobRef.UNFINISHED_THEN_LATEST.compare(job, holder) > 0)) {
+        holder = job;
       }
     }
-    return null;
+    return holder != null ? holder.name() : null;
   }
 
   private boolean holdsId(JobRef job) {

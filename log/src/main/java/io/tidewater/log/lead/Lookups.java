@@ -7,7 +7,6 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.message.ShardReply;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up and cancels jobs by ID. */
 final class Lookups {
-  private static final Comparator<JobRef> UNFINISHED_THEN_LATEST =
-      Comparator.comparing(JobRef::isUnfinished).thenComparingLong(JobRef::sequence);
-
   private static final String DAMAGED =
       "damaged: the only copy of its payload and headers cannot be read, so it can only be removed";
 
@@ -44,7 +40,7 @@ final class Lookups {
                   .filter(Objects::nonNull)
                   .filter(
                       job -> job.isUnfinished() || (!cancel && job.state() == Status.State.DEAD))
-                  .max(UNFINISHED_THEN_LATEST)
+                  .max(JobRef.UNFINISHED_THEN_LATEST)
                   .stream()
                   .toList();
           if (cancel && !found.isEmpty()) {

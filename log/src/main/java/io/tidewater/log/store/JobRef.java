@@ -23,6 +23,10 @@ public record JobRef(
   public static final Comparator<JobRef> BY_DUE_TIME =
       Comparator.comparingLong(JobRef::atMillis).thenComparingLong(JobRef::sequence);
 
+  /** Of several jobs with one ID, the greatest is the one that the ID stands for. */
+  public static final Comparator<JobRef> UNFINISHED_THEN_LATEST =
+      Comparator.comparing(JobRef::isUnfinished).thenComparingLong(JobRef::sequence);
+
   public JobKey key() {
     return new JobKey(hash, sequence);
   }
