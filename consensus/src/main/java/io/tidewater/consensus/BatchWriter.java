@@ -3,6 +3,7 @@ package io.tidewater.consensus;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.HugePages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

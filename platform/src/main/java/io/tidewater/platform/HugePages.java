@@ -1,4 +1,4 @@
-package io.tidewater.consensus;
+package io.tidewater.platform;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -15,15 +15,15 @@ import java.nio.ByteBuffer;
  * Memory for writes that pass the page cache by. A disk takes such a write page by page, and far
  * faster when the pages are huge. Linux is asked for those, and is free to decline.
  */
-final class HugePages {
-  static final int BYTES = 2 << 20;
+public final class HugePages {
+  private static final int BYTES = 2 << 20;
 
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
 
   private HugePages() {}
 
-  static ByteBuffer allocate(int bytes) {
+  public static ByteBuffer allocate(int bytes) {
     MemorySegment memory =
         Arena.ofAuto().allocate(Math.ceilDiv(bytes, BYTES) * (long) BYTES, BYTES);
     if (System.getProperty("os.name").equals("Linux")) {
