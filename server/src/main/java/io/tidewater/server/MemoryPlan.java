@@ -80,10 +80,11 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   /** G1 stops to copy buffered payloads. ZGC does not, but needs cores and heap to spare. */
   private List<String> collectorFlags(int cores) {
     if (cores >= 4 && heapBytes >= 1024 * MIB) {
+      // A heap that grows as load rises stalls on its new pages, so the usual part is touched
+      // first.
+      String usual = Math.max(1024, heapBytes * 2 / 3 / MIB) + "m";
       return List.of(
-          "-XX:+UseZGC",
-          "-Xms1g",
-          "-XX:SoftMaxHeapSize=" + Math.max(1024, heapBytes * 2 / 3 / MIB) + "m");
+          "-XX:+UseZGC", "-Xms" + usual, "-XX:SoftMaxHeapSize=" + usual, "-XX:+AlwaysPreTouch");
     }
     return List.of(
         "-XX:+UseG1GC",
