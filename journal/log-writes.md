@@ -72,7 +72,7 @@ On an otherwise idle machine, alternately, with this, [two threads](two-threads.
 | Now | 158,000, 130,000, 122,600 | 56, 59, 62 |
 | Now, with huge pages for native buffers | 149,700, 131,900, 123,100 | 58, 59, 58 |
 
-Huge pages were worth 40% to the C program and nothing here, so they are not used.
+Huge pages were worth 40% to the C program and nothing here, so they were left out for a time.
 
 **A mistake: followers' spill files past the cache.** Only a leader reads them, so it looked free, and it went in unmeasured. It made the JDK
 leak its temporary buffers ([depth.md](depth.md)). From that commit on, `deep-backlog.json` had an enqueue p99 of 137 to 298 ms on machines
@@ -80,3 +80,15 @@ that had given 28 to 36. And in two of four runs of `brownout.json` at scale 1.2
 backlog still grew. Our reading, not confirmed by a trace, is that spilling fell behind: a megabyte and a sync at a time goes at the
 pace of the disk's latency, and direct writes added two more waits to each. Spill files are buffered again, and once two thirds of the
 ring is pinned a file is written in one go.
+
+## Huge pages after all
+
+On a slower machine the log's writer was busy all the time at about 100,000 jobs/s. The C program showed why: one writer with O_DIRECT managed 510 MB/s from
+small pages and 790 to 850 from huge ones. The log's buffer now asks for huge pages with `madvise`. The arena has already filled it with zeros, and so with small pages, which must be
+given back first. [trailing-follower.md](trailing-follower.md) has the rates.
+
+## Fresh memory is slow
+
+`steady.json` sometimes collapsed just as its load tripled, with 100,000 jobs waiting for up to 7 s. These virtual machines hand freed memory back
+to their host after 2 s, and touching it again cost about 3.5 s a gigabyte. The heap was growing, and so was the page cache on the log's first lap. With the heap touched at the start, the backlog
+at that moment was about 20,000. So a node with ZGC now touches two thirds of its heap first, which took 0.7 s for 1 GB and 1.8 s for 2 GB there. Touching memory from another process beforehand did not last.

@@ -11,3 +11,6 @@ on paper:
 The third was built. Every length is checked against the bytes that remain, in one place, which leaves the fuzzer little to find.
 The cost is that a changed declaration silently changes the format. A committed data directory, which a test must open whole, guards
 the stored half of that.
+
+The first version called one method handle a field, which the JIT compiler cannot see through. Joining a record's steps into one handle took a
+microbenchmark of encoding and decoding from 1.4 to 0.9 µs.
