@@ -33,7 +33,7 @@ at one wake-up goes in one write. The same figures removed beats from busy conne
 
 ## A thousand nodes
 
-A producer with given IDs sooner or later needs every leader. The design's sketch was to route through any node. That was not built:
+A producer with given IDs sooner or later needs every leader. The design's sketch was to route through any node. At first that was not built:
 
 - Every payload would cross the network once more, and a lone job would pay the second row above twice.
 - The entry nodes would be connected all-to-all. With 3,000 producers a node would hold about 2,000 sockets in place of 3,000.
@@ -44,4 +44,4 @@ against 1,000 fake nodes with a bound of 256, 5,000 jobs took fewer than 276 dia
 a share of 1 - bound / leaders of their batches, at the first row's price and more with TLS. Such a producer should raise the bound.
 On 1,008 real nodes, ten such producers at the default bound kept up with 2,000 jobs/s, at an enqueue p99 of 235 ms on shared cores; no run separated what the dials cost.
 That was after two costs that grew with the square of the cluster were removed: every search stirred every shard, and each looked through every connection.
-A client that cannot reach a leader at all has no way round except HTTP.
+Past the bound a client now goes through other nodes after all, in a way that answers the second and third objections: see [circles.md](circles.md).
