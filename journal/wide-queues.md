@@ -43,9 +43,22 @@ every worker is sent the new map. A random delay before moving would need the fl
 ## Limits
 
 Dividing a limit by the width fails for a concurrency of one, and wastes the shares of dispatchers that have no jobs. So the first
-dispatcher issues permits for terms of 50 ms, and a request gives up the permits before it. The issuer is chosen by the map alone.
-Choosing it by who seems alive would allow two issuers in a partition; as it is, a limited type in a wide queue stops while its
-issuer is dead and not yet marked down. A new account grants nothing for 200 ms, so that it hears what already runs.
+dispatcher issues permits for terms of 50 ms, and a request gives up the permits before it. A new account grants nothing for 200 ms, so
+that it hears what already runs.
+
+At first the issuer was chosen by the map alone, so a limited type stopped for the 30 s that it takes to mark a dead node down. The ways out, on paper:
+
+- **Whoever seems alive issues.** A partition makes two issuers, and twice the limit.
+- **The control group moves the role sooner.** Limited types would then depend on it, and the same death may cost it an election.
+- **A lease from the queue's dispatchers.** Built. The first or the second canvasses the others every 100 ms while permits are wanted. A majority lets it issue for 300 ms
+  from the canvass, and a voter backs nobody else for 500 ms, which outlasts the last permit. Two nodes borrow a third as a witness.
+
+Requests go to both candidates, so the second knows what runs when it takes over. It rests on clocks' rates, but only a limit does, never a job.
+A node of the last release closes the connection on an unknown message, so a canvass is a request with no wants, and only a node that has sent one is
+sent the new `Backing`. The first counts peers that have never voted as its own, since they ask nobody else.
+
+`IssuerFailoverTest` pauses the issuer for 5 s. From a second later, and again from a second after its return, starts are over 90% of the rate. Through 40 random partitions on each
+of eight seeds, a concurrency of 6 is never passed, and no second has over 1.2 times the rate. This was checked in the model only.
 
 ## When to widen
 
