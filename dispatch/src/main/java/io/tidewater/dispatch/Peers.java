@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The nodes at which a queue's jobs and workers may be: its dispatchers and the first standby.
+ * A queue's {@link Topology#peersOf peers}, as its dispatchers see them.
  *
  * @param voters those that choose who issues permits: the same, and a witness if they are only two
  */
@@ -14,15 +14,14 @@ record Peers(List<Integer> nodes, List<Integer> voters, boolean wide) {
   static final Peers UNKNOWN = new Peers(List.of(), List.of(), false);
 
   static Peers of(Topology topology, String queue) {
-    List<Integer> ranked = topology.dispatchersOf(queue, 0);
-    int width = Math.min(topology.widthOf(queue), ranked.size());
-    List<Integer> nodes = List.copyOf(ranked.subList(0, Math.min(width + 1, ranked.size())));
+    List<Integer> nodes = topology.peersOf(queue);
     Stream<Integer> witness =
         topology.map().members().stream()
             .filter(member -> member.takesWork() && !nodes.contains(member.id()))
             .map(ClusterMap.Member::id)
             .limit(nodes.size() == 2 ? 1 : 0);
-    return new Peers(nodes, Stream.concat(nodes.stream(), witness).toList(), width > 1);
+    boolean wide = topology.widthOf(queue) > 1 && nodes.size() > 1;
+    return new Peers(nodes, Stream.concat(nodes.stream(), witness).toList(), wide);
   }
 
   /** Those that may issue permits. */

@@ -4,6 +4,7 @@ import io.tidewater.platform.Component;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.message.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -145,6 +146,28 @@ public final class Host<P extends Program> {
     Connection connection = new Connection(world, id, life()::execute, client, server);
     adopt(connection);
     return connection;
+  }
+
+  /** Like {@link #connectTo}, for a client that waits to hear whether the server was reached. */
+  public Connection dial(
+      Host<?> server, Runnable opened, Consumer<Message> received, Consumer<String> closed) {
+    Life dialler = life();
+    if (server.isUp()) {
+      world.afterMillis(0, () -> dialler.execute(opened));
+    }
+    return connectTo(
+        server,
+        new Connection.Listener() {
+          @Override
+          public void receive(Message message) {
+            received.accept(message);
+          }
+
+          @Override
+          public void closed() {
+            closed.accept("the connection broke");
+          }
+        });
   }
 
   /** The open connections to and from this host. */

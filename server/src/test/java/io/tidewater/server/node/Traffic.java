@@ -11,8 +11,6 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Link;
-import io.tidewater.protocol.message.Message;
-import io.tidewater.world.Connection;
 import io.tidewater.world.Host;
 import io.tidewater.world.Program;
 import io.tidewater.world.World;
@@ -163,22 +161,7 @@ final class Traffic {
     private Link dial(String address, long clusterId, int node, Dialer.Listener listener) {
       dials++;
       Host<?> server = Objects.requireNonNull(world.host(Integer.parseInt(address)));
-      if (server.isUp()) {
-        world.afterMillis(0, () -> host.execute(_ -> listener.opened()));
-      }
-      return host.connectTo(
-          server,
-          new Connection.Listener() {
-            @Override
-            public void receive(Message message) {
-              listener.received(message);
-            }
-
-            @Override
-            public void closed() {
-              listener.closed("the connection broke");
-            }
-          });
+      return host.dial(server, listener::opened, listener::received, listener::closed);
     }
   }
 }

@@ -4,9 +4,7 @@ import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Dialer;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.message.Link;
-import io.tidewater.protocol.message.Message;
 import io.tidewater.simulator.cluster.Cluster;
-import io.tidewater.world.Connection;
 import io.tidewater.world.Host;
 import io.tidewater.world.Program;
 import io.tidewater.world.World;
@@ -70,21 +68,6 @@ public final class Client implements Program {
 
   private Link dial(String address, long clusterId, int node, Dialer.Listener listener) {
     Host<?> server = Objects.requireNonNull(world.host(Cluster.hostAt(address)));
-    if (server.isUp()) {
-      after(0, listener::opened);
-    }
-    return host.connectTo(
-        server,
-        new Connection.Listener() {
-          @Override
-          public void receive(Message message) {
-            listener.received(message);
-          }
-
-          @Override
-          public void closed() {
-            listener.closed("the connection broke");
-          }
-        });
+    return host.dial(server, listener::opened, listener::received, listener::closed);
   }
 }
