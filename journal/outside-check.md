@@ -25,6 +25,13 @@ some workers extend in their first second and go on whatever they are told. With
 Clients cannot see relays, but a lease's token names its dispatcher. A rerun is excused only if the fault hit that node. Java workers see no token, so
 eight queues have pollers only.
 
+## A deposed leader that nobody asks
+
+Two runs missed the planted `duplicate-from-deposed-leader`. Busy clients leave a leader as soon as it falters, and its memory is wrong only after a
+successor has finished a job. The fault `deposed` adds a client that makes no call during the election. Others cancel its jobs while the old leader is
+stopped, and it repeats their IDs as that node wakes, cut off from its peers. With the bug, `dedup` failed for 26 and 13 IDs (seeds 1 and 2, three
+faults each, b2360f3). Without it, seed 1 passed with 21,777 cases.
+
 ## Wrong guesses
 
 - **Limits.** The first rule flagged 11 cases two seconds after a fault, while a queue moved back to its first dispatcher. The manual allows each
