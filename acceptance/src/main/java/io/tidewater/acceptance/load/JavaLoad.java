@@ -19,7 +19,7 @@ import org.HdrHistogram.Histogram;
 
 /// Times one Java producer and one worker, and checks every job off by its number.
 ///
-///     java -cp "$(sed 's|^|build/lib/|' build/lib/classpath | paste -sd:)" JavaLoad.java SERVERS
+///     java @build/java.args JavaLoad.java SERVERS
 ///
 /// Each case is timed for five seconds, after two that are only checked.
 @SuppressWarnings("FutureReturnValueIgnored") // A job whose enqueue fails is counted as lost.
