@@ -71,6 +71,13 @@ final class BenchCommand implements Callable<Integer> {
   private Map<Integer, Duration> kills = new HashMap<>();
 
   @Option(
+      names = "--restart",
+      order = 31,
+      paramLabel = "NODE=TIME",
+      description = "Start a node again during the run, killing it first if need be, as in 2=70s.")
+  private Map<Integer, Duration> restarts = new HashMap<>();
+
+  @Option(
       names = "--processes",
       order = 40,
       paramLabel = "N",
@@ -120,7 +127,7 @@ final class BenchCommand implements Callable<Integer> {
     if (file == null) {
       throw misuse("name a workload file, such as workloads/smoke.json");
     }
-    boolean ownCluster = Sandbox.startsOwnCluster(spec, "--kill");
+    boolean ownCluster = Sandbox.startsOwnCluster(spec, "--kill", "--restart");
     Trial trial = trialOf(file);
     Bench.Settings settings = settings(ownCluster);
     PrintWriter out = spec.commandLine().getOut();
@@ -131,6 +138,8 @@ final class BenchCommand implements Callable<Integer> {
       List<Bench.Interlude> interludes = new ArrayList<>();
       if (cluster != null) {
         kills.forEach((node, time) -> interludes.add(kill(cluster, node, time.toMillis() / 1e3)));
+        restarts.forEach(
+            (node, time) -> interludes.add(restart(cluster, node, time.toMillis() / 1e3)));
       }
       try (Bench bench = new Bench(trial, endpoint, out)) {
         Recording recording = bench.run(settings, sandbox.meter(), interludes, sandbox.scratch());
@@ -175,6 +184,9 @@ final class BenchCommand implements Callable<Integer> {
     if (kills.keySet().stream().anyMatch(node -> node < 0 || node > local.nodes)) {
       throw misuse("--kill must name a node from 1 to " + local.nodes + ", or 0");
     }
+    if (restarts.keySet().stream().anyMatch(node -> node < 1 || node > local.nodes)) {
+      throw misuse("--restart must name a node from 1 to " + local.nodes);
+    }
     if (share == null) {
       return new Bench.Settings(0, 1, processes, 0, generatorFlags);
     }
@@ -210,6 +222,19 @@ final class BenchCommand implements Callable<Integer> {
           return "kill -9 of node "
               + victim
               + (node == 0 ? ", which was handing out the jobs" : "");
+        });
+  }
+
+  private static Bench.Interlude restart(LocalCluster cluster, int node, double atSeconds) {
+    return new Bench.Interlude(
+        atSeconds,
+        _ -> {
+          try {
+            cluster.restart(node);
+            return "restart of node " + node;
+          } catch (IOException | InterruptedException e) {
+            return "node " + node + " could not be restarted: " + e;
+          }
         });
   }
 
