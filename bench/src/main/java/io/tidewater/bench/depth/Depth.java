@@ -27,6 +27,7 @@ public final class Depth {
   /** Each figure is of a tenth of the jobs, up to so many, and follows as many to warm up. */
   private static final int SAMPLE_JOBS_MAX = 3_000_000;
 
+  private static final int ARRIVALS_PER_TURN_MAX = 2_000;
   private static final long QUIET_CPU_MICROS = 500_000;
   private static final Duration STALL_MAX = Duration.ofSeconds(60);
 
@@ -48,6 +49,10 @@ public final class Depth {
     Cost plus(Cost other) {
       return new Cost(jobs + other.jobs, nanos + other.nanos, cpuMicros + other.cpuMicros);
     }
+
+    long perSecond() {
+      return Math.round(jobs * 1e9 / nanos);
+    }
   }
 
   private final Settings settings;
@@ -56,6 +61,8 @@ public final class Depth {
   private final Inspector inspector;
   private final PrintWriter out;
   private final Map<String, Cost> costs = new LinkedHashMap<>();
+  private Cost drainedUnderArrivals = new Cost(0, 1, 0);
+  private Cost arrivedInDrain = new Cost(0, 1, 0);
   private long peakDispatchBytes;
   private boolean withinBounds = true;
 
@@ -105,9 +112,7 @@ public final class Depth {
     for (int part = 1; part <= 10; part++) {
       writtenAtHalf = part == 6 ? meter.writtenBytes() : writtenAtHalf;
       Cost cost = time(part == 10 ? "deep_enqueue" : "fill", tenth, () -> backlog.enqueue(tenth));
-      say(
-          "%,d waiting; filling at %,.0f/s"
-              .formatted(shallow + part * tenth, cost.jobs() * 1e9 / cost.nanos()));
+      say("%,d waiting; filling at %,d/s".formatted(shallow + part * tenth, cost.perSecond()));
     }
     Long written = meter.writtenBytes();
     Cost settling = measure(this::awaitQuiet);
@@ -149,6 +154,10 @@ public final class Depth {
       report.put("restart_s", (System.nanoTime() - killedAt) / 1e9);
     }
     drain("deep_drain", settings.arrivalsPerSecond());
+    if (settings.arrivalsPerSecond() > 0) {
+      report.put("drain_under_arrivals_per_s", drainedUnderArrivals.perSecond());
+      report.put("arrivals_per_s", arrivedInDrain.perSecond());
+    }
     return finish(report);
   }
 
@@ -197,6 +206,7 @@ public final class Depth {
   /** Arrivals stop once as many jobs have run as were waiting at first. */
   private void awaitDrained(int arrivalsPerSecond) throws InterruptedException {
     int atFirst = backlog.enqueued();
+    long drainedBefore = backlog.drained.get();
     long start = System.nanoTime();
     long progressAt = start;
     long seconds = 0;
@@ -209,8 +219,10 @@ public final class Depth {
         break;
       }
       if (drained < atFirst) {
-        backlog.enqueueWithoutWaiting(
-            (int) ((now - start) / 1e9 * arrivalsPerSecond) - (backlog.enqueued() - atFirst));
+        drainedUnderArrivals = new Cost(drained - drainedBefore, now - start, 0);
+        arrivedInDrain = new Cost(backlog.enqueued() - atFirst, now - start, 0);
+        long due = (long) ((now - start) / 1e9 * arrivalsPerSecond) - arrivedInDrain.jobs();
+        backlog.enqueueWithoutWaiting((int) Math.min(due, ARRIVALS_PER_TURN_MAX));
       }
       if ((now - start) / 1_000_000_000 > seconds) {
         checkBounds();
@@ -256,7 +268,7 @@ public final class Depth {
     costs.forEach((name, cost) ->
         report
             .putObject(name)
-            .put("per_s", Math.round(cost.jobs() * 1e9 / cost.nanos()))
+            .put("per_s", cost.perSecond())
             .put(
                 "server_cpu_us_per_job",
                 meter.seesServers()
