@@ -3,6 +3,9 @@ package io.tidewater.log.store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.wire.Varints;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
@@ -11,9 +14,8 @@ import java.util.function.IntToLongFunction;
  * value, and for each row the excess over that, in as many bytes as the greatest needs.
  */
 final class Columns {
-  interface Cells {
-    long at(int column, int row);
-  }
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private final int rows;
@@ -36,28 +38,29 @@ final class Columns {
     }
   }
 
-  static byte[] encode(int columns, int rows, Cells cells) {
-    byte[] bytes = new byte[10 + columns * (11 + Long.BYTES * rows)];
+  /** The columns are of one length. */
+  static byte[] encode(long[][] columns) {
+    int rows = columns[0].length;
+    byte[] bytes = new byte[10 + columns.length * (11 + Long.BYTES * rows)];
     ByteBuf out = Unpooled.wrappedBuffer(bytes).clear();
     Varints.write(out, rows);
-    long[] values = new long[rows];
-    for (int column = 0; column < columns; column++) {
+
+    for (long[] values : columns) {
       long least = Long.MAX_VALUE;
       long greatest = Long.MIN_VALUE;
-      for (int row = 0; row < rows; row++) {
-        values[row] = cells.at(column, row);
-        least = Math.min(least, values[row]);
-        greatest = Math.max(greatest, values[row]);
+      for (long value : values) {
+        least = Math.min(least, value);
+        greatest = Math.max(greatest, value);
       }
+
       int width = Long.BYTES - Long.numberOfLeadingZeros(greatest - least) / Byte.SIZE;
       Varints.write(out, least);
       int at = out.writeByte(width).writerIndex();
-      for (long value : values) {
-        for (int shift = 0; shift < width * Byte.SIZE; shift += Byte.SIZE) {
-          bytes[at++] = (byte) ((value - least) >>> shift);
-        }
+      for (int row = 0; row < rows; row++) {
+        // The next cell overwrites the zeros that this one has past its width.
+        LONGS.set(bytes, at + row * width, values[row] - least);
       }
-      out.writerIndex(at);
+      out.writerIndex(at + rows * width);
     }
     return Arrays.copyOf(bytes, out.writerIndex());
   }
@@ -76,6 +79,12 @@ final class Columns {
     return low;
   }
 
+  /** Like {@link #search}, for distinct values. It takes no time where they are consecutive. */
+  static int searchNumbers(int count, IntToLongFunction values, long key) {
+    int high = Math.clamp(key - values.applyAsLong(0), 0, count);
+    return high == 0 || values.applyAsLong(high - 1) < key ? high : search(high, values, key);
+  }
+
   int rows() {
     return rows;
   }
@@ -84,8 +93,12 @@ final class Columns {
     int width = widths[column];
     int at = starts[column] + row * width;
     long excess = 0;
-    for (int i = 0; i < width; i++) {
-      excess |= (bytes[at + i] & 0xFFL) << (i * Byte.SIZE);
+    if (at + Long.BYTES <= bytes.length && width > 0) {
+      excess = (long) LONGS.get(bytes, at) & (-1L >>> (Long.SIZE - width * Byte.SIZE));
+    } else {
+      for (int i = 0; i < width; i++) {
+        excess |= (bytes[at + i] & 0xFFL) << (i * Byte.SIZE);
+      }
     }
     return bases[column] + excess;
   }

@@ -11,8 +11,7 @@ public final class FilterBudget {
     this.bytes = bytes;
   }
 
-  /** A filter is built anew once it has twice its share, so a share is of half the memory. */
   long shareOf(IdTable table) {
-    return bytes / 2 * table.entries() / Math.max(1, entries);
+    return bytes * table.entries() / Math.max(1, entries);
   }
 }

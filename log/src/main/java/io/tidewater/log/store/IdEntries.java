@@ -96,17 +96,21 @@ final class IdEntries {
     bytes.limit(kept);
   }
 
-  /** The blob of a slice that has these entries: where each bucket ends, and then the buckets. */
+  /** The blob of a slice that has these entries: a directory, a filter, and the buckets. */
   static byte[] toSlice(IdTable table, List<IdEntries> runs) {
     int[] places = new int[table.bucketsPerSlice()];
+    long[] filter = new long[table.filterWordsPerSlice()];
+    int words = table.filterWords();
     for (IdEntries run : runs) {
       for (int entry = 0, next; entry < run.end(); entry = next) {
         next = run.after(entry);
-        places[table.bucketOf(run.headOf(entry)) & (places.length - 1)] += next - entry;
+        long fingerprint = table.fingerprintOf(run.headOf(entry));
+        places[table.bucketOf(fingerprint) & (places.length - 1)] += next - entry;
+        filter[IdFilter.wordOf(fingerprint, words) % filter.length] |= IdFilter.bitsOf(fingerprint);
       }
     }
 
-    int start = table.directoryBytes();
+    int start = table.entriesAt();
     ByteBuffer slice = ByteBuffer.allocate(start + runs.stream().mapToInt(IdEntries::end).sum());
     for (int bucket = 0; bucket < places.length; bucket++) {
       int end = start + places[bucket];
@@ -114,6 +118,7 @@ final class IdEntries {
       slice.putInt(end);
       start = end;
     }
+    slice.asLongBuffer().put(filter);
 
     for (IdEntries run : runs) {
       for (int entry = 0, next; entry < run.end(); entry = next) {

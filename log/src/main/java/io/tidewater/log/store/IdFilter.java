@@ -7,31 +7,32 @@ package io.tidewater.log.store;
 final class IdFilter {
   private static final int BITS_SET = 6;
 
+  /** How often it has been halved, to save memory. */
+  final int folds;
+
   private final long[] words;
 
-  IdFilter(long bytes) {
-    words = new long[Math.clamp(bytes / Long.BYTES, 1, 1 << 30)];
+  IdFilter(IdTable table, int folds) {
+    this.folds = folds;
+    words = new long[table.filterWords() >> folds];
   }
 
-  long bytes() {
-    return (long) words.length * Long.BYTES;
-  }
-
-  void add(long fingerprint) {
-    words[wordOf(fingerprint)] |= bitsOf(fingerprint);
+  /** Takes in a word of the filter as it is stored. */
+  void add(int storedWord, long bits) {
+    words[storedWord >> folds] |= bits;
   }
 
   boolean mayContain(long fingerprint) {
     long bits = bitsOf(fingerprint);
-    return (words[wordOf(fingerprint)] & bits) == bits;
+    return (words[wordOf(fingerprint, words.length)] & bits) == bits;
   }
 
-  /** By the top bits, as a table's buckets go, so that filling it runs through memory in order. */
-  private int wordOf(long fingerprint) {
-    return (int) (((fingerprint >>> 32) * words.length) >>> 32);
+  /** By the top bits, so that each slice of a table has a run of the words to itself. */
+  static int wordOf(long fingerprint, int words) {
+    return (int) (((fingerprint >>> 32) * words) >>> 32);
   }
 
-  private static long bitsOf(long fingerprint) {
+  static long bitsOf(long fingerprint) {
     long mixed = (fingerprint ^ fingerprint >>> 32) * 0x9E3779B97F4A7C15L;
     long bits = 0;
     for (int i = 1; i <= BITS_SET; i++) {

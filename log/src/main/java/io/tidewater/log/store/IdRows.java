@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  * table that has been deleted.
  */
 final class IdRows {
-  static final int BUCKETS_PER_READ = 256;
-
+  private static final int BUCKETS_PER_READ = 256;
   private static final Codec<IdTable> TABLE_ROW = Codec.of(IdTable.class);
+
+  /** {@code directory} has where each bucket ends in its slice, and saves a look-up two reads. */
+  record Guide(IdFilter filter, int[] directory) {}
 
   private final Index index;
   private final Keys keys;
@@ -34,18 +36,21 @@ final class IdRows {
     return tables;
   }
 
-  /** Where each bucket ends in its slice. */
-  int[] readDirectory(IdTable table) throws IOException {
-    int[] ends = new int[table.buckets()];
+  Guide readGuide(IdTable table, int folds) throws IOException {
+    Guide guide = new Guide(new IdFilter(table, folds), new int[table.buckets()]);
     for (int slice = 0; slice < table.slices(); slice++) {
-      byte[] directory = index.read(keyOf(table, slice), 0, table.directoryBytes());
-      if (directory != null) {
-        ByteBuffer.wrap(directory)
-            .asIntBuffer()
-            .get(ends, slice * table.bucketsPerSlice(), table.bucketsPerSlice());
+      byte[] bytes = index.read(keyOf(table, slice), 0, table.entriesAt());
+      if (bytes != null) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        in.asIntBuffer()
+            .get(guide.directory(), slice * table.bucketsPerSlice(), table.bucketsPerSlice());
+        in.position(table.filterAt());
+        for (int word = slice * table.filterWordsPerSlice(); in.hasRemaining(); word++) {
+          guide.filter().add(word, in.getLong());
+        }
       }
     }
-    return ends;
+    return guide;
   }
 
   /** A range of buckets, in runs. With the table's directory, each run takes one read. */
@@ -56,8 +61,7 @@ final class IdRows {
     for (int first = firstBucket, last; first <= lastBucket; first = last + 1) {
       last = Math.min(lastBucket, first | (Math.min(perSlice, BUCKETS_PER_READ) - 1));
       byte[] key = keyOf(table, first / perSlice);
-      int from =
-          first % perSlice == 0 ? table.directoryBytes() : endOf(table, directory, first - 1);
+      int from = first % perSlice == 0 ? table.entriesAt() : endOf(table, directory, first - 1);
       int to = endOf(table, directory, last);
       byte[] entries = from < to ? index.read(key, from, to) : null;
       if (entries != null) {

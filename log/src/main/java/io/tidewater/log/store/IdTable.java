@@ -15,6 +15,9 @@ record IdTable(
   /** A look-up reads a whole bucket, and a leader keeps four bytes in memory for each. */
   private static final int ENTRIES_PER_BUCKET_MAX = 32;
 
+  /** Small tables are many, so their filters get twice the bits, at little cost. */
+  private static final long SMALL_TABLE_ENTRIES = 1 << 18;
+
   static IdTable of(long id, long first, long last, long entries, int sliceBits) {
     int bucketBits = Math.max(sliceBits, bitsOf((entries - 1) / ENTRIES_PER_BUCKET_MAX));
     return new IdTable(id, first, last, entries, sliceBits, bucketBits, true);
@@ -62,8 +65,24 @@ record IdTable(
     return 1 << (bucketBits - sliceBits);
   }
 
-  /** A slice begins with the place where each of its buckets ends. */
-  int directoryBytes() {
+  /** A slice begins with the place where each of its buckets ends. Its filter's words follow. */
+  int filterAt() {
     return Integer.BYTES * bucketsPerSlice();
+  }
+
+  /** It is rounded up, so that the filter can be halved many times. */
+  int filterWordsPerSlice() {
+    int bytesPerEntry = entries < SMALL_TABLE_ENTRIES ? 4 : 2;
+    int words = (int) Math.max(1, entries * bytesPerEntry / Long.BYTES / slices());
+    int unit = Math.max(1, Integer.highestOneBit(words) / 16);
+    return Math.ceilDiv(words, unit) * unit;
+  }
+
+  int filterWords() {
+    return filterWordsPerSlice() * slices();
+  }
+
+  int entriesAt() {
+    return filterAt() + Long.BYTES * filterWordsPerSlice();
   }
 }

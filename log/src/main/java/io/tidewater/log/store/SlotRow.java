@@ -36,21 +36,20 @@ final class SlotRow {
   }
 
   static byte[] encode(IntToLongFunction filesOrRanks, List<Rows.Slot> slots, boolean brief) {
-    return Columns.encode(
-        brief ? BRIEF_COLUMNS : COLUMNS,
-        slots.size(),
-        (column, index) -> {
-          Rows.Slot slot = slots.get(index);
-          return switch (column) {
-            case SEQUENCE -> slot.sequence() - index;
-            case LANE -> slot.lane();
-            case LENGTH -> slot.length();
-            case FILE_OR_RANK -> filesOrRanks.applyAsLong(index);
-            case HASH -> slot.hash();
-            case OFFSET_AND_PLAIN -> 2L * slot.offset() + (slot.plain() ? 1 : 0);
-            default -> slot.enqueuedAtMillis();
-          };
-        });
+    long[][] cells = new long[brief ? BRIEF_COLUMNS : COLUMNS][slots.size()];
+    for (int index = 0; index < slots.size(); index++) {
+      Rows.Slot slot = slots.get(index);
+      cells[SEQUENCE][index] = slot.sequence() - index;
+      cells[LANE][index] = slot.lane();
+      cells[LENGTH][index] = slot.length();
+      cells[FILE_OR_RANK][index] = filesOrRanks.applyAsLong(index);
+      if (!brief) {
+        cells[HASH][index] = slot.hash();
+        cells[OFFSET_AND_PLAIN][index] = 2L * slot.offset() + (slot.plain() ? 1 : 0);
+        cells[ENQUEUED_AT][index] = slot.enqueuedAtMillis();
+      }
+    }
+    return Columns.encode(cells);
   }
 
   int size() {
@@ -73,16 +72,17 @@ final class SlotRow {
     return (int) cells.get(FILE_OR_RANK, index);
   }
 
+  int offsetAt(int index) {
+    return (int) (cells.get(OFFSET_AND_PLAIN, index) / 2);
+  }
+
   boolean isPlainAt(int index) {
     return cells.get(OFFSET_AND_PLAIN, index) % 2 == 1;
   }
 
   /** In a row that ascends, the first slot from this number on; {@link #size} if there is none. */
   int indexFrom(long sequence) {
-    int high = Math.clamp(sequence - sequenceAt(0), 0, size());
-    return high == 0 || sequenceAt(high - 1) < sequence
-        ? high
-        : Columns.search(high, this::sequenceAt, sequence);
+    return Columns.searchNumbers(size(), this::sequenceAt, sequence);
   }
 
   Rows.Stored get(int index) {
@@ -91,7 +91,7 @@ final class SlotRow {
             sequenceAt(index),
             cells.get(HASH, index),
             laneAt(index),
-            (int) (cells.get(OFFSET_AND_PLAIN, index) / 2),
+            offsetAt(index),
             lengthAt(index),
             cells.get(ENQUEUED_AT, index),
             isPlainAt(index));

@@ -102,8 +102,9 @@ final class SlotTable {
       int index = (int) (order[rank] % SpillFile.SPAN_MAX);
       placed[rank] = slots.get(index);
       ranks[index] = rank;
-      if (placed[rank].plain() && (rank == 0 || placed[rank].lane() != placed[rank - 1].lane())) {
-        plainLanes.add(placed[rank].lane());
+      long lane = order[rank] >>> DISTANCE_BITS;
+      if (order[rank] < NOT_PLAIN && (rank == 0 || lane != order[rank - 1] >>> DISTANCE_BITS)) {
+        plainLanes.add((int) lane);
       }
     }
 
@@ -139,6 +140,6 @@ final class SlotTable {
       fences[Fences.LAST_KEY][row] = keys.applyAsLong(to - 1);
       fences[Fences.END][row] = blob.size();
     }
-    return Columns.encode(2, fences[0].length, (column, row) -> fences[column][row]);
+    return Columns.encode(fences);
   }
 }
