@@ -35,7 +35,7 @@ final class CheckpointWriter {
   private final ShardIndex index;
 
   private final Map<TypeName, Integer> newLanes = new HashMap<>();
-  private final Int2ObjectHashMap<Tally> tallyChanges = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<RunningTally> tallyChanges = new Int2ObjectHashMap<>();
   private final List<byte[]> spilledIds = new ArrayList<>();
   private List<Rows.Slot> spilledSlots = List.of();
   private long nextFile;
@@ -72,7 +72,7 @@ final class CheckpointWriter {
     plan.ids().write(spilledSlots, spilledIds, changes);
     tallyChanges.forEachInt((number, change) -> {
       Rows.Lane lane = lanes.getOrDefault(number, store.cold.lanesByNumber.get(number));
-      Tally tally = Objects.requireNonNull(lane).tally().plus(change);
+      Tally tally = Objects.requireNonNull(lane).tally().plus(change.tally());
       lanes.put(number, new Rows.Lane(number, lane.name(), tally));
     });
     lanes.values().forEach(lane -> changes.add(index.put(lane)));
@@ -189,17 +189,23 @@ final class CheckpointWriter {
             jobs.bytes(),
             0);
     SpillWriter writer = new SpillWriter(store, file.id);
-    for (HotJob job : jobs) {
+    int[] lanesByHotLane = new int[jobs.hotLanes()];
+    for (int i = 0; i < jobs.size(); i++) {
+      HotJob job = jobs.get(i);
       JobRef ref = job.ref();
       file.add(ref.sequence());
       spilledIds.add(job.id());
       if (ref.status() != null) {
         file.setState(ref.sequence(), ref.state(), job.statusIndex());
       }
+      int hotLane = jobs.hotLaneOf(i);
+      if (lanesByHotLane[hotLane] == 0) {
+        lanesByHotLane[hotLane] = laneOf(ref.name());
+      }
       writer.add(
           Extent.of(job),
           ref.hash(),
-          laneOf(ref.name()),
+          lanesByHotLane[hotLane],
           ref.enqueuedAtMillis(),
           ref.status() == null);
     }
@@ -245,6 +251,6 @@ final class CheckpointWriter {
   }
 
   private void tally(int lane, int length, @Nullable Status status, int sign) {
-    tallyChanges.put(lane, tallyChanges.getOrDefault(lane, Tally.ZERO).plus(status, length, sign));
+    tallyChanges.computeIfAbsent(lane, (int _) -> new RunningTally()).add(status, length, sign);
   }
 }

@@ -15,28 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class HotLanes {
   private static final int IDLE_LANES_MIN = 8_192;
 
-  /** Plain jobs are counted in place, since nearly all are plain. */
-  private static final class Counts {
+  private static final class Counts extends RunningTally {
     final int number;
-    long plain;
-    long plainBytes;
-    Tally withStatus = Tally.ZERO;
 
     Counts(int number) {
       this.number = number;
-    }
-
-    void add(@Nullable Status status, int length, int sign) {
-      if (status == null) {
-        plain += sign;
-        plainBytes += (long) sign * length;
-      } else {
-        withStatus = withStatus.plus(status, length, sign);
-      }
-    }
-
-    Tally tally() {
-      return withStatus.plus(new Tally(plain, 0, 0, 0, 0, plainBytes));
     }
   }
 
@@ -44,7 +27,7 @@ final class HotLanes {
   private final List<Counts> byNumber = new ArrayList<>();
   private final List<@Nullable TypeName> names = new ArrayList<>();
   private final IntArrayList freeNumbers = new IntArrayList();
-  private final Counts total = new Counts(-1);
+  private final RunningTally total = new RunningTally();
   private int forgetAtSize = IDLE_LANES_MIN;
 
   /** The number is good until its lane has no jobs. */

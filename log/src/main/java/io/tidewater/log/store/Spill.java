@@ -42,6 +42,15 @@ final class Spill extends AbstractList<HotJob> {
     return bytes;
   }
 
+  /** One more than the greatest {@link #hotLaneOf}. */
+  int hotLanes() {
+    return namesByLane.size();
+  }
+
+  int hotLaneOf(int index) {
+    return (int) pages.get(index).get(rows.getInt(index), HotPage.LANE);
+  }
+
   @Override
   public int size() {
     return rows.size();
@@ -51,7 +60,7 @@ final class Spill extends AbstractList<HotJob> {
   public HotJob get(int index) {
     HotPage page = pages.get(index);
     int row = rows.getInt(index);
-    TypeName name = Objects.requireNonNull(namesByLane.get((int) page.get(row, HotPage.LANE)));
+    TypeName name = Objects.requireNonNull(namesByLane.get(hotLaneOf(index)));
     return HotJob.of(page, row, name, lengths.getInt(index), statuses.get(index));
   }
 }

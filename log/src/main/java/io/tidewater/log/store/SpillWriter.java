@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Writes one spill file: a header, then records grouped by type, so that a type drains in runs. The
@@ -68,7 +67,6 @@ final class SpillWriter {
       size += run.bytes;
     }
     List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
-    Long2LongHashMap offsets = new Long2LongHashMap(2 * unplaced.size(), 0.65f, -1);
     for (Rows.Slot slot : unplaced) {
       Run run = Objects.requireNonNull(runs.get(runOf(slot)));
       slots.add(
@@ -80,7 +78,6 @@ final class SpillWriter {
               slot.length(),
               slot.enqueuedAtMillis(),
               slot.plain()));
-      offsets.put(slot.sequence(), run.offset);
       run.offset += slot.length();
     }
     // The whole file is put together in memory, so that both the reads and the write are
@@ -91,7 +88,7 @@ final class SpillWriter {
             sources,
             (extent, bytes, offset) ->
                 System.arraycopy(
-                    bytes, offset, image, (int) offsets.get(extent.sequence()), extent.length())));
+                    bytes, offset, image, offsetOf(extent.sequence(), slots), extent.length())));
     save(image);
     return slots;
   }
@@ -107,6 +104,12 @@ final class SpillWriter {
     run.plain = slot.plain();
     run.jobsToFinish = lane == null ? 0 : lane.tally().unfinished();
     return run;
+  }
+
+  private static int offsetOf(long sequence, List<Rows.Slot> slots) {
+    return slots
+        .get(Columns.searchNumbers(slots.size(), i -> slots.get(i).sequence(), sequence))
+        .offset();
   }
 
   private void save(byte[] image) throws IOException {

@@ -4,7 +4,7 @@ import io.tidewater.platform.Background.Pool;
 import io.tidewater.platform.DiskFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.OptionalLong;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,23 +56,19 @@ final class Trimmer {
     long sizeBytes = file.sizeBytes;
     store.gate.run(
         Pool.MAINTENANCE,
-        () -> cut(file, file.sequencesOf(kept), sizeBytes),
+        () -> cut(file, kept, sizeBytes),
         newSizeBytes -> {
           store.cold.shrink(file, newSizeBytes);
           next();
         });
   }
 
-  private long cut(SpillFile file, long[] kept, long sizeBytes) throws IOException {
-    List<Rows.Stored> rows = store.index.slots.locate(kept);
-    // A checkpoint may just have replaced or dropped the file.
-    if (rows.size() < kept.length || rows.stream().anyMatch(row -> row.file() != file.id)) {
+  private long cut(SpillFile file, RoaringBitmap kept, long sizeBytes) throws IOException {
+    OptionalLong endOfKept = store.index.slots.endOfRecords(file, kept);
+    if (endOfKept.isEmpty()) {
       return sizeBytes;
     }
-    long end = SpillWriter.HEADER_BYTES;
-    for (Rows.Stored row : rows) {
-      end = Math.max(end, row.slot().offset() + row.slot().length());
-    }
+    long end = Math.max(SpillWriter.HEADER_BYTES, endOfKept.getAsLong());
     if (end - SpillWriter.HEADER_BYTES < sizeBytes) {
       LOG.debug("shard {} trims file {} to {} bytes", store.shard, file.id, end);
       try (DiskFile open =
