@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.JobRequest;
+import io.tidewater.client.Receipt;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
@@ -57,9 +58,10 @@ final class SampleWriter {
     }
   }
 
-  /** The index's reserves are random bytes that a node makes again, and its LOG is for people. */
+  /** Ballast and reserves are random bytes that a node makes again, and LOG is for people. */
   private static boolean isData(Path file) {
-    return Files.isRegularFile(file) && !file.getFileName().toString().matches("(RESERVE-|LOG).*");
+    return Files.isRegularFile(file)
+        && !file.getFileName().toString().matches("(ballast|RESERVE-|LOG).*");
   }
 
   private void writeSpilled() throws InterruptedException {
@@ -70,6 +72,7 @@ final class SampleWriter {
     enqueue(Place.SETTLED_THEN_SPILLED);
     settle(Place.SETTLED_THEN_SPILLED);
     enqueue(Place.SPILLED_THEN_SETTLED);
+    Crowd.submit(client, Receipt.Status.SAVED);
     forceSpill();
   }
 

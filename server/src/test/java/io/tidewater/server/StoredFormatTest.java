@@ -12,6 +12,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply.Delivery;
 import io.tidewater.server.Sample.Fate;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -34,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens data directories with the calendar set to when they were written, so none ever ages. */
 @Timeout(180)
@@ -44,9 +46,9 @@ class StoredFormatTest {
   @TempDir Path copy;
 
   @ParameterizedTest
-  @ValueSource(strings = {"data-0.1.0.zip", "data-index-2.zip"})
-  void aReleasesDataDirectoryOpensWhole(String name) throws Exception {
-    checkWhole(Path.of("src/test/resources/formats", name));
+  @CsvSource({"data-0.1.0.zip, false", "data-index-2.zip, true"})
+  void aReleasesDataDirectoryOpensWhole(String name, boolean crowded) throws Exception {
+    checkWhole(Path.of("src/test/resources/formats", name), crowded);
   }
 
   /** Leaves the archive behind, to be committed with a release. */
@@ -54,14 +56,17 @@ class StoredFormatTest {
   void thisVersionsDataDirectoryOpensWhole(@TempDir Path scratch) throws Exception {
     Path archive = Path.of("target/data.zip");
     SampleWriter.write(scratch, archive);
-    checkWhole(archive);
+    checkWhole(archive, true);
   }
 
-  private void checkWhole(Path archive) throws IOException, InterruptedException {
+  private void checkWhole(Path archive, boolean crowded) throws IOException, InterruptedException {
     unzip(archive);
     checkWhatIsSpilled();
     Path data = copy.resolve("data");
     try (DatedNode node = DatedNode.start(data, Sample.WRITTEN_AT.plus(WRITING_TIME_MAX))) {
+      if (crowded) {
+        checkAndDrainCrowd(node.client());
+      }
       Admin admin = node.client().admin();
       assertThat(admin.policies()).isEqualTo(Sample.POLICIES);
       Sample.ITEMS.forEach(item -> checkJob(admin, item));
@@ -105,6 +110,20 @@ class StoredFormatTest {
     }
   }
 
+  private static void checkAndDrainCrowd(Tidewater client) {
+    Crowd.submit(client, Receipt.Status.DUPLICATE);
+    Map<String, NewJob> left = new HashMap<>();
+    Crowd.JOBS.forEach(job -> left.put(job.id(), job));
+    drain(
+        client,
+        Crowd.QUEUE,
+        left,
+        (delivery, sent) -> {
+          assertThat(delivery.job().type()).isEqualTo(sent.type());
+          assertThat(delivery.job().payload()).isEqualTo(sent.payload());
+        });
+  }
+
   private static void checkJob(Admin admin, Item item) {
     Fate fate = item.fate();
     if (fate.state == null) {
@@ -132,19 +151,28 @@ class StoredFormatTest {
     assertThat(job.payload()).as(item.id()).isEqualTo(item.payload());
   }
 
-  /** Exactly these jobs are delivered, once each. */
   private static void drain(Tidewater client, List<Item> items) {
     Map<String, Item> left = new HashMap<>();
     items.forEach(item -> left.put(item.id(), item));
+    drain(
+        client,
+        Sample.QUEUE,
+        left,
+        (delivery, item) -> {
+          checkContent(delivery.job(), item);
+          assertThat(delivery.lease().attempt()).isEqualTo(item.fate() == Fate.FAILED ? 2 : 1);
+        });
+  }
+
+  /** Exactly the jobs with these IDs are delivered, once each. */
+  private static <T> void drain(
+      Tidewater client, String queue, Map<String, T> left, BiConsumer<Delivery, T> check) {
     while (!left.isEmpty()) {
-      List<Delivery> jobs =
-          client.leases().lease(Sample.QUEUE, List.of(), 1_000, 30_000, 0).jobs().join();
+      List<Delivery> jobs = client.leases().lease(queue, List.of(), 1_000, 30_000, 0).jobs().join();
       assertThat(jobs).as("deliveries of %s", left.keySet()).isNotEmpty();
       for (Delivery each : jobs) {
         assertThat(left).containsKey(each.job().id());
-        Item item = requireNonNull(left.remove(each.job().id()));
-        checkContent(each.job(), item);
-        assertThat(each.lease().attempt()).isEqualTo(item.fate() == Fate.FAILED ? 2 : 1);
+        check.accept(each, requireNonNull(left.remove(each.job().id())));
       }
       complete(client, jobs.stream().map(Delivery::lease).toList());
     }
