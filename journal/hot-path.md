@@ -58,5 +58,20 @@ The node's thread is the limit. Its profile is flat: no part takes more than 1.4
 misses in look-ups by type, sender and connection. With 3,000 workers a dispatcher's node saturates near 60,000 jobs/s, so a queue
 now widens at 50,000 rather than 80,000. Flat out, the limit looks like the one disk: 120,000 jobs/s is 1.9 GB/s of synced writes.
 
-[two-threads.md](two-threads.md) and [log-writes.md](log-writes.md) go on from here. Still not tried: encoding a job's record on the
+## 5. One read a round
+
+With the [trailing follower](trailing-follower.md), 272,000 jobs/s went through flat out, yet 130,000 at a fixed rate had an enqueue p99 of 53 ms. We suspected the disk, then the
+follower's 80 ms delay, since the worst times were always just over 80. Timing both showed a disk 60% busy and no stuck commit, but followers with round trips of 40 ms.
+`ss` then showed up to 16 MB waiting in their sockets.
+
+Our allocator of read buffers had Netty's default of one read a round, where its own channels use 16. With rounds paced at 600 µs, a connection took about one frame in two rounds.
+Flat out the frames are large, so it never showed. With 16 reads a round, on 20 cores, in single steps of 10 s:
+
+| Offered, jobs/s | Enqueue p99 before | After |
+|---|---|---|
+| 160,000 | 56 to 64 ms | 9.9 ms |
+| 200,000 | 65 ms | 11.5 ms |
+| 240,000 | | 18.2 ms |
+
+[two-threads.md](two-threads.md) and [log-writes.md](log-writes.md) have more. Still not tried: encoding a job's record on the
 I/O thread, overlapping the log's encoding with its previous sync, and io_uring for the workers' sockets.

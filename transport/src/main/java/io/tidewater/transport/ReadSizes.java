@@ -12,8 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int BYTES_MIN = 16 << 10;
 
+  /** With Netty's one, a thread that keeps a {@link Pace} would take only a frame in two rounds. */
+  private static final int READS_PER_ROUND_MAX = 16;
+
   private volatile int bytesMax = 128 << 10;
   private @Nullable Unfinished unfinished;
+
+  ReadSizes() {
+    super(READS_PER_ROUND_MAX);
+  }
 
   /** Only for a socket whose bytes are frames, and not TLS records. */
   void readInto(Unfinished frame) {
