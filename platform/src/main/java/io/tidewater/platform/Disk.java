@@ -11,8 +11,11 @@ public interface Disk {
   /** Opens a file for reading and writing, creating it and its folder if need be. */
   DiskFile open(String name) throws IOException;
 
-  /** For a file that is read often, and never renamed. It may stay open after it is closed. */
-  default DiskFile openShared(String name) throws IOException {
+  /**
+   * For a file that is read often, here and there, and never renamed. It may stay open after it is
+   * closed.
+   */
+  default ReadableFile openShared(String name) throws IOException {
     return open(name);
   }
 

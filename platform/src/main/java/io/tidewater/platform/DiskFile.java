@@ -1,11 +1,10 @@
 package io.tidewater.platform;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** An open file. Thread-safe and blocking. */
-public interface DiskFile extends Closeable {
+public interface DiskFile extends ReadableFile {
   /** Writes all that remains in the buffer. */
   void write(long position, ByteBuffer bytes) throws IOException;
 
@@ -13,9 +12,6 @@ public interface DiskFile extends Closeable {
   default void writeUncached(long position, ByteBuffer bytes) throws IOException {
     write(position, bytes);
   }
-
-  /** Fills the buffer, or stops at the file's end. */
-  void read(long position, ByteBuffer into) throws IOException;
 
   /** Frees all that lies past this size. */
   void truncate(long size) throws IOException;

@@ -2,6 +2,7 @@ package io.tidewater.log.ballast;
 
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,7 +18,7 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
   }
 
   @Override
-  public DiskFile openShared(String name) throws IOException {
+  public ReadableFile openShared(String name) throws IOException {
     return disk.openShared(name);
   }
 

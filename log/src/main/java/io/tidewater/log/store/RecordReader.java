@@ -1,7 +1,7 @@
 package io.tidewater.log.store;
 
 import io.tidewater.platform.Disk;
-import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.ReadableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -74,7 +74,7 @@ final class RecordReader {
 
   private void readFile(long id, List<Extent> extents, Visitor visitor, List<Long> damaged) {
     extents.sort(Comparator.comparingLong(Extent::position));
-    try (DiskFile file = id == IN_WAL ? null : open(SpillFile.name(shard, id))) {
+    try (ReadableFile file = id == IN_WAL ? null : open(SpillFile.name(shard, id))) {
       byte[] span = new byte[0];
       for (int from = 0, to; from < extents.size(); from = to) {
         to = endOfSpan(extents, from);
@@ -97,13 +97,13 @@ final class RecordReader {
     }
   }
 
-  private DiskFile open(String name) throws IOException {
+  private ReadableFile open(String name) throws IOException {
     Disk disk = storage.platform().disk();
     return sharesFiles ? disk.openShared(name) : disk.open(name);
   }
 
   /** An unreadable sector is damage like any other, which a peer can mend. */
-  private int fill(@Nullable DiskFile file, long position, ByteBuffer into) {
+  private int fill(@Nullable ReadableFile file, long position, ByteBuffer into) {
     try {
       if (file == null) {
         storage.wal().read(position, into);

@@ -1,6 +1,7 @@
 package io.tidewater.server.storage;
 
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -46,7 +47,8 @@ final class BlobFile {
   }
 
   /** Null if those bytes are damaged or missing. */
-  static byte @Nullable [] read(DiskFile file, byte[] key, int from, int to) throws IOException {
+  static byte @Nullable [] read(ReadableFile file, byte[] key, int from, int to)
+      throws IOException {
     int firstBlock = from / DATA_BYTES;
     int blocks = Math.ceilDiv(to, DATA_BYTES) - firstBlock;
     ByteBuffer in = ByteBuffer.allocate(blocks * BLOCK_BYTES);

@@ -3,6 +3,7 @@ package io.tidewater.server.storage;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Index;
+import io.tidewater.platform.ReadableFile;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -136,7 +137,7 @@ final class Blobs implements Closeable {
   }
 
   private byte @Nullable [] readFile(String name, byte[] key, int from, int to) throws IOException {
-    try (DiskFile file = open.open(name)) {
+    try (ReadableFile file = open.open(name)) {
       return BlobFile.read(file, key, from, to);
     } catch (NoSuchFileException _) {
       return null;
@@ -144,11 +145,11 @@ final class Blobs implements Closeable {
   }
 
   /** Opening a file that was just deleted would make it anew. */
-  private DiskFile openListed(String name) throws IOException {
+  private ReadableFile openListed(String name) throws IOException {
     if (!fileBytes.containsKey(name)) {
       throw new NoSuchFileException(name);
     }
-    return new ChannelFile(folder.resolve(name));
+    return ScatteredFile.open(folder.resolve(name));
   }
 
   long diskBytes() {

@@ -3,6 +3,7 @@ package io.tidewater.server.storage;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.ReadableFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -36,7 +37,7 @@ public final class DataDirectory implements Disk, Closeable {
   private final FileStore store;
   private final Set<ChannelFile> files = ConcurrentHashMap.newKeySet();
 
-  private final OpenFiles shared = new OpenFiles(this::open);
+  private final OpenFiles shared = new OpenFiles(this::openScattered);
 
   private DataDirectory(Path root, FileChannel lock) throws IOException {
     this.root = root;
@@ -70,8 +71,8 @@ public final class DataDirectory implements Disk, Closeable {
         lock.close();
         throw locked(root);
       }
-      sync(root);
-      sync(Objects.requireNonNullElse(root.getParent(), root));
+      Folders.sync(root);
+      Folders.sync(Objects.requireNonNullElse(root.getParent(), root));
       DataDirectory directory = new DataDirectory(root, lock);
       directory.finishDiscarding();
       return directory;
@@ -91,7 +92,7 @@ public final class DataDirectory implements Disk, Closeable {
         && !(list("wal").isEmpty() && list("spill").isEmpty())) {
       throw new DamagedIndexException("the index is missing from " + root);
     }
-    createFolder(root.resolve(INDEX));
+    Folders.create(root.resolve(INDEX));
     return new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);
   }
 
@@ -100,7 +101,7 @@ public final class DataDirectory implements Disk, Closeable {
    * cluster's one copy. A crash midway is finished by the next start.
    */
   public void discardReplicas() throws IOException {
-    createFolder(root.resolve(DISCARDING));
+    Folders.create(root.resolve(DISCARDING));
     finishDiscarding();
   }
 
@@ -115,10 +116,10 @@ public final class DataDirectory implements Disk, Closeable {
         Files.move(root.resolve(folder), discarding.resolve(folder));
       }
     }
-    sync(root);
-    createFolder(root.resolve(DAMAGED));
+    Folders.sync(root);
+    Folders.create(root.resolve(DAMAGED));
     Files.move(discarding, root.resolve(DAMAGED).resolve("at-" + System.currentTimeMillis()));
-    sync(root);
+    Folders.sync(root);
   }
 
   /** Deletes what {@link #discardReplicas} moved aside. */
@@ -130,7 +131,7 @@ public final class DataDirectory implements Disk, Closeable {
   public DiskFile open(String name) throws IOException {
     Path path = root.resolve(name);
     try {
-      createFolder(Objects.requireNonNull(path.getParent()));
+      Folders.create(Objects.requireNonNull(path.getParent()));
       return track(new ChannelFile(path));
     } catch (IOException e) {
       throw FullDisk.explain(path, e);
@@ -138,17 +139,13 @@ public final class DataDirectory implements Disk, Closeable {
   }
 
   @Override
-  public DiskFile openShared(String name) throws IOException {
+  public ReadableFile openShared(String name) throws IOException {
     return shared.open(name);
   }
 
-  private synchronized void createFolder(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      Path parent = Objects.requireNonNull(folder.getParent());
-      createFolder(parent);
-      Files.createDirectory(folder);
-      sync(parent);
-    }
+  private ReadableFile openScattered(String name) throws IOException {
+    Path path = root.resolve(name);
+    return Files.exists(path) ? ScatteredFile.open(path) : open(name);
   }
 
   @Override
@@ -180,7 +177,7 @@ public final class DataDirectory implements Disk, Closeable {
     shared.forget(from);
     Path target = root.resolve(to);
     try {
-      createFolder(Objects.requireNonNull(target.getParent()));
+      Folders.create(Objects.requireNonNull(target.getParent()));
       Files.move(root.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw FullDisk.explain(target, e);
@@ -190,13 +187,7 @@ public final class DataDirectory implements Disk, Closeable {
   @Override
   public void syncFolder(String folder) throws IOException {
     if (Files.isDirectory(root.resolve(folder))) {
-      sync(root.resolve(folder));
-    }
-  }
-
-  private static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
-      channel.force(true);
+      Folders.sync(root.resolve(folder));
     }
   }
 

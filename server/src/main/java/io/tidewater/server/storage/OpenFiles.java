@@ -1,7 +1,7 @@
 package io.tidewater.server.storage;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.ReadableFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -12,47 +12,27 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Keeps the files that were last read open, as a drain reads one for each job of a rare type. */
 final class OpenFiles {
   /** Enough for 200 million small jobs, if sockets leave that many descriptors. */
-  private static final long FILES_MAX =
+  static final long FILES_MAX =
       ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
           ? Math.clamp(system.getMaxFileDescriptorCount() / 16, 128, 4_096)
           : 512;
 
   interface Opener {
-    DiskFile open(String name) throws IOException;
+    ReadableFile open(String name) throws IOException;
   }
 
   /** Each user closes it once, and so does the list when it lets go. */
-  private static final class Shared implements DiskFile {
-    private final DiskFile file;
+  private static final class Shared implements ReadableFile {
+    private final ReadableFile file;
     private final AtomicInteger users = new AtomicInteger(1);
 
-    Shared(DiskFile file) {
+    Shared(ReadableFile file) {
       this.file = file;
     }
 
     @Override
     public void read(long position, ByteBuffer into) throws IOException {
       file.read(position, into);
-    }
-
-    @Override
-    public void write(long position, ByteBuffer bytes) throws IOException {
-      file.write(position, bytes);
-    }
-
-    @Override
-    public void truncate(long size) throws IOException {
-      file.truncate(size);
-    }
-
-    @Override
-    public void sync() throws IOException {
-      file.sync();
-    }
-
-    @Override
-    public long size() throws IOException {
-      return file.size();
     }
 
     @Override
@@ -70,7 +50,7 @@ final class OpenFiles {
     this.opener = opener;
   }
 
-  synchronized DiskFile open(String name) throws IOException {
+  synchronized ReadableFile open(String name) throws IOException {
     Shared shared = byName.get(name);
     if (shared == null) {
       if (byName.size() == FILES_MAX) {

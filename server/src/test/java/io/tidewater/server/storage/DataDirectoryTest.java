@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -57,17 +59,26 @@ class DataDirectoryTest {
   void aSharedFileOutlastsItsPlaceInTheListButNotItsDeletion(@TempDir Path root)
       throws IOException {
     try (DataDirectory disk = DataDirectory.lock(root)) {
-      try (DiskFile first = disk.openShared("spill/first")) {
-        first.write(0, ByteBuffer.allocate(7));
-        for (int i = 0; i < 600; i++) {
+      byte[] bytes = new byte[1_200_000];
+      new SplittableRandom(1).nextBytes(bytes);
+      try (DiskFile file = disk.open("spill/first")) {
+        file.write(0, ByteBuffer.wrap(bytes));
+      }
+
+      ByteBuffer read = ByteBuffer.allocate(2 * bytes.length);
+      try (ReadableFile first = disk.openShared("spill/first")) {
+        for (int i = 0; i <= OpenFiles.FILES_MAX; i++) {
           disk.openShared("spill/" + i).close();
         }
-        assertThat(first.size()).isEqualTo(7);
+        first.read(7, read);
+        assertThat(read.flip().equals(ByteBuffer.wrap(bytes).position(7))).isTrue();
       }
+
       disk.openShared("spill/first").close();
       disk.delete("spill/first");
-      try (DiskFile second = disk.openShared("spill/first")) {
-        assertThat(second.size()).isZero();
+      try (ReadableFile second = disk.openShared("spill/first")) {
+        second.read(0, read.clear());
+        assertThat(read.position()).isZero();
       }
       disk.closeFiles();
     }

@@ -1,0 +1,75 @@
+package io.tidewater.server.storage;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** Linux's calls on files that Java has no form of. A negative result is a failure. */
+final class Libc {
+  static final boolean AVAILABLE = System.getProperty("os.name").equals("Linux");
+
+  static final int O_RDONLY = 0;
+  static final int FADV_RANDOM = 1;
+
+  private static final int O_CLOEXEC = 0x80000;
+
+  /** Linked at the first call, so never on another system. */
+  private static final class Calls {
+    static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
+    static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
+    static final MethodHandle PREAD =
+        link("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
+    static final MethodHandle FADVISE =
+        link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  }
+
+  private Libc() {}
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... arguments) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
+  }
+
+  static int open(Path path, int mode) {
+    try (Arena arena = Arena.ofConfined()) {
+      return (int) Calls.OPEN.invokeExact(arena.allocateFrom(path.toString()), mode | O_CLOEXEC);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call open", e);
+    }
+  }
+
+  static long pread(int descriptor, MemorySegment into, long bytes, long position) {
+    try {
+      return (long) Calls.PREAD.invokeExact(descriptor, into, bytes, position);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call pread", e);
+    }
+  }
+
+  /** A length of 0 reaches the file's end. It is only advice, so a failure is ignored. */
+  static void fadvise(int descriptor, long position, long length, int advice) {
+    try {
+      var _ = (int) Calls.FADVISE.invokeExact(descriptor, position, length, advice);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call posix_fadvise", e);
+    }
+  }
+
+  static void close(int descriptor) {
+    try {
+      var _ = (int) Calls.CLOSE.invokeExact(descriptor);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call close", e);
+    }
+  }
+}
