@@ -41,16 +41,23 @@ public record Figures(
   /** The result's nodes are in order of ID, and its types in order of name. */
   static Figures sum(List<Figures> parts) {
     return new Figures(
-        parts.stream()
-            .flatMap(part -> part.nodes.stream())
-            .sorted(Comparator.comparingInt(NodeStats::id))
-            .toList(),
+        inOrder(parts.stream().flatMap(part -> part.nodes.stream())),
         sumByName(
             parts.stream().flatMap(part -> part.logTypes.stream()), LogType::name, Figures::add),
         sumByName(
             parts.stream().flatMap(part -> part.dispatchTypes.stream()),
             DispatchType::name,
             Figures::add));
+  }
+
+  /** Adds nodes that have no types. */
+  Figures with(List<NodeStats> more) {
+    return new Figures(
+        inOrder(Stream.concat(nodes.stream(), more.stream())), logTypes, dispatchTypes);
+  }
+
+  private static List<NodeStats> inOrder(Stream<NodeStats> nodes) {
+    return nodes.sorted(Comparator.comparingInt(NodeStats::id)).toList();
   }
 
   /** {@code asked} are the nodes that should have answered. */

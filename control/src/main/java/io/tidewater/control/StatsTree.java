@@ -5,6 +5,7 @@ import io.tidewater.control.ControlMessage.Gathered;
 import io.tidewater.control.ControlMessage.Gathering;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.NodeStats;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -70,17 +71,46 @@ final class StatsTree {
    * Later hands over the summed figures of those nodes that answer. This one must be among them.
    */
   void gather(List<Integer> nodes, boolean withTypes, Consumer<Figures> done) {
+    if (withTypes && 2 * cache.map().shards().size() < nodes.size() && nodes.size() > FAN_OUT + 1) {
+      gather(nodes, false, bare -> gatherTypes(bare, done));
+      return;
+    }
     // A deep tree has the same shape whoever asks, so its connections are made only once.
     boolean deep = nodes.size() > FAN_OUT + 1;
     List<Integer> asked = nodes.stream().filter(node -> deep || node != platform.self()).toList();
-    start(asked, !deep, withTypes, BUDGET_MILLIS, done);
+    start(List.of(asked), !deep, withTypes, BUDGET_MILLIS, done);
+  }
+
+  /**
+   * Every node on a list's way decodes and encodes it, so the few that have types make trees of
+   * their own. A dispatcher has every type of its queue, and so is asked apart from the shards.
+   */
+  private void gatherTypes(Figures bare, Consumer<Figures> done) {
+    List<Integer> dispatchers = new ArrayList<>();
+    List<Integer> leaders = new ArrayList<>();
+    List<NodeStats> others = new ArrayList<>();
+    for (NodeStats node : bare.nodes()) {
+      if (node.dispatchBytes() > 0) {
+        dispatchers.add(node.id());
+      } else if (node.replicas().stream().anyMatch(NodeStats.Replica::leading)) {
+        leaders.add(node.id());
+      } else {
+        others.add(node);
+      }
+    }
+    start(
+        List.of(dispatchers, leaders),
+        /* withOwn= */ false,
+        /* withTypes= */ true,
+        BUDGET_MILLIS,
+        figures -> done.accept(figures.with(others)));
   }
 
   void receive(int from, Gather request) {
     platform.network().send(from, new Gathering(request.id()));
     if (serving.add(request.id())) {
       start(
-          request.others(),
+          List.of(request.others()),
           /* withOwn= */ true,
           request.withTypes(),
           request.budgetMillis(),
@@ -139,14 +169,14 @@ final class StatsTree {
   }
 
   private void start(
-      List<Integer> others,
+      List<List<Integer>> trees,
       boolean withOwn,
       boolean withTypes,
       long budgetMillis,
       Consumer<Figures> done) {
     Sum sum = new Sum(withTypes, platform.clock().monotonicMillis() + budgetMillis, done);
     sum.branchesOpen++;
-    fanOut(sum, others);
+    trees.forEach(nodes -> fanOut(sum, nodes));
     if (withOwn) {
       sum.parts.add(Figures.of(tiers.stats(withTypes)));
     }

@@ -3,6 +3,7 @@ package io.tidewater.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
@@ -80,6 +81,29 @@ class LargeClusterTest {
 
     assertThat(stats.nodes()).hasSize(150);
     assertThat(paths).hasSizeLessThanOrEqualTo(pathsAtFirst + StatsTree.FAN_OUT);
+  }
+
+  @Test
+  void typesAreAskedOnlyOfTheNodesThatHaveSome() {
+    TestCluster cluster = TestCluster.founded(1, 60, TestCluster.pacing(8, 32));
+    Set<Integer> askedForTypes = new HashSet<>();
+    cluster
+        .world
+        .network()
+        .tap((_, to, message) -> {
+          if (message instanceof ControlMessage.Gather gather && gather.withTypes()) {
+            askedForTypes.add(to);
+          }
+          return true;
+        });
+
+    var stats =
+        (ControlReply.Stats) cluster.ask(60, id -> new ControlRequest.GetStats(id, true, true));
+
+    assertThat(stats.nodes()).extracting(NodeStats::id).hasSize(60).isSorted();
+    assertThat(stats.shardsMissing()).isEmpty();
+    assertThat(stats.logTypes()).extracting(NodeStats.LogType::unfinished).containsExactly(8L);
+    assertThat(askedForTypes).hasSizeBetween(8, 9);
   }
 
   @Test

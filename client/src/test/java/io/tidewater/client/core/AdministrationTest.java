@@ -85,6 +85,20 @@ final class AdministrationTest {
   }
 
   @Test
+  void aCancelThatAnotherNodeTurnsBackMayHaveWorkedAndSparesALaterJob() {
+    cluster.format = 2;
+    cluster.publish(3, Map.of());
+    cluster.core.limitLeaders(1);
+    CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel("a");
+    found(cluster.expect(ShardRequest.Lookup.class, 10), 1);
+    Arrival<ShardRequest.Cancel> first = cluster.expect(ShardRequest.Cancel.class, 10);
+    first.answer(new Refusal.Redirect(first.message().requestId(), first.node(), 0));
+    found(cluster.expect(ShardRequest.Lookup.class, 100), 2);
+    assertThat(cluster.take(ShardRequest.Cancel.class)).isEmpty();
+    assertThatThrownBy(() -> cancel.getNow(null)).matches(thrown -> Failure.of(thrown).mayBeDone());
+  }
+
+  @Test
   void aControlRequestLeavesASilentNode() {
     CompletableFuture<ControlReply> verdict =
         cluster.core.control(id -> new ControlRequest.OkToStop(id, List.of(1)));

@@ -79,6 +79,7 @@ final class FakeCluster implements Dialer, Clock {
   final Set<Integer> paused = new HashSet<>();
   final Map<Integer, Integer> leaders = new TreeMap<>();
   @Nullable String denial;
+  int format = 1;
   int probes;
   int dials;
   private final List<Arrival<?>> arrivals = new ArrayList<>();
@@ -111,7 +112,9 @@ final class FakeCluster implements Dialer, Clock {
         IntStream.rangeClosed(1, nodes)
             .mapToObj(id -> new ClusterMap.Member(id, "n:" + id, "", "", true, true))
             .toList();
-    map = new ClusterMap(9, map.version() + 1, 1, 3, members, List.of(1), shards, Map.of(), widths);
+    map =
+        new ClusterMap(
+            9, map.version() + 1, format, 3, members, List.of(1), shards, Map.of(), widths);
   }
 
   Topology topology() {

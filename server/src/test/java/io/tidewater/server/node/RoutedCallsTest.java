@@ -58,6 +58,31 @@ class RoutedCallsTest {
             Refusal.Redirect.class, redirect -> assertThat(redirect.leader()).isEqualTo(entrance));
   }
 
+  @Test
+  void anAnswerToAnEarlierLifeOfTheNodeReachesNoClient() {
+    List<Message> answers = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> !(message instanceof RouteMessage.Answer && answers.add(message)));
+    cancel();
+    cluster.host(entrance).crash();
+    cluster.host(entrance).start();
+    cluster.awaitReady();
+    replies.clear();
+    Link next = cluster.host(entrance).connect(replies::add);
+    next.send(new Routing.PassOn());
+    next.send(new ShardRequest.Lookup(1, shard.id(), "other"));
+    cluster.world.runFor(50);
+
+    cluster
+        .host(entrance)
+        .execute(node -> node.receive(shard.preferredLeader(), answers.getFirst()));
+
+    cluster.world.await("a reply", () -> !replies.isEmpty(), 1_000);
+    assertThat(replies.getFirst()).isInstanceOf(Refusal.Redirect.class);
+  }
+
   private Message cancel() {
     link.send(new ShardRequest.Cancel(1, shard.id(), "job"));
     cluster.world.await("a reply", () -> !replies.isEmpty(), 1_000);
