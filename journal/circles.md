@@ -41,5 +41,5 @@ of 20; the test's one seed hid that. Since b2360f3 counts them as one, it is 0.7
 
 In the simulator a fifth of the clients go through other nodes, and every cluster of three nodes or more has a deputy.
 Four bugs were planted to see what that is worth. One, never giving up on a lost request, was caught within 22 seeds. Three went through 1,000 seeds each: serving a repeated request,
-taking an answer meant for an earlier life, and trusting a passed-on redirect. The first and the last mainly harm cancellations, whose results the simulator does not
-judge. Each of the three has a test of its own, in `RoutedCallsTest` or `AdministrationTest`.
+taking an answer meant for an earlier life, and trusting a passed-on redirect. Each needs a rare coincidence, such as a late message and then a refusal at quota.
+So each has a test of its own that fails with the bug, in `RoutedCallsTest` or `EnqueuesTest`.

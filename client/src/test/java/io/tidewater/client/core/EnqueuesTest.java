@@ -201,6 +201,18 @@ final class EnqueuesTest {
   }
 
   @Test
+  void aRefusalIsNotFinalForAJobThatAnotherNodeMayStillBePassingOn() {
+    cluster.format = 2;
+    cluster.publish(3, Map.of());
+    cluster.core.limitLeaders(1);
+    enqueue("astray", 10);
+    Arrival<Enqueue> first = cluster.expect(Enqueue.class, 10);
+    first.answer(new Refusal.Redirect(first.message().requestId(), first.node(), 0));
+    answer(cluster.expect(Enqueue.class, 100), FULL);
+    assertThat(results).containsEntry("astray", "unknown: quota_exhausted");
+  }
+
+  @Test
   void anInvalidJobOrATokenThatIsDeniedFailsAtOnce() {
     cluster.denial = "unauthorized";
     enqueue("huge", Limits.PAYLOAD_BYTES_MAX + 1);
