@@ -14,3 +14,10 @@ These were built together, so there is no figure for each alone.
 | A new leader listed its whole backlog before it answered anyone | It takes the latest 2,048 jobs at once, and the rest 50 ms later |
 | A new leader relayed nothing until the old dispatcher had answered or been written off, which takes 1.1 s | No other dispatcher can hold a job of the new term, so those go to a standby at once |
 | When a dispatcher returned, large workers took busy slots from the others, which then started nothing until they were within the rest | Only free slots move, and only once the newcomer has delivered a job |
+
+## The same trap when a queue widens
+
+Every run of `chaos/failover.json` had a wait of about 3 s just after its load tripled. The per-second log showed no healthy job starting at all.
+The queue had gone from one dispatcher to three, and each worker cut the first to a third of its slots while slow jobs held nearly all of them.
+The rule for a returning dispatcher now covers this too. Healthy jobs that waited over 100 ms fell from 69,625 in one run to 21,056 and 24,946 in two.
+The longest wait only fell from 2.6 s to 2.3 and 2.4 s: the new dispatchers know no type, and give their few free slots to slow ones.

@@ -129,7 +129,7 @@ final class Feeds {
       Feed feed =
           feeds.stream().filter(f -> f.slots > 0 && f.peer.equals(peer)).findAny().orElse(null);
       if (feed != null) {
-        feed.resize(Math.max(shares && shared ? Math.min(free, towards(feed, slots)) : slots, 0));
+        feed.resize(Math.max(shares ? Math.min(free, towards(feed, slots)) : slots, 0));
       } else if (slots > 0 && !refusing.contains(peer.id)) {
         open(peer, slots);
       }
@@ -142,7 +142,7 @@ final class Feeds {
    * slots that are free, and only once the newcomer that it makes way for has jobs.
    */
   private int towards(Feed feed, int share) {
-    if (share >= feed.slots) {
+    if (share >= feed.slots || !feed.hasDelivered) {
       return share;
     }
     if (feeds.stream().filter(other -> other.slots > 0 && other.hasDelivered).count()
@@ -262,6 +262,10 @@ final class Feeds {
         busyUntilMillis = cluster.scheduler.now() + IDLE_AFTER_MILLIS;
         boolean first = !hasDelivered;
         hasDelivered = true;
+        if (first && shared) {
+          // The others are only now asked for its slots.
+          ration(peer.id);
+        }
         if (lingering || (first && shared)) {
           reconcile();
         }

@@ -219,6 +219,31 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aLargeWorkerLeavesItsDispatcherTheBusySlotsWhenTheQueueWidens() {
+    worker = cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 60, 0), this);
+    cluster.run(10);
+    cluster.take(Subscribe.class).forEach(feed -> feeds.put(feed.node(), feed));
+    deliver(first, 50);
+
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 2));
+    // The client learns the map as it dials again.
+    feeds.get(standby).link().breakOff();
+    cluster.run(100);
+    List<Arrival<Subscribe>> asks =
+        cluster.take(Subscribe.class).stream()
+            .filter(ask -> ask.node() != third && ask.message().slots() > 0)
+            .toList();
+    assertThat(asks)
+        .extracting(ask -> List.of(ask.node(), ask.message().slots()))
+        .containsExactly(List.of(standby, 10));
+    feeds.put(standby, asks.get(0));
+    deliver(standby, 1);
+    assertThat(slotsAsked()).isEqualTo(Map.of(first, 52));
+    started.subList(0, 30).forEach(this::complete);
+    assertThat(slotsAsked()).isEqualTo(Map.of(first, 30, standby, 30));
+  }
+
+  @Test
   void stoppingGivesBackLateJobsAndWaitsForEveryConfirmation() {
     subscribe();
     deliver(first, 1);
