@@ -101,7 +101,7 @@ public final class Checkpointer {
       spillThroughIndex = 0;
     }
     pinched = space.isPinched();
-    Spill spill = chooseSpill(JOBS_PER_FILE_MAX);
+    Spill spill = chooseSpill(nextSpillJobsMax());
     while (spill.size() > 1 && !fits(spill)) {
       spill = chooseSpill(spill.size() / 2);
     }
@@ -151,6 +151,16 @@ public final class Checkpointer {
   private boolean isCrowded() {
     Tally hot = store.hot.lanes.total();
     return hot.jobs() >= SMALL_HOT_JOBS_MAX && hot.bytes() / hot.jobs() < SMALL_JOB_BYTES;
+  }
+
+  /**
+   * Shards fill at one rate, so all their replicas would spill at the same moments. A first spill
+   * of random size sets them apart for good.
+   */
+  private int nextSpillJobsMax() {
+    return store.cold.filesByFirst.isEmpty() && isCrowded()
+        ? 1 + platform.random().nextInt(JOBS_PER_FILE_MAX)
+        : JOBS_PER_FILE_MAX;
   }
 
   private Spill chooseSpill(int jobsMax) {
