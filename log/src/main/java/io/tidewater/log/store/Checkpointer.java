@@ -20,7 +20,6 @@ public final class Checkpointer {
 
   private static final long INTERVAL_MILLIS = 1_000;
   private static final long HURRIED_INTERVAL_MILLIS = 50;
-  private static final long DRAINING_INTERVAL_MILLIS = 200;
   private static final long RETRY_MILLIS = 200;
   private static final int UNFLUSHED_MAX = 20_000;
   private static final int SMALL_JOB_BYTES = 512;
@@ -112,7 +111,7 @@ public final class Checkpointer {
       spillBytes = 0;
       notBeforeMillis = now + RETRY_MILLIS;
     }
-    boolean routine = now >= nextRoutineMillis || store.cold.unflushed.size() >= UNFLUSHED_MAX;
+    boolean routine = now >= nextRoutineMillis || store.cold.unflushed.size() >= UNFLUSHED_MAX || trimmer.trailsDrain();
     boolean wanted = !spill.isEmpty() || toInstall != null || spillThroughIndex > releasedIndex;
     if (!wanted && !routine) {
       return;
@@ -262,12 +261,7 @@ public final class Checkpointer {
    */
   private void adopt(
       CheckpointAdoption adoption, CheckpointWriter written, @Nullable Checkpoint installing) {
-    long liveBytes = store.cold.total().bytes();
     adoption.adopt(written);
-    if (store.cold.total().bytes() < liveBytes / 32 * 31 - store.storage.fileBytesMax() / 8) {
-      // Disk use trails a drain by the time between checkpoints.
-      nextRoutineMillis = Math.min(nextRoutineMillis, store.nowMillis() + DRAINING_INTERVAL_MILLIS);
-    }
     trimmer.start();
     long droppedBytes = written.dropped.stream().mapToLong(file -> file.sizeBytes).sum();
     store.writingBytes = 0;

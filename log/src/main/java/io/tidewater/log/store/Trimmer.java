@@ -15,10 +15,12 @@ import org.slf4j.LoggerFactory;
  * found to be short already.
  */
 final class Trimmer {
+  private static final long LOOK_EVERY_MILLIS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(Trimmer.class);
 
   private final ShardStore store;
   private final ArrayDeque<SpillFile> waiting = new ArrayDeque<>();
+  private long nextLookMillis = Long.MIN_VALUE;
   private boolean running;
   private boolean stopped;
 
@@ -31,6 +33,18 @@ final class Trimmer {
       store.cold.filesByFirst.values().stream().filter(SpillFile::awaitsTrim).forEach(waiting::add);
       next();
     }
+  }
+
+  /** Whether so many jobs have finished that the checkpoint which frees them should not wait. */
+  boolean trailsDrain() {
+    if (store.nowMillis() < nextLookMillis) {
+      return false;
+    }
+    nextLookMillis = store.nowMillis() + LOOK_EVERY_MILLIS;
+    Tally cold = store.cold.total();
+    long finished = store.cold.dirty.stream().mapToLong(file -> file.unswept.getCardinality()).sum();
+    long finishedBytes = finished * (cold.bytes() / Math.max(1, cold.jobs()));
+    return finishedBytes > cold.bytes() / 32 + store.storage.fileBytesMax() / 8;
   }
 
   void stop() {
