@@ -62,9 +62,4 @@ public interface Index {
 
   /** All that the index occupies on disk. */
   long diskBytes() throws IOException;
-
-  /** The free space that its work between writes needs. */
-  default long workingBytes() {
-    return 0;
-  }
 }

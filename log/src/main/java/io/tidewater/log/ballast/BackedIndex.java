@@ -24,7 +24,7 @@ record BackedIndex(Index index, Ballast ballast) implements Index {
 
   @Override
   public void compact(byte[] from, byte[] to) throws IOException {
-    index.compact(from, to);
+    ballast.back(0, () -> index.compact(from, to));
   }
 
   @Override
@@ -34,16 +34,11 @@ record BackedIndex(Index index, Ballast ballast) implements Index {
 
   @Override
   public void dropFormatOneIds() throws IOException {
-    index.dropFormatOneIds();
+    ballast.back(0, index::dropFormatOneIds);
   }
 
   @Override
   public long diskBytes() throws IOException {
     return index.diskBytes();
-  }
-
-  @Override
-  public long workingBytes() {
-    return index.workingBytes();
   }
 }

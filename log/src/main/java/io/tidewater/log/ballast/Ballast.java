@@ -86,21 +86,26 @@ public final class Ballast {
 
   /** Runs a write of about this size, again and again with more room if it finds none. */
   void back(long bytes, Write write) throws IOException {
-    long step = Math.max(bytes, BLOCK_BYTES);
-    for (boolean drawnOn = false; ; drawnOn = true, step *= 2) {
+    try {
+      write.run();
+    } catch (DiskFullException e) {
+      retry(Math.max(bytes, BLOCK_BYTES), write, e);
+    }
+  }
+
+  private synchronized void retry(long firstBytes, Write write, DiskFullException failure)
+      throws IOException {
+    for (long bytes = firstBytes; giveUp(bytes); bytes *= 2) {
       try {
         write.run();
-        if (drawnOn) {
-          level();
-        }
+        level();
         return;
-      } catch (DiskFullException e) {
-        if (!giveUp(step)) {
-          level();
-          throw e;
-        }
+      } catch (DiskFullException _) {
+        // The first failure stands for all.
       }
     }
+    level();
+    throw failure;
   }
 
   /** Takes a file that is to be deleted, if there is a use for its room. */
@@ -148,8 +153,7 @@ public final class Ballast {
   }
 
   private boolean grow() throws IOException {
-    long spareBytes = disk.usableBytes() - bare.index().workingBytes();
-    int bytes = Math.clamp(Math.min(wantedBytes - heldBytes, spareBytes), 0, WRITE_BYTES);
+    int bytes = Math.clamp(Math.min(wantedBytes - heldBytes, disk.usableBytes()), 0, WRITE_BYTES);
     if (bytes == 0) {
       return false;
     }

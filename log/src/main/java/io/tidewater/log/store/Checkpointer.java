@@ -111,7 +111,10 @@ public final class Checkpointer {
       spillBytes = 0;
       notBeforeMillis = now + RETRY_MILLIS;
     }
-    boolean routine = now >= nextRoutineMillis || store.cold.unflushed.size() >= UNFLUSHED_MAX || trimmer.trailsDrain();
+    boolean routine =
+        now >= nextRoutineMillis
+            || store.cold.unflushed.size() >= UNFLUSHED_MAX
+            || trimmer.trailsDrain();
     boolean wanted = !spill.isEmpty() || toInstall != null || spillThroughIndex > releasedIndex;
     if (!wanted && !routine) {
       return;

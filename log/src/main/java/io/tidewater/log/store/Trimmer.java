@@ -42,7 +42,8 @@ final class Trimmer {
     }
     nextLookMillis = store.nowMillis() + LOOK_EVERY_MILLIS;
     Tally cold = store.cold.total();
-    long finished = store.cold.dirty.stream().mapToLong(file -> file.unswept.getCardinality()).sum();
+    long finished =
+        store.cold.dirty.stream().mapToLong(file -> file.unswept.getCardinality()).sum();
     long finishedBytes = finished * (cold.bytes() / Math.max(1, cold.jobs()));
     return finishedBytes > cold.bytes() / 32 + store.storage.fileBytesMax() / 8;
   }

@@ -14,15 +14,23 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** The {@link Index} on RocksDB, through full disks and damage. */
+/**
+ * The {@link Index} on RocksDB, through full disks and damage. Where room is short it does nothing
+ * in the background, and refuses a write that might not fit, so that a caller can make room for one
+ * write at a time.
+ */
 public final class RocksIndex implements Index, Closeable {
   /** The page cache serves whatever a larger one would hold, and gives way under pressure. */
   private static final long CACHE_BYTES_MAX = 48 << 20;
+
+  /** RocksDB writes a manifest and its options as it opens, or as an option changes. */
+  private static final long OPENING_BYTES = 256 << 10;
 
   private interface Call {
     void run(RocksStore store) throws RocksDBException, IOException;
@@ -32,14 +40,9 @@ public final class RocksIndex implements Index, Closeable {
   private final long cacheBytes;
   private final long writeBufferBytes;
 
+  private final LongSupplier usableBytes;
   private final WriteMark mark;
   private final Blobs blobs;
-
-  /** RocksDB cannot open without writing. */
-  private final Reserve forOpening;
-
-  /** Finished jobs free a full disk only after the index has recorded them. */
-  private final Reserve forWriting;
 
   /** Calls share it, and the store is closed with it held alone. */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -49,15 +52,22 @@ public final class RocksIndex implements Index, Closeable {
   private volatile boolean ranOutOfRoom;
 
   RocksIndex(Path folder, long memoryBytes, long quotaBytes) throws IOException {
+    this(folder, memoryBytes, quotaBytes, folder.toFile()::getUsableSpace);
+  }
+
+  RocksIndex(Path folder, long memoryBytes, long quotaBytes, LongSupplier usableBytes)
+      throws IOException {
     this.folder = folder;
+    this.usableBytes = usableBytes;
     cacheBytes = Math.min(memoryBytes / 2, CACHE_BYTES_MAX);
     writeBufferBytes = Math.max(Math.min(cacheBytes / 4, quotaBytes / 256), 1 << 20);
 
-    forOpening = new Reserve(folder, "RESERVE-OPEN", 1 << 20);
-    forWriting = new Reserve(folder, "RESERVE-WRITE", workingBytes());
     mark = new WriteMark(folder.resolve("WRITTEN"));
     blobs = new Blobs(folder.resolve("blobs"), this);
     try {
+      // Earlier versions kept reserves of their own.
+      Files.deleteIfExists(folder.resolve("RESERVE-OPEN"));
+      Files.deleteIfExists(folder.resolve("RESERVE-WRITE"));
       open();
       blobs.recover();
     } catch (IOException e) {
@@ -70,14 +80,18 @@ public final class RocksIndex implements Index, Closeable {
     return Files.exists(folder.resolve("CURRENT"));
   }
 
-  /** Returns the sequence number that it found. */
+  /** With no room it opens only for reading. Returns the sequence number that it found. */
   private long open() throws IOException {
-    forOpening.releaseIfShort();
-    forWriting.releaseIfShort();
     try {
-      store = new RocksStore(folder, cacheBytes, writeBufferBytes);
-    } catch (RocksDBException e) {
-      throw explain(e);
+      requireRoom(OPENING_BYTES);
+      store = openStore(false);
+      ranOutOfRoom = false;
+    } catch (DiskFullException e) {
+      if (!existsIn(folder)) {
+        throw e;
+      }
+      store = openStore(true);
+      ranOutOfRoom = true;
     }
     long sequence = store.sequence();
     if (sequence < mark.read()) {
@@ -87,12 +101,17 @@ public final class RocksIndex implements Index, Closeable {
     return sequence;
   }
 
+  private RocksStore openStore(boolean readOnly) throws IOException {
+    try {
+      return new RocksStore(folder, cacheBytes, writeBufferBytes, readOnly, !isCramped());
+    } catch (RocksDBException e) {
+      throw explain(e);
+    }
+  }
+
   @Override
   public void write(List<Change> changes) throws IOException {
-    forWriting.releaseIfShort();
-    if (ranOutOfRoom && usableBytes() > 2 * writeBufferBytes) {
-      reopen();
-    }
+    prepareToWrite(changes);
     List<Change> toRows = blobs.prepare(changes);
     call(open -> {
       open.write(toRows);
@@ -102,12 +121,49 @@ public final class RocksIndex implements Index, Closeable {
     writtenSinceTidy.set(true);
   }
 
+  private void prepareToWrite(List<Change> changes) throws IOException {
+    if (ranOutOfRoom) {
+      reopen();
+    }
+    if (isCramped()) {
+      long bytes = changes.stream().mapToLong(RocksIndex::bytesOf).sum();
+      requireRoom(bytes + OPENING_BYTES);
+      call(open -> {
+        open.setCompacting(false);
+        // Left to fill up, the buffer would be flushed when no room has been made for that.
+        long bufferedBytes = open.bufferedBytes();
+        if (bufferedBytes > 0 && bufferedBytes + bytes > writeBufferBytes * 3 / 4) {
+          requireRoom(bufferedBytes + bytes + OPENING_BYTES);
+          open.flush(true);
+        }
+      });
+    }
+  }
+
+  private static long bytesOf(Change change) {
+    return switch (change) {
+      case Put put -> 32L + put.key().length + put.value().length;
+      case PutBlob put -> 4_096 + put.value().length * 9L / 8;
+      case Delete _, DeleteRange _ -> 96;
+    };
+  }
+
+  private void requireRoom(long bytes) throws DiskFullException {
+    if (usableBytes.getAsLong() < bytes) {
+      throw new DiskFullException("no room for " + bytes + " bytes of the index in " + folder);
+    }
+  }
+
+  private boolean isCramped() {
+    return usableBytes.getAsLong() < 4 * writeBufferBytes;
+  }
+
   /** After a full disk RocksDB may refuse writes for good, though it is meant to recover. */
   private void reopen() throws IOException {
     lock.writeLock().lock();
     try {
       if (ranOutOfRoom && store != null) {
-        ranOutOfRoom = false;
+        requireRoom(OPENING_BYTES);
         long sequence = store.sequence();
         store.close();
         store = null;
@@ -135,6 +191,7 @@ public final class RocksIndex implements Index, Closeable {
 
   @Override
   public void compact(byte[] from, byte[] to) throws IOException {
+    prepareToWrite(List.of());
     call(open -> open.compact(from, to));
   }
 
@@ -145,7 +202,12 @@ public final class RocksIndex implements Index, Closeable {
 
   @Override
   public void dropFormatOneIds() throws IOException {
-    call(RocksStore::dropFormatOneIds);
+    var present = new AtomicBoolean();
+    call(open -> present.set(open.hasFormatOneIds()));
+    if (present.get()) {
+      prepareToWrite(List.of());
+      call(RocksStore::dropFormatOneIds);
+    }
   }
 
   @Override
@@ -156,26 +218,21 @@ public final class RocksIndex implements Index, Closeable {
             .sum();
   }
 
-  @Override
-  public long workingBytes() {
-    return 4 * writeBufferBytes;
-  }
-
   /**
-   * To be called every few seconds. It keeps up the reserves. Once writes pause it flushes the last
-   * deletions, which would otherwise keep what they delete on disk.
+   * To be called every few seconds. It resumes compaction once there is room. Once writes pause it
+   * flushes the last deletions, which would otherwise keep what they delete on disk.
    */
   public void tidy() throws IOException {
 
-    forOpening.restore();
-    forWriting.restore();
-    if (!writtenSinceTidy.getAndSet(false) && usableBytes() > workingBytes()) {
-      call(RocksStore::startFlush);
+    boolean written = writtenSinceTidy.getAndSet(false);
+    if (!ranOutOfRoom && !isCramped()) {
+      call(open -> {
+        open.setCompacting(true);
+        if (!written) {
+          open.flush(false);
+        }
+      });
     }
-  }
-
-  private long usableBytes() {
-    return folder.toFile().getUsableSpace();
   }
 
   private void call(Call call) throws IOException {
@@ -196,7 +253,9 @@ public final class RocksIndex implements Index, Closeable {
     String message = "index in " + folder + ": " + failure.getMessage();
     Status status = failure.getStatus();
     if (FullDisk.isNamedIn(message)
-        || (status != null && status.getSubCode() == Status.SubCode.NoSpace)) {
+        || (status != null && status.getSubCode() == Status.SubCode.NoSpace)
+        // It is open only for reading.
+        || (ranOutOfRoom && status != null && status.getCode() == Status.Code.NotSupported)) {
       ranOutOfRoom = true;
       return new DiskFullException(message);
     }

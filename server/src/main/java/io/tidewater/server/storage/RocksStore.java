@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -28,11 +29,15 @@ final class RocksStore implements Closeable {
   private final RocksSettings settings;
   private final RocksDB db;
   private final WriteOptions durably;
+  private boolean compacting;
 
   /** The rows' column family, and then that of format 1's IDs if it is still there. */
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
-  RocksStore(Path folder, long cacheBytes, long writeBufferBytes) throws RocksDBException {
+  RocksStore(
+      Path folder, long cacheBytes, long writeBufferBytes, boolean readOnly, boolean compacting)
+      throws RocksDBException {
+    this.compacting = compacting;
     settings = new RocksSettings(cacheBytes, writeBufferBytes);
     durably = settings.own(new WriteOptions()).setSync(true);
     try {
@@ -42,17 +47,26 @@ final class RocksStore implements Closeable {
               : List.of();
       List<ColumnFamilyDescriptor> tables = new ArrayList<>();
       for (byte[] name : names.isEmpty() ? List.of(RocksDB.DEFAULT_COLUMN_FAMILY) : names) {
-        tables.add(new ColumnFamilyDescriptor(name, settings.rows()));
+        tables.add(
+            new ColumnFamilyDescriptor(
+                name, settings.rows().setDisableAutoCompactions(!compacting)));
       }
-      db = RocksDB.open(settings.database(), folder.toString(), tables, families);
+      db =
+          readOnly
+              ? RocksDB.openReadOnly(settings.database(), folder.toString(), tables, families)
+              : RocksDB.open(settings.database(), folder.toString(), tables, families);
     } catch (RocksDBException e) {
       settings.close();
       throw e;
     }
   }
 
+  boolean hasFormatOneIds() {
+    return families.size() > 1;
+  }
+
   void dropFormatOneIds() throws RocksDBException {
-    while (families.size() > 1) {
+    while (hasFormatOneIds()) {
       db.dropColumnFamily(families.getLast());
       families.removeLast().close();
     }
@@ -101,9 +115,22 @@ final class RocksStore implements Closeable {
     db.compactRange(from, to);
   }
 
-  void startFlush() throws RocksDBException {
+  synchronized void setCompacting(boolean on) throws RocksDBException {
+    if (compacting != on) {
+      db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!on).build());
+      compacting = on;
+    }
+  }
+
+  long bufferedBytes() throws RocksDBException {
+    return db.getLongProperty("rocksdb.num-entries-active-mem-table") == 0
+        ? 0
+        : db.getLongProperty("rocksdb.cur-size-all-mem-tables");
+  }
+
+  void flush(boolean wait) throws RocksDBException {
     try (FlushOptions options = new FlushOptions()) {
-      db.flush(options.setWaitForFlush(false).setAllowWriteStall(true));
+      db.flush(options.setWaitForFlush(wait).setAllowWriteStall(true));
     } catch (RocksDBException e) {
       // It refuses while writes are stalled, and then it is flushing anyway.
       if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.TryAgain) {

@@ -3,6 +3,7 @@ package io.tidewater.server.storage;
 import static org.assertj.core.api.Assertions.*;
 
 import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.Index.Change;
 import io.tidewater.platform.Index.Delete;
@@ -30,8 +31,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RocksIndexTest {
   @TempDir Path folder;
 
+  private long usableBytes = Long.MAX_VALUE;
+
   private RocksIndex open() throws IOException {
-    return new RocksIndex(folder, 32 << 20, 300 << 20);
+    return new RocksIndex(folder, 32 << 20, 300 << 20, () -> usableBytes);
   }
 
   private static byte[] prefix(long number) {
@@ -52,6 +55,28 @@ class RocksIndexTest {
   private static void flush(RocksIndex index) throws IOException {
     index.tidy();
     index.tidy();
+  }
+
+  @Test
+  void onAFullDiskItOpensAndReadsAndThenWritesInLittleRoom() throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(puts(0, 10));
+    }
+    usableBytes = 0;
+    try (RocksIndex index = open()) {
+      assertThat(index.get(key(2, 0))).isEqualTo(prefix(1));
+      assertThatThrownBy(() -> index.write(puts(10, 20))).isInstanceOf(DiskFullException.class);
+      assertThat(index.get(key(20, 0))).isNull();
+      usableBytes = 2 << 20;
+      for (int from = 10; from <= 100_000; from += 1_000) {
+        index.write(puts(from, from + 1_000));
+      }
+    }
+    usableBytes = 0;
+    try (RocksIndex index = open()) {
+      assertThat(index.get(key(20, 0))).isEqualTo(prefix(10));
+      assertThat(index.get(key(200_000, 0))).isEqualTo(prefix(100_000));
+    }
   }
 
   @Test
