@@ -1,5 +1,6 @@
 import module java.base;
 
+import io.tidewater.client.JobFailure;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.NewJob;
@@ -14,21 +15,31 @@ final class FullDisk {
   /** The first jobs have no worker until the end. One send in a hundred repeats one of them. */
   static final int PARKED_JOBS = 10_000;
 
+  /** Of every so many jobs, one is delayed for a month, one dies and one never ends. */
+  static final int JOBS_PER_STAYER = 10_000;
+
+  static final String STACK_TRACE = "at some.Frame(Frame.java:1)\n".repeat(100);
+
   static final int SAVED = 1;
   static final int REFUSED = 2;
   static final int RAN = 4;
+  static final int FAILED = 8;
 
   final AtomicIntegerArray fates = new AtomicIntegerArray(50_000_000);
   final AtomicLong saved = new AtomicLong();
   final AtomicLong refused = new AtomicLong();
   final AtomicLong repeats = new AtomicLong();
   final AtomicLong ran = new AtomicLong();
+  final AtomicLong failed = new AtomicLong();
+  final AtomicLong delayed = new AtomicLong();
+  final AtomicLong peakBytes = new AtomicLong();
   final AtomicLong slowestMillis = new AtomicLong();
   final Map<String, Long> wrong = new ConcurrentHashMap<>();
   final Semaphore window = new Semaphore(200_000);
   final Map<Integer, ProcessHandle> processes = new HashMap<>();
   volatile boolean producing = true;
   volatile boolean filling = true;
+  volatile boolean failing;
   Path dir;
   JsonNode nodes;
   Tidewater client;
@@ -40,11 +51,14 @@ final class FullDisk {
         processes.put(processes.size(), ProcessHandle.of(node.get("pid").asLong()).orElseThrow()));
     List<String> servers = nodes.valueStream().map(node -> node.get("address").asString()).toList();
     client = Tidewater.builder(servers).timeout(Duration.ofSeconds(60)).connect();
+    failing = arguments[2].equals("failing");
     try {
       play(arguments[1].equals("program"), Tidewater.builder(servers).connect());
     } finally {
       processes.values().forEach(ProcessHandle::destroyForcibly);
     }
+    IO.println("most MB on a disk: " + peakBytes.get() / 1_000_000);
+    require(!arguments[1].equals("quota") || peakBytes.get() <= 1 << 30, "the quota was passed");
     IO.println("wrong answers: " + wrong);
     System.exit(wrong.isEmpty() ? 0 : 1);
   }
@@ -70,9 +84,14 @@ final class FullDisk {
     long answered = repeats.get() + 1_000;
     await("after every node is killed, repeats are answered", () -> repeats.get() > answered);
     Thread.sleep(8_000);
+    long runnable = saved.get() - PARKED_JOBS - delayed.get();
     work(consumer, "default");
+    if (failing) {
+      await("as many jobs have failed as were waiting", () -> failed.get() >= runnable);
+      failing = false;
+    }
     if (byProgram) {
-      await("the backlog drains", () -> ran.get() >= saved.get() - PARKED_JOBS);
+      await("the backlog drains", () -> ran.get() >= runnable);
       filling = false;
     }
     long savedWhileFull = saved.get();
@@ -85,12 +104,27 @@ final class FullDisk {
     producer.join();
     window.acquire(200_000);
     work(consumer, "parked");
-    await("every saved job has run", () -> ran.get() >= saved.get());
+    await("every saved job has run", () -> ran.get() >= saved.get() - delayed.get());
+    Thread.sleep(20_000);
+    IO.println(
+        "20 s later, with %d jobs delayed, and about as many dead and as many leased, kB of spill files: %d, of index: %d"
+            .formatted(delayed.get(), kilobytesIn("spill"), kilobytesIn("index")));
     for (int job = 0; job < fates.length(); job++) {
-      require(fates.get(job) != SAVED, "a saved job never ran");
-      require(fates.get(job) != (REFUSED | RAN), "a refused job ran");
+      int fate = fates.get(job);
+      require((fate & ~FAILED) != SAVED || isDelayed(job), "a saved job never ran");
+      require((fate & REFUSED) == 0 || fate == REFUSED, "a refused job ran");
     }
     IO.println("saved " + saved + ", refused " + refused + ", repeats accepted " + repeats);
+  }
+
+  static boolean isDelayed(int job) {
+    return job >= PARKED_JOBS && job % JOBS_PER_STAYER == 0;
+  }
+
+  long kilobytesIn(String folder) throws IOException {
+    try (Stream<Path> files = Files.walk(dir.resolve("disk1/data/" + folder))) {
+      return files.mapToLong(file -> file.toFile().length()).sum() / 1_000;
+    }
   }
 
   void produce() {
@@ -105,10 +139,11 @@ final class FullDisk {
       byte[] payload = new byte[PAYLOAD_BYTES];
       random.nextBytes(payload);
       String queue = number < PARKED_JOBS ? "parked" : "default";
+      long delayMillis = isDelayed(number) ? Duration.ofDays(30).toMillis() : 0;
       window.acquireUninterruptibly();
       long sentNanos = System.nanoTime();
       client
-          .submit(new NewJob("" + number, queue, "t" + number % 100, 0, 0, Map.of(), payload))
+          .submit(new NewJob("" + number, queue, "t" + number % 100, delayMillis, 0, Map.of(), payload))
           .thenAccept(receipt -> {
             slowestMillis.accumulateAndGet((System.nanoTime() - sentNanos) / 1_000_000, Math::max);
             answered(number, repeat, receipt);
@@ -121,6 +156,7 @@ final class FullDisk {
     if (repeat && receipt.status() == Receipt.Status.DUPLICATE) {
       repeats.incrementAndGet();
     } else if (!repeat && receipt.status() == Receipt.Status.SAVED) {
+      delayed.addAndGet(isDelayed(job) ? 1 : 0);
       mark(job, SAVED, saved);
     } else if (!repeat && receipt.code().equals("quota_exhausted")) {
       mark(job, REFUSED, refused);
@@ -134,8 +170,17 @@ final class FullDisk {
         .worker(queue)
         .slots(2_000)
         .onAnyAsync(job -> {
-          mark(Integer.parseInt(job.id()), RAN, ran);
-          return CompletableFuture.completedFuture(true);
+          int number = Integer.parseInt(job.id());
+          if (failing) {
+            mark(number, FAILED, failed);
+            return CompletableFuture.failedFuture(JobFailure.retryIn(Duration.ofSeconds(40), STACK_TRACE));
+          }
+          mark(number, RAN, ran);
+          return switch (number % JOBS_PER_STAYER) {
+            case 3_000 -> CompletableFuture.failedFuture(JobFailure.permanent("poison"));
+            case 6_000 -> new CompletableFuture<>();
+            default -> CompletableFuture.completedFuture(true);
+          };
         })
         .start();
   }
@@ -196,14 +241,18 @@ final class FullDisk {
   }
 
   void report() {
-    List<AtomicLong> counts = List.of(saved, refused, repeats, ran);
-    for (long[] before = new long[4]; ; LockSupport.parkNanos(1_000_000_000)) {
+    List<AtomicLong> counts = List.of(saved, refused, repeats, ran, failed);
+    for (long[] before = new long[5]; ; LockSupport.parkNanos(1_000_000_000)) {
       long[] now = counts.stream().mapToLong(AtomicLong::get).toArray();
       IO.println(
-          "  saved %d, refused %d, repeats %d, ran %d, slowest %d ms, MB free %s".formatted(
-              now[0] - before[0], now[1] - before[1], now[2] - before[2], now[3] - before[3],
+          "  saved %d, refused %d, repeats %d, ran %d, failed %d, slowest %d ms, MB free %s".formatted(
+              now[0] - before[0], now[1] - before[1], now[2] - before[2], now[3] - before[3], now[4] - before[4],
               slowestMillis.getAndSet(0),
               IntStream.rangeClosed(1, 3).mapToObj(n -> dir.resolve("disk" + n).toFile().getUsableSpace() >> 20).toList()));
+      for (int node = 1; node <= 3; node++) {
+        File disk = dir.resolve("disk" + node).toFile();
+        peakBytes.accumulateAndGet(disk.getTotalSpace() - disk.getFreeSpace(), Math::max);
+      }
       before = now;
     }
   }
