@@ -22,7 +22,7 @@ final class Quota implements Storage.Space, Cargo {
   /** A cold job takes about 40 in the index, and up to 48 for its ID. */
   private static final long INDEX_BYTES_PER_JOB = 96;
 
-  /** Room for statuses and small rows, until it is as large as the reserve. */
+  /** Room for statuses to change, until it is as large as the reserve. */
   private static final long SPARE_INDEX_BYTES_PER_JOB = 64;
 
   /** The usable bytes include the ballast. */
@@ -127,12 +127,15 @@ final class Quota implements Storage.Space, Cargo {
 
   void update() {
     Usage used = usage.get();
-    long spareBytes = Math.min(used.jobs() * SPARE_INDEX_BYTES_PER_JOB, sizes.reserveBytes());
+    long spareBytes =
+        Math.max(
+            used.statusBytes(),
+            Math.min(used.jobs() * SPARE_INDEX_BYTES_PER_JOB, sizes.reserveBytes()));
     // The index sheds deleted rows at its own pace, which the reserve covers up to a point.
     long indexBytes =
         Math.max(
-            used.jobs() * INDEX_BYTES_PER_JOB + spareBytes,
-            measured.indexBytes() - sizes.reserveBytes() / 4);
+                used.jobs() * INDEX_BYTES_PER_JOB, measured.indexBytes() - sizes.reserveBytes() / 4)
+            + spareBytes;
     long withinQuota =
         sizes.quotaBytes()
             - sizes.reserveBytes()

@@ -3,14 +3,20 @@ package io.tidewater.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Limits;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskSpaceTest {
   private static final long QUOTA_BYTES = 4_000_000;
+  private static final String LONG_ERROR = "e".repeat(Limits.ERROR_CHARS_MAX);
 
   private final LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
 
@@ -75,6 +81,35 @@ class DiskSpaceTest {
       String id = i / 50 + "-" + i % 50;
       assertThat(cluster.lookUp(id).getFirst().job().payload()).isEqualTo(LogCluster.payloadOf(id));
     }
+  }
+
+  @Test
+  void aBurstOfLongErrorsIsRecordedWhole() {
+    cluster.enqueueAtOnce("a", 200);
+    cluster.failAtOnce(idsOf("a", 200), LONG_ERROR);
+    assertThat(cluster.lookUp("a199").getFirst().lastError()).isEqualTo(LONG_ERROR);
+  }
+
+  @ParameterizedTest(name = "on a file system of {0} bytes")
+  @ValueSource(longs = {2 * QUOTA_BYTES, QUOTA_BYTES * 3 / 4})
+  void everyJobOfAFullNodeCanFail(long fileSystemBytes) {
+    cluster.hosts.forEach(host -> host.drive().setCapacityBytes(fileSystemBytes));
+    List<String> ids = new ArrayList<>();
+    for (int part = 0; cluster.enqueue("probe" + part) == EnqueueResult.Status.SAVED; part++) {
+      cluster.enqueueAtOnce(part + "-", 50);
+      idsOf(part + "-", 50).stream().filter(id -> !cluster.lookUp(id).isEmpty()).forEach(ids::add);
+    }
+    cluster.failAtOnce(ids, LONG_ERROR);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.lookUp(ids.getLast()).getFirst().attempts()).isEqualTo(1);
+    assertThat(cluster.host(2).drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+    ids.forEach(cluster::cancel);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.enqueue("again")).isEqualTo(EnqueueResult.Status.SAVED);
+  }
+
+  private static List<String> idsOf(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
   }
 
   private void keepFull(Drive drive) {

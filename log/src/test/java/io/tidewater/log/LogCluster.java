@@ -1,11 +1,14 @@
 package io.tidewater.log;
 
+import io.tidewater.log.lead.Settlement;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
@@ -18,6 +21,7 @@ import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -195,6 +199,28 @@ final class LogCluster {
 
   void cancel(String id) {
     ask(id, shard -> new ShardRequest.Cancel(1, shard, id));
+  }
+
+  /** Reports, as their dispatcher and all at once, that these jobs' first attempts have failed. */
+  void failAtOnce(List<String> ids, String error) {
+    List<JobKey> keys = ids.stream().map(id -> lookUp(id).getFirst().key()).toList();
+    List<Outcome.Status> verdicts = new ArrayList<>();
+    host(preferredLeader)
+        .execute(node -> {
+          for (JobKey key : keys) {
+            var lease = new LeaseToken(key, 1, 1, key.sequence() + 1);
+            Objects.requireNonNull(node.leader)
+                .settlement()
+                .settle(
+                    new Outcome(lease, Outcome.Action.FAIL, error, 3_600_000),
+                    Settlement.Source.dispatcher(_ -> true),
+                    verdicts::add);
+          }
+        });
+    world.await(
+        "every failure to be recorded",
+        () -> Collections.frequency(verdicts, Outcome.Status.OK) == keys.size(),
+        60_000);
   }
 
   /** One step of a purge of shard 1. */

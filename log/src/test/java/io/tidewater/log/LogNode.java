@@ -27,12 +27,18 @@ final class LogNode implements Program {
   final Consensus consensus;
   final LogTier log;
   final Map<Integer, Group> groups = new TreeMap<>();
+  @Nullable ShardLeader leader;
 
   LogNode(Platform bare, long quotaBytes) throws IOException {
     ballast = new Ballast(bare);
     Platform platform = ballast.platform();
     consensus = new Consensus(platform, LogTier.walBytesFor(quotaBytes));
-    log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, _ -> new IdleRelay());
+    log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, this::attach);
+  }
+
+  private ShardLeader.Listener attach(ShardLeader attached) {
+    leader = attached;
+    return new IdleRelay();
   }
 
   @Override

@@ -221,7 +221,10 @@ class LogTierTest {
     host.drive().index().addFormatOneIds(60L * live.size());
     host.drive().setCapacityBytes(host.drive().usedBytes() + 4_096);
     host.start();
+    cluster.world.runFor(5_000);
     assertThat(host.isUp()).isTrue();
+    // A full node leaves leading to the others.
+    host.drive().setCapacityBytes(2 * QUOTA_BYTES);
     assertHoldsExactlyTheLiveJobs(cluster, 2);
   }
 

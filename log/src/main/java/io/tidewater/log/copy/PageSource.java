@@ -92,8 +92,7 @@ public final class PageSource {
           jobs.add(job);
           bytes +=
               (sequence >= request.haveBelow() ? job.length() : 0)
-                  + 64L
-                  + job.statusOrInitial().error().length();
+                  + (job.status() == null ? 64 : job.encodedBytes());
         }
       }
       return jobs;

@@ -38,6 +38,7 @@ public final class Proposals {
     final List<Runnable> afterCommit = new ArrayList<>();
     Changes.@Nullable Range range;
     long firstSequence;
+    int statusBytes;
     long index;
     byte @Nullable [] entry;
   }
@@ -67,11 +68,12 @@ public final class Proposals {
     marks = store.marks().copy(clock.monotonicMillis());
   }
 
-  /** Adds a job and returns its number. Changes that follow, up to the next job, commit with it. */
+  /**
+   * Adds a job and returns its number. Changes that follow, up to the next job or status, commit
+   * with it.
+   */
   long add(Job job) {
-    if (builder.size() >= entryBytes) {
-      seal();
-    }
+    sealIfFull();
     open().jobs.add(job);
     addedById.put(job.id(), job);
     builder.add(nextSequence, job);
@@ -84,13 +86,20 @@ public final class Proposals {
     TypeName name = job.name();
     long standIn = add(new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0]));
     Status remembered = new Status(Status.State.REMEMBERED, 0, untilMillis, 0, "");
-    setStatus(
+    addStatus(
         new JobRef(standIn, job.hash(), name, builder.lastRecordLength(), now, remembered, 0, 0));
     finish(job.sequence());
   }
 
+  /** Changes that follow, up to the next job or status, commit with it. */
   void setStatus(JobRef job) {
+    sealIfFull();
+    addStatus(job);
+  }
+
+  private void addStatus(JobRef job) {
     open().statuses.add(job);
+    open().statusBytes += job.encodedBytes();
     changed.put(job.sequence(), job);
   }
 
@@ -162,14 +171,11 @@ public final class Proposals {
   }
 
   boolean hasRoomForJobs() {
-    return unsent.isEmpty()
-        && builder.size() < entryBytes
-        && group.canPropose()
-        && !group.isCongested();
+    return unsent.isEmpty() && !isFull() && group.canPropose() && !group.isCongested();
   }
 
   void flushIfFull() {
-    if (builder.size() >= entryBytes || !unsent.isEmpty()) {
+    if (isFull() || !unsent.isEmpty()) {
       flush();
     }
   }
@@ -177,7 +183,7 @@ public final class Proposals {
   void flush() {
     if (open != null
         && (inFlight.isEmpty()
-            || builder.size() >= entryBytes
+            || isFull()
             || clock.monotonicNanos() - sentAtNanos >= GATHER_NANOS_MAX)) {
       seal();
     }
@@ -221,6 +227,16 @@ public final class Proposals {
       open.firstSequence = nextSequence;
     }
     return open;
+  }
+
+  private boolean isFull() {
+    return open != null && builder.size() + open.statusBytes >= entryBytes;
+  }
+
+  private void sealIfFull() {
+    if (isFull()) {
+      seal();
+    }
   }
 
   private void seal() {

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.consensus.Room;
 import io.tidewater.log.store.Endings;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Status;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Settlement {
   private static final int OUTCOMES_PER_READ = 4_096;
+  private static final String NO_ROOM = "[no room]";
 
   /** A dispatcher's clock and this one may disagree by this much on when a lease ends. */
   private static final long EXPIRY_SLACK_MILLIS = 250;
@@ -250,7 +252,10 @@ public final class Settlement {
       JobRef job, int attempt, long leaseId, String error, long waitMillis, boolean permanent) {
     List<Long> retryMillis = leader.policies().retryMillis(job.name());
     long now = leader.clock.wallMillis();
-    String kept = shortened(error);
+    // The quota keeps room for every job's status, but not for its error.
+    boolean fits =
+        error.length() <= NO_ROOM.length() || leader.group.majorityRoom() != Room.EXHAUSTED;
+    String kept = fits ? shortened(error) : NO_ROOM;
     leader.counters.of(job.name()).failed++;
     if (permanent || attempt > retryMillis.size()) {
       proposals.setStatus(job.with(new Status(State.DEAD, attempt, now, leaseId, kept)));

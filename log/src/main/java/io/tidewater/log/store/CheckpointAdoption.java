@@ -103,7 +103,7 @@ final class CheckpointAdoption {
       evicted(ref);
     } else {
       file.setState(ref.sequence(), ref.state(), job.statusIndex());
-      cold.unflushed.put(ref.sequence(), ref);
+      cold.putUnflushed(ref);
       cold.dirty.add(file);
     }
   }
@@ -116,7 +116,7 @@ final class CheckpointAdoption {
     int to = Math.min(plan.statuses().size(), from + STATUSES_PER_TURN);
     for (JobRef flushed : plan.statuses().subList(from, to)) {
       if (cold.unflushed.get(flushed.sequence()) == flushed) {
-        cold.unflushed.remove(flushed.sequence());
+        cold.removeUnflushed(flushed.sequence());
         evicted(flushed);
       }
     }

@@ -21,7 +21,7 @@ final class ColdJobs {
   /** Files that differ from their rows. */
   final Set<SpillFile> dirty = new LinkedHashSet<>();
 
-  /** Statuses that the index does not have yet. */
+  /** Statuses that the index does not have yet. Only this class changes it. */
   final Map<Long, JobRef> unflushed = new LinkedHashMap<>();
 
   // A checkpoint's background task reads these two, so they change only between checkpoints.
@@ -34,6 +34,7 @@ final class ColdJobs {
 
   private List<Rows.Lane> lanes = List.of();
   private long fileBytes;
+  private long unflushedErrorBytes;
   private Tally total = Tally.ZERO;
 
   /** The file that has this job, unless the job has finished or is not cold. */
@@ -98,6 +99,25 @@ final class ColdJobs {
       fileBytes -= file.sizeBytes - sizeBytes;
       file.sizeBytes = sizeBytes;
     }
+  }
+
+  /** Returns the one that it replaces. */
+  @Nullable JobRef putUnflushed(JobRef job) {
+    unflushedErrorBytes += Status.errorBytesOf(job.status());
+    return uncount(unflushed.put(job.sequence(), job));
+  }
+
+  @Nullable JobRef removeUnflushed(long sequence) {
+    return uncount(unflushed.remove(sequence));
+  }
+
+  private @Nullable JobRef uncount(@Nullable JobRef job) {
+    unflushedErrorBytes -= job == null ? 0 : Status.errorBytesOf(job.status());
+    return job;
+  }
+
+  long unflushedErrorBytes() {
+    return unflushedErrorBytes;
   }
 
   void putLane(Rows.Lane lane) {

@@ -57,6 +57,7 @@ final class HotJobs {
   private final List<HotPage> pages = new ArrayList<>();
   private final Long2ObjectHashMap<Changed> statuses = new Long2ObjectHashMap<>();
   private @Nullable HashChains byHash;
+  private long errorBytes;
 
   HotJobs(int rowsPerPage) {
     this.rowsPerPage = rowsPerPage;
@@ -137,11 +138,9 @@ final class HotJobs {
   }
 
   private void count(HotPage page, int row, @Nullable Changed changed, int sign) {
-    lanes.count(
-        (int) page.get(row, LANE),
-        changed == null ? null : changed.status(),
-        (int) page.get(row, LENGTH),
-        sign);
+    Status status = changed == null ? null : changed.status();
+    lanes.count((int) page.get(row, LANE), status, (int) page.get(row, LENGTH), sign);
+    errorBytes += (long) sign * Status.errorBytesOf(status);
   }
 
   boolean contains(long sequence) {
@@ -268,6 +267,11 @@ final class HotJobs {
     });
   }
 
+  long errorBytes() {
+    return errorBytes;
+  }
+
+  /** All but the errors. */
   long memoryBytes() {
     long rows =
         pages.isEmpty() || (pages.size() == 1 && pages.getFirst().live == 0)

@@ -35,6 +35,11 @@ public record JobRef(
     return new JobRef(sequence, hash, name, length, enqueuedAtMillis, changed, 0, 0);
   }
 
+  /** About what it takes in a log entry or a message, and no less. */
+  public int encodedBytes() {
+    return 96 + 3 * (name.queue().length() + name.type().length()) + Status.errorBytesOf(status);
+  }
+
   public Status statusOrInitial() {
     return status != null ? status : Status.dueAt(enqueuedAtMillis);
   }

@@ -18,6 +18,7 @@ final class ShardIndex {
   private static final Codec<Rows.Lane> LANE_ROW = Codec.of(Rows.Lane.class);
   private static final Codec<Rows.File> FILE_ROW = Codec.of(Rows.File.class);
   private static final Codec<Rows.Stored> STORED_ROW = Codec.of(Rows.Stored.class);
+  private static final long STATUS_ROW_BYTES = 80;
 
   final IdRows ids;
   final SlotTables slots;
@@ -42,6 +43,11 @@ final class ShardIndex {
           row -> !shards.add(ByteBuffer.wrap(row.key()).getInt()));
     }
     return shards;
+  }
+
+  /** What the rows of so many statuses take, when their errors have so many bytes in all. */
+  static long bytesForStatuses(long count, long errorBytes) {
+    return 2 * (count * STATUS_ROW_BYTES + errorBytes);
   }
 
   Rows.@Nullable Shard readShard() throws IOException {

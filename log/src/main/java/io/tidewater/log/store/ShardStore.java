@@ -152,7 +152,7 @@ public final class ShardStore {
       }
       file.setState(changed.sequence(), status.state(), logIndex);
       cold.dirty.add(file);
-      before = cold.unflushed.put(changed.sequence(), changed);
+      before = cold.putUnflushed(changed);
     }
     if (listener != null) {
       listener.changed(before, changed);
@@ -168,7 +168,7 @@ public final class ShardStore {
       }
       file.finish(sequence);
       cold.dirty.add(file);
-      before = cold.unflushed.remove(sequence);
+      before = cold.removeUnflushed(sequence);
     }
     loose.remove(sequence);
     if (listener != null) {
@@ -239,14 +239,16 @@ public final class ShardStore {
   public Usage usage() {
     Tally spilled = cold.total();
     Tally unspilled = hot.lanes.total();
+    long errorBytes = hot.errorBytes() + cold.unflushedErrorBytes();
     return new Usage(
-        hot.memoryBytes(),
+        hot.memoryBytes() + errorBytes,
         loose.bytes(),
         unspilled.bytes(),
         cold.fileBytes(),
         writingBytes + deletingBytes,
         cold.fileBytes() - spilled.bytes(),
-        unspilled.jobs() + spilled.jobs());
+        unspilled.jobs() + spilled.jobs(),
+        ShardIndex.bytesForStatuses(unspilled.jobs() + spilled.plain(), errorBytes));
   }
 
   public SenderMarks marks() {

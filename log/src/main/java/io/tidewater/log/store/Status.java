@@ -1,5 +1,8 @@
 package io.tidewater.log.store;
 
+import io.netty.buffer.ByteBufUtil;
+import org.jspecify.annotations.Nullable;
+
 /**
  * All that can change about a job. A job that was never delayed, failed or long leased has none.
  *
@@ -17,6 +20,11 @@ public record Status(State state, int attempts, long atMillis, long leaseId, Str
 
   public static Status dueAt(long atMillis) {
     return new Status(State.WAITING, 0, atMillis, 0, "");
+  }
+
+  /** In UTF-8. */
+  static int errorBytesOf(@Nullable Status status) {
+    return status == null ? 0 : ByteBufUtil.utf8Bytes(status.error);
   }
 
   public boolean isUnfinished() {

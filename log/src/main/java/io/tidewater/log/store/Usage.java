@@ -3,11 +3,12 @@ package io.tidewater.log.store;
 /**
  * What a store occupies.
  *
- * @param hotMemoryBytes the heap that describes hot jobs
+ * @param hotMemoryBytes the heap that describes hot jobs, and holds errors that the index lacks
  * @param looseBytes records from peers that are only in memory
  * @param hotBytes records that may yet be spilled
  * @param writingBytes files that are being written or deleted
  * @param garbageBytes the part of {@code fileBytes} that finished jobs take
+ * @param statusBytes what the index will gain if every job fails
  */
 public record Usage(
     long hotMemoryBytes,
@@ -16,12 +17,13 @@ public record Usage(
     long fileBytes,
     long writingBytes,
     long garbageBytes,
-    long jobs) {
-  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0);
+    long jobs,
+    long statusBytes) {
+  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0, 0);
 
   /** What a store that will spill and compact no more takes until it is erased. */
   public Usage onDisk() {
-    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, jobs);
+    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, jobs, 0);
   }
 
   public Usage plus(Usage other) {
@@ -32,6 +34,7 @@ public record Usage(
         fileBytes + other.fileBytes,
         writingBytes + other.writingBytes,
         garbageBytes + other.garbageBytes,
-        jobs + other.jobs);
+        jobs + other.jobs,
+        statusBytes + other.statusBytes);
   }
 }
