@@ -55,7 +55,8 @@ At first the issuer was chosen by the map alone, so a limited type stopped for t
 
 Requests go to both candidates, so the second knows what runs when it takes over. It rests on clocks' rates, but only a limit does, never a job.
 A node of the last release closes the connection on an unknown message, so a canvass is a request with no wants, and only a node that has sent one is
-sent the new `Backing`. The first counts peers that have never voted as its own, since they ask nobody else.
+sent the new `Backing`. While the cluster's format is 1, the first counts peers that have never voted as its own, since they ask nobody else.
+It used to do so in any format, so a first that was cut off before its first canvass issued beside the second: 12 jobs ran under a limit of 6.
 
 `IssuerFailoverTest` pauses the issuer for 5 s. From a second later, and again from a second after its return, starts are over 90% of the rate. Through 40 random partitions on each
 of eight seeds, a concurrency of 6 is never passed, and no second has over 1.2 times the rate. This was checked in the model only.

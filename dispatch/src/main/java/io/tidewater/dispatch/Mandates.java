@@ -136,7 +136,7 @@ final class Mandates {
     List<Integer> voters = queue.peers.voters();
     long backers = mandate.backers;
     boolean isFirst = queue.peers.first() == self;
-    if (isFirst) {
+    if (isFirst && queue.peers.mayBeOld()) {
       backers +=
           voters.stream()
               .filter(node -> !knownToVote.contains(node) && !network.isBroken(node))

@@ -71,11 +71,22 @@ class IssuerFailoverTest {
     }
   }
 
+  @ParameterizedTest(name = "{0} nodes")
+  @ValueSource(ints = {3, 5})
+  void aFirstThatIsCutOffBeforeAnyCanvassDoesNotIssue(int nodes) {
+    start(1, nodes, nodes, Policies.concurrency(6));
+    int first = rig.nodeFor(0).id;
+    rig.carries = (from, to) -> (from == first) == (to == first);
+    rig.runMillis(4_000);
+    assertThat(runningPeak).isEqualTo(6);
+  }
+
   /** Such a node answers no canvass, which is as if its answers were lost. */
   @ParameterizedTest(name = "{0} nodes")
   @ValueSource(ints = {3, 5})
   void theFirstIssuesAmongPeersThatHaveYetToBeUpgraded(int nodes) {
     start(1, nodes, nodes, Policies.rate(RATE));
+    rig.setFormatVersion(1);
     int first = rig.nodeFor(0).id;
     rig.carries = (from, to) -> from == first && to == first;
     rig.runMillis(4_000);

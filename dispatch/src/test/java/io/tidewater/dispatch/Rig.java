@@ -59,6 +59,7 @@ final class Rig implements Clock {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<TypeName, Policy> policies = new LinkedHashMap<>();
   private int width;
+  private int formatVersion = 2;
   private long eventsMade;
 
   Rig(long seed, long memoryBytes, int width, int shardCount) {
@@ -103,6 +104,11 @@ final class Rig implements Clock {
     List.copyOf(shards).forEach(FakeShard::followMap);
   }
 
+  void setFormatVersion(int version) {
+    formatVersion = version;
+    publishTopology();
+  }
+
   void setPolicy(String type, Policy policy) {
     policies.put(new TypeName(QUEUE, type), policy);
     publishTopology();
@@ -141,7 +147,7 @@ final class Rig implements Clock {
             new ClusterMap(
                 1,
                 eventsMade,
-                1,
+                formatVersion,
                 3,
                 members,
                 List.of(),
