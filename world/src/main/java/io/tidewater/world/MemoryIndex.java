@@ -80,7 +80,10 @@ public final class MemoryIndex implements Index {
     for (Change change : changes) {
       switch (change) {
         case Put(byte[] key, byte[] value) -> put(key, value);
-        case PutBlob(byte[] key, byte[] value) -> put(key, value);
+        case PutBlob(byte[] key, byte[] value) -> {
+          requireFree(key, changes);
+          put(key, value);
+        }
         case Delete(byte[] key) -> forget(key, rows.remove(key));
         case DeleteRange(byte[] from, byte[] to) -> {
           Map<byte[], byte[]> range = range(from, to);
@@ -89,6 +92,22 @@ public final class MemoryIndex implements Index {
         }
       }
     }
+  }
+
+  /** The real index keeps a large blob in a file, which it writes first and deletes last. */
+  private void requireFree(byte[] key, List<Change> changes) {
+    if (rows.containsKey(key) || changes.stream().anyMatch(change -> deletes(change, key))) {
+      throw new IllegalArgumentException("a blob's key is in use, or deleted by the same write");
+    }
+  }
+
+  private static boolean deletes(Change change, byte[] key) {
+    return switch (change) {
+      case Delete delete -> Arrays.equals(delete.key(), key);
+      case DeleteRange(byte[] from, byte[] to) ->
+          Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) < 0;
+      case Put _, PutBlob _ -> false;
+    };
   }
 
   private void put(byte[] key, byte[] value) {

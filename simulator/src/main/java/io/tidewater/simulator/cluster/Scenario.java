@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
  * @param dispatchNodes nodes that only dispatch; with none, every node has both roles
  * @param growing whether nodes join, drain and leave during the run
  * @param repeatShare the share of enqueues that use an ID again
+ * @param asIfLarge whether control acts as among hundreds of nodes: with deputies, and few shards
+ * @param minorQueues how many further queues, each with a small worker, compete for dispatch memory
  */
 public record Scenario(
     Weather weather,
@@ -28,7 +30,9 @@ public record Scenario(
     int payloadBytesMax,
     double repeatShare,
     boolean smallFileSystem,
-    boolean wideQueues) {
+    boolean wideQueues,
+    boolean asIfLarge,
+    int minorQueues) {
 
   /** Which faults a run may have. The milder it is, the stricter the checks. */
   public enum Weather {
@@ -77,13 +81,28 @@ public record Scenario(
         oneOf(random, 100, 1_500, 4_000),
         oneOf(random, 2, 15, 50) / 100.0,
         random.nextInt(5) == 0,
-        random.nextInt(4) == 0);
+        random.nextInt(4) == 0,
+        random.nextInt(3) == 0,
+        oneOf(random, 0, 0, 0, 0, 0, 0, 4, 16));
   }
 
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */
   public Pacing pacing() {
     long shardBytesMax = growing ? quotaBytes / 10 : Long.MAX_VALUE;
-    return new Pacing(3_000, 6_000, 500, shardBytesMax, true, wideQueues ? 20 : 80_000, 32, 1);
+    return new Pacing(
+        3_000,
+        6_000,
+        500,
+        shardBytesMax,
+        true,
+        wideQueues ? 20 : 80_000,
+        asIfLarge ? 2 : Pacing.DEFAULT.shardsMin(),
+        asIfLarge ? 1 : Pacing.DEFAULT.circles());
+  }
+
+  /** A queue with one worker takes some 1.5 KB, and workers may have 7/16 of dispatch memory. */
+  public boolean workersOutgrowMemory() {
+    return minorQueues == 16 && dispatchMemoryBytes == 64 << 10;
   }
 
   /** A small file system fills up before the quota does. */

@@ -54,6 +54,9 @@ public final class Load {
         console.call(change(queue, kind, policy));
       }
     }
+    for (String queue : mix.minorQueues()) {
+      Mix.MINOR_KINDS.forEach(kind -> console.call(change(queue, kind, kind.policy())));
+    }
   }
 
   public void start() {
@@ -64,7 +67,12 @@ public final class Load {
       addHost(client -> producer.begin(client, rate, () -> active));
     }
     List<String> someTypes = List.of(Kind.QUICK.name(), Kind.FLAKY.name(), Kind.BACKLOG.name());
-    addHost(client -> subscribe(client, Mix.STREAMED, List.of(), 24));
+    // With enough slots, a worker divides them among a wide queue's dispatchers.
+    int slots = world.chance(0.5) ? 24 : 128;
+    addHost(client -> {
+      subscribe(client, Mix.STREAMED, List.of(), slots);
+      mix.minorQueues().forEach(queue -> subscribe(client, queue, List.of(), 3));
+    });
     addHost(client -> {
       subscribe(client, Mix.STREAMED, someTypes, 4);
       subscribe(client, Mix.BEACONS, List.of(), 8);
@@ -126,7 +134,15 @@ public final class Load {
   }
 
   private void subscribe(Client client, String queue, List<String> types, int slots) {
-    var _ = new StreamWorker(world, client, new Demand(queue, types, slots, 0));
+    var _ =
+        new StreamWorker(
+            world, client, new Demand(queue, types, slots, 0), () -> turnedAwayFrom(queue));
+  }
+
+  private void turnedAwayFrom(String queue) {
+    if (queue.equals(Mix.BEACONS) && scenario.workersOutgrowMemory()) {
+      cluster.audits().runs().beaconWorkerTurnedAway();
+    }
   }
 
   private void addHost(Consumer<Client> role) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses each job's ID, queue, type, delay and size. */
@@ -16,6 +17,11 @@ final class Mix {
   static final String STREAMED = "streamed";
   static final String POLLED = "polled";
   static final String BEACONS = "beacons";
+
+  static final List<Kind> MINOR_KINDS = List.of(Kind.QUICK, Kind.FLAKY, Kind.SLOW);
+
+  /** The index holds only short IDs, and compares longer ones in their jobs' records. */
+  private static final String LONG_PREFIX = "long-".repeat(10);
 
   /** Keeps the search for an ID's order small. */
   private static final int USES_PER_ID_MAX = 8;
@@ -58,10 +64,13 @@ final class Mix {
       return beacon();
     }
     String id = name != null ? name.id : world.chance(0.2) ? "" : newName(kind);
-    String queue = kind != Kind.SLOW && world.chance(0.15) ? POLLED : STREAMED;
     long delayMillis = world.chance(0.1) ? world.random().nextLong(1, 5_000) : 0;
     int payloadBytes = world.random().nextInt(scenario.payloadBytesMax());
-    return history.submit(id, queue, kind, delayMillis, payloadBytes);
+    return history.submit(id, queueFor(kind), kind, delayMillis, payloadBytes);
+  }
+
+  List<String> minorQueues() {
+    return IntStream.range(0, scenario.minorQueues()).mapToObj(Mix::minorQueue).toList();
   }
 
   Submission beacon() {
@@ -72,6 +81,17 @@ final class Mix {
   @Nullable String usedId(Predicate<Kind> suitable) {
     Name name = pick();
     return name != null && suitable.test(name.kind) ? name.id : null;
+  }
+
+  private String queueFor(Kind kind) {
+    if (scenario.minorQueues() > 0 && MINOR_KINDS.contains(kind) && world.chance(0.6)) {
+      return minorQueue(world.random().nextInt(scenario.minorQueues()));
+    }
+    return kind != Kind.SLOW && world.chance(0.15) ? POLLED : STREAMED;
+  }
+
+  private static String minorQueue(int number) {
+    return "minor-" + number;
   }
 
   private @Nullable Name usedName() {
@@ -85,7 +105,7 @@ final class Mix {
   }
 
   private String newName(Kind kind) {
-    names.add(new Name("job-" + names.size(), kind));
+    names.add(new Name((world.chance(0.15) ? LONG_PREFIX : "job-") + names.size(), kind));
     return names.getLast().id;
   }
 

@@ -9,12 +9,19 @@ import io.tidewater.world.World;
 final class StreamWorker implements Subscription.Listener {
   private final World world;
   private final Client client;
+  private final Runnable turnedAway;
   private final Subscription subscription;
 
-  StreamWorker(World world, Client client, Demand demand) {
+  StreamWorker(World world, Client client, Demand demand, Runnable turnedAway) {
     this.world = world;
     this.client = client;
+    this.turnedAway = turnedAway;
     subscription = client.core().subscribe(demand, this);
+  }
+
+  @Override
+  public void putOff(String reason) {
+    turnedAway.run();
   }
 
   @Override
