@@ -32,6 +32,7 @@ Elections rerun nothing, so we took them over a slow failover.
 
 - A node that could send but not hear kept its dispatcher alive for 1.6 s. Only answers now count as life, and one that has itself lost touch gets 850 ms.
 - A new leader counted the silence of a node that only dispatches from its last word, though nobody had asked it anything since. The simulator's starvation
-  weather, which allows no rerun, found that twice.
+  weather, which allows no rerun, found that twice. Counting it only for a fellow replica was not enough either, as two followers have nothing to say to each other (seed 7600174).
+  It now counts only for the shard's last leader.
 - Accepting outcomes from a dispatcher after its write-off was not built. It would undo the finality of `stale` ([stale.md](stale.md)), and completions
   already go straight to the shard.

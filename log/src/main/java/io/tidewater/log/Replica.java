@@ -50,6 +50,7 @@ final class Replica implements Machine {
   private @Nullable ShardLeader leader;
   private @Nullable SplitImport splitImport;
   private long appliedAtMillis;
+  private int lastFollowed;
 
   Replica(int shard, Group group, ShardStore store, Context context) {
     this.shard = shard;
@@ -99,7 +100,14 @@ final class Replica implements Machine {
     catchUp.abandon();
     leader =
         new ShardLeader(
-            shard, group, store, platform, context.policies(), context.sizes().entryBytes());
+            shard,
+            group,
+            store,
+            platform,
+            context.policies(),
+            context.sizes().entryBytes(),
+            lastFollowed);
+    lastFollowed = 0;
     leader.attachIfOpen(context.relays());
   }
 
@@ -165,6 +173,9 @@ final class Replica implements Machine {
   void tick() {
     checkpointer.tick();
     repair.tick();
+    if (group.leader() != 0 && group.leader() != platform.self()) {
+      lastFollowed = group.leader();
+    }
     if (leader != null) {
       leader.tick();
       importIfChild(leader);

@@ -36,7 +36,6 @@ final class Patience {
   private final Platform platform;
   private final RunningTime time;
   private final Long2LongHashMap spokeAtMillis = new Long2LongHashMap(NEVER);
-  private final Long2LongHashMap replicatedAtMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap lostTouchAtMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap answeredAtMillis = new Long2LongHashMap(NEVER);
 
@@ -62,11 +61,6 @@ final class Patience {
 
   /** {@code answers}: the message shows that the node also hears this one. */
   void heardFrom(int node, boolean answers) {
-    replicatedAtMillis.put(node, nowMillis());
-    spoke(node, answers);
-  }
-
-  private void spoke(int node, boolean answers) {
     spokeAtMillis.put(node, nowMillis());
     if (answers) {
       answeredAtMillis.put(node, nowMillis());
@@ -75,14 +69,15 @@ final class Patience {
 
   void heardFrom(int node, RelayMessage.ToRelay message) {
     boolean lostTouch = message instanceof RelayMessage.Reopen reopen && reopen.round() >= 0;
-    spoke(node, !lostTouch);
+    heardFrom(node, !lostTouch);
     if (lostTouch) {
       lostTouchAtMillis.put(node, nowMillis());
     }
   }
 
-  /** For a session that has been silent for this long. */
-  boolean hasRunOut(int node, long silentMillis, boolean mayHoldJobs, boolean opening) {
+  /** For a session that has been silent for this long. {@code led}: its node led the shard last. */
+  boolean hasRunOut(
+      int node, long silentMillis, boolean mayHoldJobs, boolean opening, boolean led) {
     long nodeSilentMillis = nowMillis() - spokeAtMillis.get(node);
     if (platform.network().isBroken(node)
         && Math.min(silentMillis, nodeSilentMillis) >= BROKEN_MILLIS) {
@@ -97,15 +92,18 @@ final class Patience {
       return true;
     }
     return node != platform.self()
-        && (isGone(node, nodeSilentMillis, silentMillis)
+        && (isGone(led, nodeSilentMillis, silentMillis)
             || isDeaf(node, nodeSilentMillis, silentMillis));
   }
 
-  /** Only a fellow replica speaks all the time. Another node may have had nothing to say. */
-  private boolean isGone(int node, long nodeSilentMillis, long silentMillis) {
-    boolean wasInTouch =
-        nowMillis() - replicatedAtMillis.get(node) <= silentMillis + ELECTION_MILLIS;
-    return (wasInTouch ? nodeSilentMillis : silentMillis) >= NODE_SILENCE_MILLIS;
+  /**
+   * Only the last leader owed this node a word before it was asked. Another node may have had
+   * nothing to say.
+   */
+  private static boolean isGone(boolean led, long nodeSilentMillis, long silentMillis) {
+    boolean wasInTouch = led && nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
+    return (wasInTouch ? nodeSilentMillis : Math.min(nodeSilentMillis, silentMillis))
+        >= NODE_SILENCE_MILLIS;
   }
 
   private boolean isDeaf(int node, long nodeSilentMillis, long silentMillis) {

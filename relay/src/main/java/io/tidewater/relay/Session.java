@@ -314,7 +314,11 @@ final class Session {
     }
     long silentMillis = relay.patience.nowMillis() - heardAtMillis;
     return !relay.patience.hasRunOut(
-        holder.node(), silentMillis, jobs > 0 || hasUnknownJobs, phase == Phase.OPENING);
+        holder.node(),
+        silentMillis,
+        jobs > 0 || hasUnknownJobs,
+        phase == Phase.OPENING,
+        relay.leader.succeeds(holder.node()));
   }
 
   private void heard() {

@@ -79,6 +79,7 @@ public final class ShardLeader {
 
   private final int shard;
   private final long term;
+  private final int predecessor;
   private final Supplier<Policies> policies;
   private final Calls calls;
   private final Admission admission;
@@ -93,6 +94,7 @@ public final class ShardLeader {
    * Starts leading. Every entry of earlier terms has been applied.
    *
    * @param entryBytes the size at which a log entry is full
+   * @param predecessor the leader that this replica last followed, or 0
    */
   public ShardLeader(
       int shard,
@@ -100,7 +102,9 @@ public final class ShardLeader {
       ShardStore store,
       Platform platform,
       Supplier<Policies> policies,
-      int entryBytes) {
+      int entryBytes,
+      int predecessor) {
+    this.predecessor = predecessor;
     this.shard = shard;
     this.group = group;
     this.store = store;
@@ -307,6 +311,11 @@ public final class ShardLeader {
   /** No peer can mend a damaged job, so requests must not wait for that. */
   boolean isOnlyCopy() {
     return group.voters().size() == 1;
+  }
+
+  /** Whether the node is the last that this replica knew as its leader. */
+  public boolean succeeds(int node) {
+    return node == predecessor;
   }
 
   public boolean canImport() {
