@@ -6,6 +6,7 @@ import io.tidewater.log.store.Bitmaps;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.platform.Platform;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -23,6 +24,7 @@ final class Pass {
   private long from;
   private long requestId;
   private int askedNode;
+  private LogMessage.@Nullable PageRequest asked;
   private long retryAtMillis = Long.MIN_VALUE;
   private @Nullable Checkpoint place;
 
@@ -40,20 +42,27 @@ final class Pass {
       requestId = requestId != 0 ? requestId : platform.random().nextLong() | 1;
       askedNode = node;
       retryAtMillis = now + RETRY_MILLIS;
-      platform
-          .network()
-          .send(
-              node,
-              new LogMessage.PageRequest(
-                  source,
-                  asker,
-                  requestId,
-                  from,
-                  store.nextSequence(),
-                  sinceIndex,
-                  wantJobs,
-                  firstHash,
-                  giveAway));
+      asked =
+          new LogMessage.PageRequest(
+              source,
+              asker,
+              requestId,
+              from,
+              store.nextSequence(),
+              sinceIndex,
+              wantJobs,
+              firstHash,
+              giveAway);
+      platform.network().send(node, asked);
+    }
+  }
+
+  /** Repeats the open request to those of the nodes that it did not go to. */
+  void askOthers(List<Integer> nodes) {
+    for (int node : nodes) {
+      if (asked != null && requestId != 0 && node != askedNode) {
+        platform.network().send(node, asked);
+      }
     }
   }
 

@@ -17,12 +17,17 @@ import org.slf4j.LoggerFactory;
 public final class SplitImport {
   private static final long SHORT_PASS_MILLIS = 300;
   private static final long HURRIED_ASK_MILLIS = 50;
+
+  /** For this long the parent may yet stop, because the child's last leader asked it to. */
+  private static final long INHERITED_ASK_MILLIS = 3_000;
+
   private static final int PASSES_BEFORE_GIVING_AWAY_MAX = 20;
   private static final Logger LOG = LoggerFactory.getLogger(SplitImport.class);
 
   private final ShardLeader child;
   private final ClusterMap.Split split;
   private final Platform platform;
+  private final long startMillis;
   private Pass pass;
   private long passStartMillis;
   private int passes;
@@ -37,8 +42,9 @@ public final class SplitImport {
     this.split = split;
     this.platform = platform;
     pass = new Pass(child.store(), platform, 0);
-    passStartMillis = platform.clock().monotonicMillis();
-    heardAtMillis = passStartMillis;
+    startMillis = platform.clock().monotonicMillis();
+    passStartMillis = startMillis;
+    heardAtMillis = startMillis;
   }
 
   public void tick(List<Integer> parentReplicas) {
@@ -47,13 +53,14 @@ public final class SplitImport {
       heardAtMillis = now;
       return;
     }
-    if (parentLeader == 0 || now - heardAtMillis > SHORT_PASS_MILLIS) {
-      // Only the leader answers, so try each in turn.
-      parentLeader =
-          parentReplicas.get((parentReplicas.indexOf(parentLeader) + 1) % parentReplicas.size());
+    boolean searching = parentLeader == 0 || now - heardAtMillis > SHORT_PASS_MILLIS;
+    parentLeader = parentLeader != 0 ? parentLeader : parentReplicas.getFirst();
+    ask();
+    if (searching) {
+      // Only the leader answers. Trying each in turn would leave a stopped range unserved.
+      pass.askOthers(parentReplicas);
       heardAtMillis = now;
     }
-    ask();
   }
 
   private void ask() {
@@ -72,7 +79,7 @@ public final class SplitImport {
     if (!stopped && !child.majorityHasRoom()) {
       // Only a stopped parent's jobs may use the reserve, as they cannot drain until they are here.
       heardAtMillis = platform.clock().monotonicMillis();
-      if (giveAway) {
+      if (giveAway || heardAtMillis - startMillis < INHERITED_ASK_MILLIS) {
         pass.askAgainWithin(HURRIED_ASK_MILLIS);
       }
       return;
