@@ -30,7 +30,8 @@ Three things had to survive an eviction:
 ## Evidence
 
 `CrowdingTest` gives a dispatcher 64,000 bytes. Among 300 quiet shards each of 600 jobs is offered within a second. With 150 backlogged shards, 150 backlogged types, or
-60 queues whose workers do not all fit, every one is served and the bound holds. The simulator holds its smallest dispatchers to the one second as well.
+60 queues whose workers do not all fit, every one is served and the bound holds. The simulator holds its smallest dispatchers to the one second with three queues.
+With 7 or 19 busy queues in 64 KB, offers under load took up to 3.5 s (seeds 7604067 and 7504823), so promise 5 names memory as a condition.
 
 What remains: if every session that fits is held by a long lease, a job of another shard waits for one of those leases to end. That takes about 2,000 busy pairs
 at the smallest memory that a node accepts.

@@ -87,7 +87,7 @@ public final class Simulation {
       world.runFor(RESUME_MILLIS);
       load.sendBeacon();
     }
-    if (scenario.smallFileSystem() && scenario.growing()) {
+    if (scenario.smallFileSystem() && (scenario.growing() || scenario.asIfLarge())) {
       // Dead letters may fill such disks, and a split rightly waits for room.
       await(Check.EVERY_JOB_FINISHES, this::leadersHaveNoJobs);
       if (!world.runUntil(() -> cluster.map().forming().isEmpty(), 10_000)) {

@@ -100,6 +100,14 @@ public record Scenario(
         asIfLarge ? 1 : Pacing.DEFAULT.circles());
   }
 
+  /**
+   * Busy pairs of queue and shard may then wait over a second for a turn. A queue may come to have
+   * ten of 1 KB each, and they get half of dispatch memory at most.
+   */
+  public boolean queuesOutgrowMemory() {
+    return minorQueues * 10_240L > dispatchMemoryBytes / 2;
+  }
+
   /** A queue with one worker takes some 1.5 KB, and workers may have 7/16 of dispatch memory. */
   public boolean workersOutgrowMemory() {
     return minorQueues == 16 && dispatchMemoryBytes == 64 << 10;

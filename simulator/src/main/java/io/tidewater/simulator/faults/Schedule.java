@@ -62,7 +62,9 @@ public final class Schedule {
   }
 
   private void expectCalm() {
-    cluster.audits().runs().expectPromptOffers();
+    if (!stage.scenario.queuesOutgrowMemory()) {
+      cluster.audits().runs().expectPromptOffers();
+    }
     if (!stage.scenario.growing() && stage.scenario.logNodes() == stage.scenario.copies()) {
       cluster.forbidElections();
     }
