@@ -34,5 +34,7 @@ Elections rerun nothing, so we took them over a slow failover.
 - A new leader counted the silence of a node that only dispatches from its last word, though nobody had asked it anything since. The simulator's starvation
   weather, which allows no rerun, found that twice. Counting it only for a fellow replica was not enough either, as two followers have nothing to say to each other (seed 7600174).
   It now counts only for the shard's last leader.
+- A dispatcher that woke after 780 ms said for one session that it had lost touch, and was written off as deaf in another before that one's word came (seed 7913501).
+  The 850 ms now apply only from 100 ms after it has said so.
 - Accepting outcomes from a dispatcher after its write-off was not built. It would undo the finality of `stale` ([stale.md](stale.md)), and completions
   already go straight to the shard.

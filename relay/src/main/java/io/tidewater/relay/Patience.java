@@ -25,6 +25,9 @@ final class Patience {
   /** For one that has itself lost touch, which took it 600 ms, and then does not answer. */
   private static final long DEAF_MILLIS = 850;
 
+  /** One that has only stood still loses touch too, and all its sessions say so within this. */
+  private static final long WAKING_MILLIS = 100;
+
   /** A node that speaks more often than this is running. */
   private static final long SPEAKING_MILLIS = 300;
 
@@ -113,6 +116,7 @@ final class Patience {
     }
     boolean lostTouch =
         lostTouchAtMillis.get(node) >= answeredAtMillis.get(node)
+            && nowMillis() - lostTouchAtMillis.get(node) >= WAKING_MILLIS
             && nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
     return Math.min(silentMillis, unansweredMillis)
         >= (lostTouch ? DEAF_MILLIS : NODE_SILENCE_MILLIS);
