@@ -13,6 +13,7 @@ import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
+import io.tidewater.world.MemoryIndex;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,6 +170,20 @@ class LogTierTest {
     assertThat(cluster.lookUp(id)).isEmpty();
     assertThat(cluster.enqueue(id)).isEqualTo(SAVED);
     assertHoldsExactlyTheLiveJobs(cluster, 1);
+  }
+
+  @Test
+  void theScrubFindsDamageInAnIdTableThatNothingElseReads() throws IOException {
+    LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+    churn(cluster, "a", 3_000, 0);
+    cluster.world.runFor(30_000);
+    MemoryIndex index = cluster.host(2).drive().index();
+    index.damageEndOf(Indexes.keyOfLastIdBlob(index));
+
+    cluster.world.runFor(30_000);
+
+    assertThat(index.isDamaged()).isTrue();
+    assertThat(cluster.host(2).isUp()).isFalse();
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ public final class MemoryIndex implements Index {
   private long bytes;
   private long formatOneIdBytes;
   private boolean damaged;
+  private byte @Nullable [] keyWithDamagedEnd;
 
   MemoryIndex(Drive drive) {
     this.drive = drive;
@@ -29,6 +30,11 @@ public final class MemoryIndex implements Index {
   /** Every call throws {@link DamagedIndexException} until the index is cleared. */
   public void damage() {
     damaged = true;
+  }
+
+  /** The index counts as damaged once the last byte of this blob is read. */
+  public void damageEndOf(byte[] key) {
+    keyWithDamagedEnd = key;
   }
 
   public boolean isDamaged() {
@@ -40,6 +46,7 @@ public final class MemoryIndex implements Index {
     rows.clear();
     bytes = 0;
     damaged = false;
+    keyWithDamagedEnd = null;
   }
 
   /** Takes up room until {@link #dropFormatOneIds}. */
@@ -123,6 +130,8 @@ public final class MemoryIndex implements Index {
       return null;
     }
     Objects.checkFromToIndex(from, to, blob.length);
+    damaged |= to == blob.length && Arrays.equals(key, keyWithDamagedEnd);
+    checkIntact();
     return Arrays.copyOfRange(blob, from, to);
   }
 

@@ -49,7 +49,7 @@ public final class Repair {
     long now = platform.clock().monotonicMillis();
     if (now >= scrubAtMillis) {
       scrubAtMillis = Long.MAX_VALUE;
-      damage.scrubNextFile(bytes ->
+      damage.scrubNext(bytes ->
           scrubAtMillis =
               platform.clock().monotonicMillis()
                   + (bytes == 0

@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import io.tidewater.platform.Background;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
@@ -8,6 +9,8 @@ import java.util.function.LongConsumer;
 public final class Damage {
   private final ShardStore store;
   private long scrubFrom;
+  private long scrubTable;
+  private int scrubSlice;
 
   public Damage(ShardStore store) {
     this.store = store;
@@ -39,17 +42,39 @@ public final class Damage {
   }
 
   /**
-   * Verifies the next spill file and reports its size, or reports 0 and starts again after the
-   * last.
+   * Verifies the next spill file, or after the last of those the next slice of an ID table, and
+   * reports its size. At the end of both it reports 0, and starts again.
    */
-  public void scrubNextFile(LongConsumer done) {
-    Map.Entry<Long, SpillFile> next = store.cold.filesByFirst.ceilingEntry(scrubFrom);
-    if (next == null) {
+  public void scrubNext(LongConsumer done) {
+    Map.Entry<Long, SpillFile> file = store.cold.filesByFirst.ceilingEntry(scrubFrom);
+    IdTable table =
+        store.ids.tables().stream()
+            .filter(each -> each.id() >= scrubTable)
+            .min(Comparator.comparingLong(IdTable::id))
+            .orElse(null);
+    if (file != null) {
+      scrub(file.getValue(), done);
+    } else if (table != null) {
+      scrubSlice(table, done);
+    } else {
       scrubFrom = 0;
+      scrubTable = 0;
+      scrubSlice = 0;
       done.accept(0);
-      return;
     }
-    SpillFile file = next.getValue();
+  }
+
+  /** A follower reads its ID tables only to merge them. Damage is thrown by the index. */
+  private void scrubSlice(IdTable table, LongConsumer done) {
+    int slice = table.id() == scrubTable ? scrubSlice : 0;
+    boolean last = slice == table.slices() - 1;
+    scrubTable = last ? table.id() + 1 : table.id();
+    scrubSlice = last ? 0 : slice + 1;
+    store.gate.run(
+        Background.Pool.MAINTENANCE, () -> store.index.ids.verify(table, slice), done::accept);
+  }
+
+  private void scrub(SpillFile file, LongConsumer done) {
     scrubFrom = file.last + 1;
     long[] live = file.sequencesOf(file.live);
     store.gate.run(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdRows {
   private static final int BUCKETS_PER_READ = 256;
+  private static final int VERIFIED_BYTES_PER_READ = 256 << 10;
   private static final Codec<IdTable> TABLE_ROW = Codec.of(IdTable.class);
 
   /** {@code directory} has where each bucket ends in its slice, and saves a look-up two reads. */
@@ -69,6 +70,16 @@ final class IdRows {
       }
     }
     return runs;
+  }
+
+  /** Reads a whole slice, for the index to check it, and returns its size. */
+  long verify(IdTable table, int slice) throws IOException {
+    int lastBucket = (slice + 1) * table.bucketsPerSlice() - 1;
+    int end = Math.max(table.entriesAt(), endOf(table, null, lastBucket));
+    for (int from = 0; from < end; from += VERIFIED_BYTES_PER_READ) {
+      var _ = index.read(keyOf(table, slice), from, Math.min(end, from + VERIFIED_BYTES_PER_READ));
+    }
+    return end;
   }
 
   private int endOf(IdTable table, int @Nullable [] directory, int bucket) throws IOException {

@@ -36,6 +36,11 @@ public final class Indexes {
     }
   }
 
+  public static byte[] keyOfLastIdBlob(Index index) throws IOException {
+    IdTable table = new IdRows(index, KEYS).readTables().getLast();
+    return KEYS.of(Keys.ID_BLOB, table.id(), table.slices() - 1);
+  }
+
   /** Leaves the rows that an upgrade from an older format reads, and none that it makes. */
   public static void downgrade(Index index, int format) throws IOException {
     ShardIndex shard = new ShardIndex(index, 1);
