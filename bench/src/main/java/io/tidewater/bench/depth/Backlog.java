@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Fills, repeats and drains numbered jobs as fast as a cluster goes, and checks each one off. */
 @SuppressWarnings("FutureReturnValueIgnored") // Receipts never fail.
@@ -44,6 +45,7 @@ final class Backlog implements AutoCloseable {
   private final int window;
   private final Semaphore room;
   private final AtomicLongArray seen = new AtomicLongArray(1 << 24);
+  private volatile @Nullable Receipt refusal;
   private int enqueued;
 
   Backlog(Endpoint endpoint, int payloadBytes, int types) {
@@ -85,6 +87,11 @@ final class Backlog implements AutoCloseable {
     // A logarithm that is spread evenly gives Zipf's law with exponent 1, near enough.
     int type = (int) Math.pow(types + 1, Draws.JOB.of(1, number).nextDouble()) - 1;
     byte[] payload = payloads.make(new Stamp(number, number, type, 0, 0, false), payloadBytes, 0);
+    Receipt refused = refusal;
+    if (refused != null) {
+      // Going on would time refusals, and then report their jobs as undelivered.
+      refused.orThrow();
+    }
     room.acquire();
     producers
         .get(number / 256 % CLIENTS)
@@ -92,6 +99,9 @@ final class Backlog implements AutoCloseable {
             new NewJob(
                 payloads.id(number), QUEUE, payloads.typeName(type), 0, 0, Map.of(), payload))
         .thenAccept(receipt -> {
+          if (receipt.status() == Receipt.Status.NOT_SAVED) {
+            refusal = receipt;
+          }
           wrongAnswers.add(receipt.status() == expected ? 0 : 1);
           room.release();
         });

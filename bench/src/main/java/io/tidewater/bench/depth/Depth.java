@@ -169,7 +169,7 @@ public final class Depth {
   }
 
   /**
-   * A reading shrinks the heap, and the collector takes a moment to give back its tables for it.
+   * A reading may shrink the heap, and the collector takes a moment to give back its tables for it.
    */
   private @Nullable Long settledBytes() throws InterruptedException {
     if (meter.retainedBytes() == null) {
