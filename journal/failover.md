@@ -21,3 +21,28 @@ Every run of `chaos/failover.json` had a wait of about 3 s just after its load t
 The queue had gone from one dispatcher to three, and each worker cut the first to a third of its slots while slow jobs held nearly all of them.
 The rule for a returning dispatcher now covers this too. Healthy jobs that waited over 100 ms fell from 69,625 in one run to 21,056 and 24,946 in two.
 The longest wait only fell from 2.6 s to 2.3 and 2.4 s: the new dispatchers know no type, and give their few free slots to slow ones.
+
+## A cold JVM takes its shard back
+
+With the worst delay traced for each 50 ms, a stop turned out to be nearly clean. The pause came about 11 s later, when the restarted node led again. Stack samples of its
+slow rounds showed class loading, linking of lambdas and interpreted loops: a follower never runs the code of admission, relay or dispatch.
+
+The node now runs three simulated nodes through two restarts and a crash, on a thread beside its start. The runs below had `chaos/failover.json`'s load,
+on three 8-core virtual machines, at b2360f3 with 1 GB of the heap touched at the start, and then with two thirds of it.
+
+| Worst of each restart, ms | Enqueue | First run |
+|---|---|---|
+| Without, at the return of leadership | 97, 98, 140 | 185, 164, 222 |
+| With | 47, 59, 56 | 131, 308, 128 |
+| Without, more heap touched, whole window | 161, 167, 136, 132, 168, 204 | 345, 223, 222, 202, 245, 256 |
+| With | 127, 65, 71, 97, 68, 66 | 201, 127, 117, 114, 165, 162 |
+
+The first two rows leave out stalls of the machine at other moments, of up to 210 ms for an enqueue.
+
+It has a price. The server now ships the simulator's in-memory platform, 55 KB, and the compiler sees two kinds of disk and network where it saw one. With three nodes on
+one machine, the one that had rehearsed used 3.3%, 1.4% and 0.6% more CPU than the mean of its peers, in three runs of 70 s. A node listened after 2.2 to 3.8 s
+with it, and 2.4 to 4.4 s without. We took that cost to halve the pause. Nodes under four cores or 1 GB of heap skip it, since there it would compete with recovery,
+and a machine may hold dozens of them. Leaving it out is one line in `ServerCommand`.
+
+A class archive was not tried. It needs a training run for each build and JDK, and compiles nothing. A first comparison of CPU was void:
+`bench` had given each node three cores, so none rehearsed, and identical runs on one machine still cost 162 and 212 us a job.

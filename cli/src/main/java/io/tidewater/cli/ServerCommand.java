@@ -47,6 +47,7 @@ final class ServerCommand implements Callable<Integer> {
       return 0;
     }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+    WarmUp.startIfAffordable();
     Server server;
     try {
       server = Server.start(config);

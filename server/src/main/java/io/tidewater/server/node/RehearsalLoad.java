@@ -1,0 +1,98 @@
+package io.tidewater.server.node;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * A {@link Rehearsal}'s producer and worker. It sends each batch to every node instead of finding
+ * the leader, and a third of its types are slow, so that they form a backlog.
+ */
+final class RehearsalLoad {
+  private static final String QUEUE = "rehearsal";
+  private static final int BATCH_JOBS = 24;
+  private static final int TYPES = 60;
+  private static final int SLOTS = 200;
+  private static final long SLOW_MILLIS = 100;
+
+  private final World world;
+  private final List<Host<Running>> hosts;
+  private final Map<Integer, Link> links = new TreeMap<>();
+  private long lastNumber;
+  private int completed;
+
+  RehearsalLoad(World world, List<Host<Running>> hosts) {
+    this.world = world;
+    this.hosts = hosts;
+  }
+
+  void connect(Host<Running> host) {
+    Link link = host.connect(message -> receive(host.id(), message));
+    links.put(host.id(), link);
+    link.send(new ControlRequest.FetchMap(++lastNumber, 0, 0));
+    link.send(new WorkerRequest.Subscribe(++lastNumber, QUEUE, List.of(), SLOTS, 0, List.of()));
+  }
+
+  void runFor(int millis, int batchMillisApart) {
+    for (int done = 0; done < millis; done += batchMillisApart) {
+      enqueueBatch();
+      world.runFor(batchMillisApart);
+    }
+  }
+
+  int completed() {
+    return completed;
+  }
+
+  private void enqueueBatch() {
+    Topology topology =
+        hosts.stream().filter(Host::isUp).toList().getLast().program().node().topology();
+    Map<Integer, List<NewJob>> byShard = new TreeMap<>();
+    for (int i = 0; i < BATCH_JOBS; i++) {
+      String id = "job-" + ++lastNumber;
+      int type = world.random().nextInt(TYPES);
+      String name = (type % 3 == 0 ? "slow" : "quick") + type;
+      ClusterMap.Shard shard = topology.shardOf(JobKey.hashOf(id));
+      if (shard != null) {
+        byShard
+            .computeIfAbsent(shard.id(), _ -> new ArrayList<>())
+            .add(new NewJob(id, QUEUE, name, 0, 0, Map.of(), new byte[200]));
+      }
+    }
+    byShard.forEach((shard, jobs) -> {
+      long[] serials = LongStream.generate(() -> ++lastNumber).limit(jobs.size()).toArray();
+      var request = new ShardRequest.Enqueue(++lastNumber, shard, 1, serials[0], serials, jobs);
+      links.values().forEach(link -> link.send(request));
+    });
+  }
+
+  private void receive(int node, Message message) {
+    if (message instanceof WorkerReply.Deliveries deliveries) {
+      Link link = Objects.requireNonNull(links.get(node));
+      for (WorkerReply.Delivery delivery : deliveries.jobs()) {
+        var outcome = Outcome.of(delivery.lease(), Outcome.Action.COMPLETE);
+        long millis = delivery.job().type().startsWith("slow") ? SLOW_MILLIS : 1;
+        world.afterMillis(
+            millis, () -> link.send(new WorkerRequest.Report(++lastNumber, List.of(outcome))));
+      }
+    } else if (message instanceof WorkerReply.Settled settled) {
+      completed += settled.results().contains(Outcome.Status.OK) ? 1 : 0;
+    }
+  }
+}
