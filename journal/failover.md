@@ -46,3 +46,21 @@ and a machine may hold dozens of them. Leaving it out is one line in `ServerComm
 
 A class archive was not tried. It needs a training run for each build and JDK, and compiles nothing. A first comparison of CPU was void:
 `bench` had given each node three cores, so none rehearsed, and identical runs on one machine still cost 162 and 212 us a job.
+
+## Does a trailing follower slow a failover?
+
+It should not: a handover ends the trailing, a stopping node says that it is not ready, and the follower that an election needs has every committed entry.
+In `TrailTest`'s simulated group, over eight seeds, the longest gap between commits was:
+
+| ms | Trailing | With it turned off |
+|---|---|---|
+| The leader stops | 3 to 4 | 2 to 4 |
+| It hands over to the spare follower | 3 to 4 | 2 to 4 |
+| It falls silent | 369 to 456 | 362 to 452 |
+
+## Ready, but slow after an outage
+
+After `old-majority`, enqueues once took 6.9 s on 2-core nodes that all said they were ready. On twelve cores shared with other work we saw 6.8 s, and the logs
+showed the cause: only the last node to return has every entry, so that cold JVM leads all shards, just as clients send all that they held back for over ten seconds.
+On an 8-core machine of their own, at 1,400 sends a second, the worst in the first second of readiness was 1.5, 2.2 and 2.5 s, and under 0.5 s three seconds later.
+Nothing was changed. Readiness says that a node has caught up, and one that also meant "not busy" would take every node out of a load balancer at once.

@@ -2,6 +2,8 @@ package io.tidewater.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+
 class TrailTest {
   private static final long WAL_BYTES = 16 << 20;
 
@@ -61,6 +63,32 @@ class TrailTest {
     cluster.host(2).powerLoss();
     assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(30);
     assertThat(entriesBehind(cluster, 3)).isLessThan(10);
+  }
+
+  @Seeds
+  void aStoppingLeaderPausesBriefly(long seed) {
+    Cluster cluster = underLoad(seed, 3);
+    assertThat(entriesBehind(cluster, 3)).isGreaterThan(30);
+    cluster.consensus(1).handOver();
+    assertThat(cluster.longestStallMillis(1, 1_000)).isLessThan(30);
+    assertThat(cluster.consensus(1).leadsAny()).isFalse();
+  }
+
+  @Seeds
+  void theLeadershipPassesToTheSpareFollowerWithABriefPause(long seed) {
+    Cluster cluster = underLoad(seed, 3);
+    assertThat(entriesBehind(cluster, 3)).isGreaterThan(30);
+    cluster.aim(1, List.of(1, 2, 3), 3);
+    assertThat(cluster.longestStallMillis(1, 1_000)).isLessThan(30);
+    assertThat(cluster.leader(1)).isEqualTo(3);
+  }
+
+  @Seeds
+  void aSilentLeaderIsReplacedWithinOneElection(long seed) {
+    Cluster cluster = underLoad(seed, 3);
+    assertThat(entriesBehind(cluster, 3)).isGreaterThan(30);
+    cluster.host(1).pause();
+    assertThat(cluster.longestStallMillis(1, 2_000)).isLessThan(600);
   }
 
   @Seeds
