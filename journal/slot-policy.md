@@ -108,15 +108,4 @@ the worst type's wait from 1.9 to 8.7 s. With "long" at 100 ms, a fleet that was
 slowdown had been seen let the rare slow types take the last slots in a slowdown's first half second. Correcting the mean made the creeping
 database worse (up to 44 ms, from 1): the bias had been helping, but only a dispatcher under a minute old.
 
-## What still misses
-
-On three seeds of 29 workloads, 78 of 87 runs pass. One of the seeds had by then shown a fault that was fixed.
-
-- **shifting.json at scale 0.3** misses on every seed, with a p99 of 305 to 324 ms against 100. It passes at scale 1. Seven hundred
-  equally rare types go slow on 300 slots, and trying each once takes three seconds of the database's time. An untried healthy type
-  waits in the same line.
-- **The worst single type** passed 1 s in four runs (1.2 to 4.2 s), and is why many-types.json fails on real nodes. In the cases traced, a rare
-  healthy type had a job that happened to take about as long as the slow ones, and then waited its turn among them. `IsolationTest` runs seed 1,
-  so a change to the policy can tip it either way.
-- **many-types** missed its p99 in two runs (110 and 318 ms). Each dispatcher of a wide queue tries every slow type for itself, with only its share of
-  the slots, so this grows with the width. On one dispatcher the real p99 was 27 ms. Telling peers which types were found slow is the next thing to try.
+[starved-types.md](starved-types.md) goes on from here, and has what still misses.

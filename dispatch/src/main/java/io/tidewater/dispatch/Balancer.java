@@ -95,9 +95,12 @@ final class Balancer {
     for (JobType type : queue.types.values()) {
       if (isHungry(type, now)) {
         queue.hungryAt = now;
-        int supply = supplyOf(type.claims.stream().map(claim -> claim.pool), shards);
-        (type.hasTakers() ? bySupply.computeIfAbsent(supply, _ -> new ArrayList<>()) : stranded)
-            .add(type.name);
+        if (!type.hasTakers()) {
+          stranded.add(type.name);
+        } else if (!type.claims.stream().allMatch(claim -> claim.pool.reserve.isWide())) {
+          int supply = supplyOf(type.claims.stream().map(claim -> claim.pool), shards);
+          bySupply.computeIfAbsent(supply, _ -> new ArrayList<>()).add(type.name);
+        }
       }
     }
     if (!stranded.isEmpty()) {

@@ -24,7 +24,7 @@ final class Catalog {
   /** Tidying looks at every type, and one feed may name thousands. */
   private static final long TIDY_EVERY = 10 * Nanos.MILLI;
 
-  private static final int TYPE_BYTES = 320 + Claim.BYTES;
+  private static final int TYPE_BYTES = 384 + Claim.BYTES;
 
   /** Nothing runs until the policies are known. */
   private static final PolicyInForce UNKNOWN_POLICY =
@@ -95,16 +95,31 @@ final class Catalog {
       session.missedWork |= served;
       return null;
     }
-    if (type == null) {
-      type = new JobType(queue, name, policy, now);
-      rota.add(type);
-      applyLimits(type);
-      queue.types.put(name, type);
-      for (Pool pool : queue.pools.values()) {
-        link(type, pool);
-      }
-    }
+    type = type == null ? add(queue, name, now) : type;
     type.recordBytes = bytes;
+    return type;
+  }
+
+  /** For what is worth knowing only while there is room to spare. */
+  @Nullable JobType spareType(JobQueue queue, String name, long now) {
+    JobType type = queue.types.get(name);
+    int bytes = TYPE_BYTES + 2 * name.length();
+    if (type == null && !memory.isShortOfRecords() && memory.tryRecord(Use.TYPES, bytes)) {
+      type = add(queue, name, now);
+      type.recordBytes = bytes;
+      type.activeAt = now;
+    }
+    return type;
+  }
+
+  private JobType add(JobQueue queue, String name, long now) {
+    var type = new JobType(queue, name, policyOf(queue.name, name), now);
+    rota.add(type);
+    applyLimits(type);
+    queue.types.put(name, type);
+    for (Pool pool : queue.pools.values()) {
+      link(type, pool);
+    }
     return type;
   }
 

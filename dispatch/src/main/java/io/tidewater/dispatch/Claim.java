@@ -4,12 +4,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One type's use of one pool's slots, now and in the past. */
 final class Claim {
-  static final int BYTES = 208;
+  static final int BYTES = 240;
   static final long LONG_RUN = 500 * Nanos.MILLI;
 
   private static final double USUAL_SPAN = 20.0 * Nanos.SECOND;
   private static final long USUAL_SPAN_MIN = 2 * Nanos.SECOND;
   private static final long STALE_AFTER = 5 * Nanos.SECOND;
+  private static final long HEARSAY_LASTS = 30 * Nanos.SECOND;
   private static final int RUNS_MANY = 50;
   private static final int RUNS_AVERAGED = 8;
 
@@ -19,10 +20,10 @@ final class Claim {
   int running;
   int countedAsSlowed;
 
-  /** The start of its latest job that was quick beside those that wait. */
-  long quickStartAt = Nanos.NEVER;
+  /** Whether the {@link SlowLine} does not explain its last job, however long that was. */
+  boolean lastWasOutOfLine;
 
-  int longRunsSince;
+  final QuickJobs quickJobs = new QuickJobs();
 
   /** Where it waits; null if it does not. */
   @Nullable Lane lane;
@@ -87,14 +88,20 @@ final class Claim {
 
   /** Its running jobs, plus its last two if they were long and ended since the given time. */
   int strikes(double longRun, long since) {
-    boolean lastWasLong = lastRun > longRun && finishedAt >= since;
+    boolean lastWasLong = lastRun > longRun && finishedAt >= since && !lastWasOutOfLine;
     return running + (!lastWasLong ? 0 : runBeforeLast <= longRun ? 1 : 2);
   }
 
-  /** How many times longer than its usual job its last one was. */
-  double surprise() {
+  /** Whether its type is said to be slow, and nothing has been seen of it here since. */
+  boolean isSuspectedByHearsay(long now) {
+    return type.suspectedAt > Math.max(finishedAt, now - HEARSAY_LASTS);
+  }
+
+  /** How many times longer than its usual job its running ones are, or else its last one was. */
+  double surprise(long now) {
     double usualRun = usualFinishesPerNano > 0 ? usualRunning / usualFinishesPerNano : 0;
-    return lastRun / (usualRun + 50 * Nanos.MILLI);
+    double run = running > 0 ? meanAge(now) : isSuspectedByHearsay(now) ? LONG_RUN : lastRun;
+    return run / (usualRun + 50 * Nanos.MILLI);
   }
 
   /** The mean number of slots that it held. */

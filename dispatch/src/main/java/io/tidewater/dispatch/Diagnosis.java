@@ -15,17 +15,19 @@ final class Diagnosis {
 
   private static final long CALM_AFTER = Nanos.SECOND;
   private static final long FAR_BEHIND = 5 * Nanos.SECOND;
+  private static final long OVERDUE_AFTER = 2 * Nanos.SECOND;
   private static final long LONG_RUN_MIN = 200 * Nanos.MILLI;
   private static final int QUICK_FACTOR = 4;
-  private static final int STRAGGLERS_MAX = 3;
 
   private final Pool pool;
+  private final SlowLine line = new SlowLine();
 
   /** Slots that were not given as prompt, and those of them given ahead of the fair lane. */
   private int runningLate;
 
   private int runningFavoured;
   private int runningTrials;
+  private int runningOverdue;
 
   /** Slots held by types that have slowed down, however they got them. */
   private int runningSlowed;
@@ -34,8 +36,14 @@ final class Diagnosis {
 
   private long slowdownAt = Nanos.NEVER;
 
-  /** The run time of the types that wait, averaged over the slots that they hold. */
+  /**
+   * The run time of the types that wait, averaged over the slots that they hold. The mean is
+   * geometric, or beside a few jobs of many minutes every backlog would pass for quick.
+   */
   private double waitersRunTime;
+
+  /** The cause of the shortage was at work by then, so jobs that started later bear witness. */
+  private long causeSince;
 
   private long shortSince;
   private long shortAt = Nanos.NEVER;
@@ -53,6 +61,11 @@ final class Diagnosis {
     return runningTrials < pool.slots() / 32 && !pool.key.polled();
   }
 
+  /** Whether the backlog has so few slots that the earlier lanes must be keeping it out. */
+  boolean owesTurn() {
+    return Math.max(runningSlowed, runningLate - runningFavoured) < pool.slots() / 8;
+  }
+
   /** Whether slots are going to slower handlers, as opposed to more jobs. */
   boolean isSlowdown() {
     return slowdown;
@@ -65,29 +78,46 @@ final class Diagnosis {
 
   void measure(List<Claim> waiting, long now) {
     double slots = 0;
-    double slotTime = 0;
+    double logRuns = 0;
+    double ages = 0;
     long waitedMax = 0;
     for (Claim claim : waiting) {
       double held = claim.running + 0.01;
       slots += held;
       waitedMax = Math.max(waitedMax, claim.type.waitedFor(now));
-      slotTime += held * Math.max(claim.runTime(now), claim.meanAge(now));
+      ages += held * claim.meanAge(now);
+      logRuns +=
+          held * StrictMath.log(Math.max(claim.runTime(now), claim.meanAge(now)) + Nanos.MILLI);
     }
-    waitersRunTime = slotTime / slots;
+    waitersRunTime = StrictMath.exp(logRuns / slots);
     if (waitedMax > SHORT_AFTER) {
-      shortSince = isCalm(now) ? now - SHORT_AFTER : shortSince;
+      if (isCalm(now)) {
+        shortSince = now - SHORT_AFTER;
+        causeSince = Math.min(shortSince, now - (long) (ages / slots));
+        line.clear();
+      }
       shortAt = now;
     }
   }
 
   Lane laneOf(Claim claim, long now) {
+    Lane lane = laneByConduct(claim, now);
+    boolean overdue =
+        (lane == Lane.FAIR || lane == Lane.RETRIAL)
+            && Math.min(claim.type.waitedFor(now), now - claim.type.startedAt) > OVERDUE_AFTER
+            && Math.max(runningOverdue, claim.running) < pool.slots() / 8;
+    return overdue ? Lane.OVERDUE : lane;
+  }
+
+  private Lane laneByConduct(Claim claim, long now) {
     long waited = claim.type.waitedFor(now);
     boolean behind = waited > JobType.BEHIND;
     double usual = claim.usualRunning();
     double usualMax = behind ? 1.5 * usual : 2 * usual + 3 * Math.sqrt(usual);
     boolean blameless =
         (!checkSlowed(claim, now) && (claim.running + 1 <= usualMax || isQuick(claim, now)))
-            || (claim.running < usualMax + STRAGGLERS_MAX && hasOnlyStragglers(claim, now));
+            || (claim.running < usualMax + claim.quickJobs.stragglersMax()
+                && hasOnlyStragglers(claim, now));
     if (blameless && !behind) {
       return isLong(claim, now) ? Lane.PROMPT_LONG : Lane.PROMPT;
     }
@@ -97,6 +127,10 @@ final class Diagnosis {
       return Lane.FAIR;
     }
     if (blameless) {
+      // Prompt types may hold half the pool, and favours must not take all the rest for good.
+      if (waited > FAR_BEHIND && runningFavoured >= (runningLate + pool.freeSlots) / 2) {
+        return Lane.FAIR;
+      }
       // Long jobs cannot use up the favours, or a quick type would find none after a pause.
       if (isLong(claim, now)) {
         return runningFavoured < slots * 3L / 8 ? Lane.CATCHING_UP_LONG : Lane.FAIR;
@@ -123,7 +157,9 @@ final class Diagnosis {
 
   private int strikes(Claim claim, long now) {
     double slowRun = isJudgedByItsPast(claim, now) ? claim.slowRun() : 0;
-    return claim.strikes(Math.max(waitersRunTime / 2, slowRun), now - shortFor(now));
+    int seen = claim.strikes(Math.max(waitersRunTime / 2, slowRun), now - shortFor(now));
+    boolean isChance = seen == 1 && line.isOutlastedBy(claim.meanAge(now));
+    return Math.max(isChance ? 0 : seen, claim.isSuspectedByHearsay(now) ? 1 : 0);
   }
 
   /** Whether its jobs are short beside those that wait, or as short as ever while those slowed. */
@@ -147,23 +183,40 @@ final class Diagnosis {
 
   void finished(Lease lease, long now) {
     lease.claim.finished(lease.startedAt, now, isCalm(now), shortFor(now));
-    if ((now - lease.startedAt) * QUICK_FACTOR < waitersRunTime) {
-      lease.claim.quickStartAt = Math.max(lease.claim.quickStartAt, lease.startedAt);
-      lease.claim.longRunsSince = 0;
-    } else {
-      lease.claim.longRunsSince = Math.min(lease.claim.longRunsSince + 1, STRAGGLERS_MAX + 1);
-    }
+    weigh(lease, now);
     count(lease.lane, -1);
 
     checkSlowed(lease.claim, now);
   }
 
-  /** Behind a slow downstream no job is quick. So if one just was, the long ones are chance. */
+  private void weigh(Lease lease, long now) {
+    QuickJobs quick = lease.claim.quickJobs;
+    long run = now - lease.startedAt;
+    boolean overtook = !isCalm(now) && line.wasOvertakenBy(run);
+    lease.claim.lastWasOutOfLine = overtook || (!isCalm(now) && line.isOutlastedBy((double) run));
+    if (run > waitersRunTime / 2) {
+      line.add(run);
+    }
+    boolean surelyQuick = overtook || run * QUICK_FACTOR < waitersRunTime;
+    // Early in a shortage it is not yet known how slow the others are.
+    if (!surelyQuick && run * QUICK_FACTOR >= Claim.LONG_RUN) {
+      quick.addLong();
+      return;
+    }
+    if (lease.startedAt > quick.startedAt
+        && (surelyQuick || !hasOnlyStragglers(lease.claim, now))) {
+      quick.startedAt = lease.startedAt;
+      quick.run = overtook ? 0 : run;
+    }
+    quick.addQuick(pool.slots() / 2);
+  }
+
   private boolean hasOnlyStragglers(Claim claim, long now) {
-    long sinceQuick = now - claim.quickStartAt;
-    return sinceQuick < shortFor(now)
-        && (sinceQuick < 2 * waitersRunTime
-            || claim.running + claim.longRunsSince <= STRAGGLERS_MAX);
+    QuickJobs quick = claim.quickJobs;
+    return !isCalm(now)
+        && quick.startedAt > causeSince
+        && quick.run * QUICK_FACTOR < waitersRunTime
+        && (now - quick.startedAt < 2 * waitersRunTime || quick.stillStands(claim.running));
   }
 
   private boolean isJudgedByItsPast(Claim claim, long now) {
@@ -192,6 +245,7 @@ final class Diagnosis {
   private void count(Lane lane, int change) {
     runningLate += lane.isPrompt() ? 0 : change;
 
+    runningOverdue += lane == Lane.OVERDUE ? change : 0;
     runningTrials += lane == Lane.TRIAL ? change : 0;
     runningFavoured += lane.isCatchingUp() ? change : 0;
   }

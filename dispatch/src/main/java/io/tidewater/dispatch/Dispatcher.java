@@ -32,6 +32,7 @@ public final class Dispatcher implements Component {
   private final Records records;
   private final Catalog catalog;
   private final Prefetcher prefetcher;
+  private final Hearsay hearsay;
   private final Leases leases;
   private final Outbox outbox;
   private final Scheduler scheduler;
@@ -55,7 +56,8 @@ public final class Dispatcher implements Component {
     prefetcher = new Prefetcher(clock, memory, catalog);
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
-    leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays);
+    hearsay = new Hearsay(platform.self(), platform.network(), catalog);
+    leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays, hearsay);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(platform, memory, catalog, agenda, leases, prefetcher);
@@ -77,6 +79,7 @@ public final class Dispatcher implements Component {
 
   public void receive(int from, DispatchMessage message) {
     switch (message) {
+      case DispatchMessage.Suspects suspects -> hearsay.receive(suspects, now());
       case DispatchMessage.Hunger hunger -> balancer.receive(from, hunger, now());
       case DispatchMessage.PermitsWanted canvass when canvass.wants().isEmpty() ->
           mandates.canvassed(from, canvass, now());
@@ -105,6 +108,7 @@ public final class Dispatcher implements Component {
     records.tick(now);
     scheduler.tick();
     balancer.tick(now);
+    hearsay.tell();
     permits.tick(now);
     mandates.tick(now);
     outbox.closeStuckLinks(now);

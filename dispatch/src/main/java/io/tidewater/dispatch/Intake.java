@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies what a relay feeds, and undoes it when a round ends. */
 final class Intake {
+  /** Older than a failover would leave the jobs of a healthy type. */
+  private static final long OLD_BACKLOG_MILLIS = 2_500;
+
   private final Clock clock;
   private final RandomGenerator random;
   private final Memory memory;
@@ -233,6 +236,11 @@ final class Intake {
     }
     JobType type = catalog.type(session, waiting.type(), now);
     if (type != null) {
+      boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > OLD_BACKLOG_MILLIS;
+      if (old && type.startedAt == Nanos.NEVER) {
+        type.suspectedAt = now;
+        type.claims.forEach(claim -> claim.pool.reserve.backlogInherited(now));
+      }
       type.backlog.waitsAt(session, waiting.oldestDueAtMillis());
       type.activeAt = now;
       prefetcher.consider(type, now);

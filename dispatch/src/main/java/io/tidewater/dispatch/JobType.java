@@ -27,6 +27,9 @@ final class JobType extends Tenant {
   long activeAt;
   long startedAt = Nanos.NEVER;
 
+  /** When a peer found it slow, or it arrived here with an old backlog. */
+  long suspectedAt = Nanos.NEVER;
+
   /** Whether the scheduler is to look at it in the next flush. */
   boolean offered;
 

@@ -6,6 +6,8 @@ enum Lane {
   PROMPT,
   /** Likewise, with long jobs. The last slots would not come back in time for quick ones. */
   PROMPT_LONG,
+  /** It belongs in one of the last two, but has had no start for seconds. It gets one. */
+  OVERDUE,
   /** Not the cause of the shortage either, but behind. */
   CATCHING_UP,
   CATCHING_UP_LONG,
@@ -26,6 +28,6 @@ enum Lane {
 
   /** Whether a slot that it has to leave free may go to a later lane. */
   boolean yields() {
-    return this == PROMPT_LONG || this == CATCHING_UP_LONG;
+    return this == PROMPT_LONG || this == OVERDUE || this == CATCHING_UP_LONG;
   }
 }

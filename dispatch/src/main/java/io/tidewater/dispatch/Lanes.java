@@ -51,9 +51,12 @@ final class Lanes {
       claim.rank = claim.running / claim.type.policy.weight() / (keepsUp ? KEEPING_UP_SHARES : 1);
       claim.tieRank = claim.virtualTime;
     } else if (lane == Lane.RETRIAL) {
-      // A job that is running will soon tell about its type, at no further cost.
-      claim.rank = claim.running;
-      claim.tieRank = claim.surprise();
+      // A job that is running may soon tell about its type, at no further cost.
+      claim.rank = claim.type.isBehind(now) ? 0 : claim.running;
+      claim.tieRank = claim.surprise(now);
+    } else if (lane == Lane.OVERDUE) {
+      claim.rank = 0;
+      claim.tieRank = (double) claim.type.startedAt;
     }
     claim.lane = lane;
     claimsIn(lane).add(claim);
@@ -116,7 +119,13 @@ final class Lanes {
           .anyMatch(claim -> claim.type.waitedFor(now) > PROMPT_WAIT_MAX)) {
         pool.reserve.widen(now);
       }
-      all.forEach(claim -> confirm(claim, now));
+      for (Claim claim : all) {
+        if (claim.lane == Lane.RETRIAL && claim.running > 0) {
+          place(claim, now);
+        } else {
+          confirm(claim, now);
+        }
+      }
     }
   }
 
@@ -138,7 +147,7 @@ final class Lanes {
     return claims.computeIfAbsent(
         lane,
         key ->
-            key == Lane.FAIR || key == Lane.RETRIAL
+            key == Lane.FAIR || key == Lane.RETRIAL || key == Lane.OVERDUE
                 ? new TreeSet<>(Lanes::byRank)
                 : new LinkedHashSet<>());
   }

@@ -28,6 +28,7 @@ final class Leases {
   private final Memory memory;
   private final Agenda agenda;
   private final Strays strays;
+  private final Hearsay hearsay;
   private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
   /** Nearly all leases end here, in order of their start, and never need sorting. */
@@ -41,12 +42,14 @@ final class Leases {
   private long lastLeaseId;
   private long lastReportId;
 
-  Leases(int self, long firstLeaseId, Memory memory, Agenda agenda, Strays strays) {
+  Leases(
+      int self, long firstLeaseId, Memory memory, Agenda agenda, Strays strays, Hearsay hearsay) {
     this.self = self;
     this.lastLeaseId = firstLeaseId;
     this.memory = memory;
     this.agenda = agenda;
     this.strays = strays;
+    this.hearsay = hearsay;
   }
 
   Lease start(BufferedJob job, Claim claim, Lane lane, Taker taker, long now) {
@@ -77,6 +80,7 @@ final class Leases {
       Lease lease = young.getFirst();
       extend(lease, lease.deadline);
       doubtWorker(lease, Worker.Standing.QUIET);
+      hearsay.lastedASecond(lease, now);
     }
     while (!byDeadline.isEmpty() && byDeadline.first().deadline <= now) {
       Lease lease = byDeadline.first();

@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The reserve is a sixteenth. When handlers have just slowed down it is a half, and narrows over
  * a minute: more slots do not help work that waits in a line, and each rare type behind the same
  * downstream will take a slot or two before it is found out. It also widens whenever it proves too
- * small, as it does for jobs that come in bursts.
+ * small, as it does for jobs that come in bursts, and for ten seconds after taking over a backlog.
  */
 final class Reserve {
   private static final long COMPANY_LASTS = 10 * Nanos.SECOND;
   private static final long NARROWS_OVER = 60 * Nanos.SECOND;
   private static final long WIDENS_BY = NARROWS_OVER / 64;
+  private static final int INHERITED_NARROWS_FASTER = 6;
   private static final int LAST_SLOTS_MIN = 8;
   private static final long SLOW_JOB = 100 * Nanos.MILLI;
   private static final long FLEET_WINDOW = 5 * Nanos.SECOND;
@@ -23,6 +24,8 @@ final class Reserve {
   private @Nullable Claim lastTimely;
   private long lastTimelyAt = Nanos.NEVER;
   private long otherTimelyAt = Nanos.NEVER;
+
+  private long inheritedAt = -NARROWS_OVER;
 
   /** When what it has been widened by will have worn off. */
   private long widenedUntil = Nanos.NEVER;
@@ -63,22 +66,31 @@ final class Reserve {
     }
     long slowdownLeft =
         pool.diagnosis.isSlowdown() ? NARROWS_OVER - pool.diagnosis.shortFor(now) : 0;
-    double wideShare = 0.5 * Math.max(slowdownLeft, widenedUntil - now) / NARROWS_OVER;
+    long inheritedLeft = NARROWS_OVER - (now - inheritedAt) * INHERITED_NARROWS_FASTER;
+    long left = Math.max(Math.max(slowdownLeft, inheritedLeft), widenedUntil - now);
+    double wideShare = 0.5 * left / NARROWS_OVER;
     int wide = (int) (wideShare * (polled ? sparePollsPeak : backlog + spare));
     return spare
         >= switch (lane) {
           case PROMPT, CATCHING_UP -> narrow / 4;
           case PROMPT_LONG, CATCHING_UP_LONG -> last;
+          case OVERDUE -> pool.diagnosis.owesTurn() ? narrow / 4 : Math.max(narrow, wide / 2);
           case TRIAL -> narrow / 2;
           case RETRIAL -> Math.max(narrow, wide / 2);
           case FAIR -> Math.max(narrow, wide);
         };
   }
 
+  /** Whether so many slots are being left free that more would only be left free too. */
+  boolean isWide() {
+    return !pool.key.polled() && pool.freeSlots > LAST_SLOTS_MIN + pool.slots() / 8;
+  }
+
   /** Whether the job may keep a poller away for long. Many ask again only once a batch is done. */
   boolean mayHoldUpPoller(Claim claim, Lane lane, long now) {
     return pool.key.polled()
-        && lane.compareTo(Lane.TRIAL) >= 0
+        && !lane.isPrompt()
+        && !lane.isCatchingUp()
         && (pool.diagnosis.isSlowdown() || claim.runTime(now) > SLOW_JOB);
   }
 
@@ -96,6 +108,11 @@ final class Reserve {
       otherTimelyAt = lastTimelyAt;
     }
     lastTimelyAt = now;
+  }
+
+  /** Nothing is known here of the types in it, nor of what the others need. */
+  void backlogInherited(long now) {
+    inheritedAt = now;
   }
 
   /** A prompt type has had to wait for a slot. */

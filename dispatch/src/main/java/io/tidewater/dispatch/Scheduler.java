@@ -98,7 +98,7 @@ final class Scheduler {
   private void start(Claim claim, Lane lane, long now) {
     JobType type = claim.type;
     BufferedJob job = Objects.requireNonNull(type.oldest());
-    if (lane != Lane.FAIR || !type.isBehind(now)) {
+    if ((lane != Lane.FAIR && lane != Lane.OVERDUE) || !type.isBehind(now)) {
       claim.pool.reserve.timelyStart(claim, now);
     }
     type.remove(job);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A subscription or a waiting poll: slots that a worker offers to one pool. */
 final class Taker extends Tenant {
-  static final int BYTES = 208;
+  static final int BYTES = 256;
 
   /** A subscription takes this many jobs in a row, and then another has its turn. */
   static final int TURN_JOBS = 64;

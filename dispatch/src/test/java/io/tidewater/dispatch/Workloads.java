@@ -268,6 +268,15 @@ final class Workloads {
             new DownstreamUse("db", 12, 20, 0.9)));
   }
 
+  /** The same in a large cluster, where each dispatcher has a ninth of the slots. */
+  static Workload manyTypesOnNine(double k) {
+    Workload many = manyTypes(k);
+    var width = new Steps(0, 3, 5, 9);
+    return many.with(
+        "many-types-on-nine-" + k,
+        new Fleet(many.fleet().workers(), 4, false, width, 18, Strain.NONE));
+  }
+
   /**
    * As retries do in workloads/retry-storm.json, types that are each within bounds fill the fleet.
    */
@@ -286,6 +295,30 @@ final class Workloads {
             new Wait(Set.of("healthy"), 5, 30, 99, false, 100),
             new Wait(Set.of("healthy"), 5, 30, 99, true, 1_000),
             new SlotShare("webhooks", 14, 20, 0.7)));
+  }
+
+  /**
+   * chaos/failover.json with a rare type whose jobs outlast the run. The backlog's jobs are quick
+   * beside those, and take no longer than ever.
+   */
+  static Workload rareAndLong() {
+    var rate = new Steps(0, 1_500, 10, 4_500);
+    var handler = new Lognormal(3, 30, 300);
+    return new Workload(
+        "rare-and-long",
+        200,
+        NODE_MEMORY,
+        List.of(
+            new Group("live", 350, 1, rate.times(0.67), handler).withPayloads(128, 384),
+            new Group("behind", 500, 1, rate.times(0.33), handler, "db").withPayloads(128, 384),
+            new Group("long", 1, 0, Steps.of(0.15), new Lognormal(900_000, 900_001, 900_000))),
+        Map.of("db", new Steps(0, 150, 30, 1_485)),
+        new Fleet(15, 40),
+        List.of(
+            new Wait(Set.of("live"), 10, 200, 99, false, 100),
+            new Wait(Set.of("long"), 0, 35, 100, false, 60_000),
+            new Wait(Set.of("long"), 35, 195, 100, false, 5_000),
+            new DownstreamUse("db", 35, 200, 0.9)));
   }
 
   /** Two backlogs, one with jobs a hundred times as long as the other's. */
@@ -397,6 +430,8 @@ final class Workloads {
         longJobs(1_200),
         longJobs(80),
         twoBacklogs(),
+        rareAndLong(),
+        manyTypesOnNine(0.3),
         loneBacklog(),
         pollers(1),
         pollers(10),

@@ -1,0 +1,49 @@
+# Types that the lanes starved
+
+Two faults outlived [the slot policy's](slot-policy.md) tuning. Figures are from its model, on seeds 2 to 9, unless they say otherwise.
+
+## A rare type with very long jobs
+
+In a 20-minute run, nine jobs of 15 minutes waited up to 272 s beside a backlog. A type is quick if its jobs take under a quarter of the mean of the types that
+wait. A few jobs that were minutes old dragged that mean up, so the backlog's own types passed for quick and went in the earlier lanes. The long type was left in the
+last, which got nothing, and as long as it waited it kept the mean up. This is read from the code and the model; the real run was not traced.
+
+The first model of it had 50 backlogged types, and the old code passed. With 500, as in the real run, the long type waited 65 to 108 s (`rare-and-long`, seeds 1 to 4).
+
+- The mean is now geometric.
+- Types that are far behind stop being favoured once favours hold half of what prompt types leave.
+- Whatever the diagnosis, a type that has had no start for 2 s goes ahead for one job, within an eighth of the pool. So the next wrong diagnosis costs seconds.
+
+It now waits 50 ms at most on seeds 1 to 8. In the first 35 s it waits up to 12 s, but there 500 types share 150 calls a second, and it holds several times its share.
+
+## Thousands of slow types
+
+In many-types.json 7,000 types go slow among 33,000 healthy ones. There were two misses.
+
+**The p99 grew with the queue's width.** Each dispatcher tried every slow type for itself, with only its share of the slots. Now one whose trial has
+lasted a second tells its peers, which treat that type as if their own trial were running.
+
+**The worst type** was always one with heavy-tailed jobs, during or after a long one. It then stood among thousands of slow types that wanted a second try. What sets it
+apart is that jobs in one line all take much the same time, and its job did not. So a job more than four deviations from the others' mean, either way, is no strike. Where slow jobs vary widely
+the rule says nothing. The benchmark's downstreams are exact first-come lines, so it will help less in real life than here.
+
+| Healthy types' wait, ms | p99, nine dispatchers at scale 0.3 | Worst type, three dispatchers at scale 1 |
+|---|---|---|
+| Before | 1,335 to 1,517 | 1,508 to 6,474 |
+| The changes above, and quick jobs from the slowdown's first moments count | 1,158 to 1,446 | 1,813 to 6,624 |
+| And a job well short of the line is no strike | 1,082 to 1,280 | 1,151 to 7,296 |
+| And peers are told | 1 | 931 to 3,379 |
+| And a job well over the line is no strike | 1 | 413 to 3,485 |
+| And an overdue second try goes ahead (kept) | 1 | 671 to 2,440 |
+
+Tried and dropped: believing a peer for 3 s and not 30 (p99 of 358 to 534 ms); sending a type straight to the last lane after one job that fits the line (rare slow
+types waited 14 s); putting such types last among second tries, and disbelieving a peer about a type that has just run here (no clear change).
+
+## What still misses
+
+- **The worst of 33,000 types** is within 1 s on only half of the seeds. While a healthy job is younger than the line is long, nothing tells it from a slow one.
+  On nine dispatchers at scale 0.3, where second tries get few slots, the worst type still waits 7 to 9 s, and a peer's word can wrong a healthy type everywhere.
+- **shifting.json at scale 0.3** misses on every seed, with a p99 of about 300 ms against 100. It passes at scale 1. Seven hundred
+  equally rare types go slow on 300 slots, and trying each once takes three seconds of the database's time. An untried healthy type
+  waits in the same line.
+- **brownout.json at scale 0.02** misses on two seeds of eight, as against three before. `IsolationTest` runs seed 1, so a change to the policy can tip it either way.
