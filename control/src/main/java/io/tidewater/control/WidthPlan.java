@@ -10,8 +10,11 @@ import java.util.TreeSet;
  */
 final class WidthPlan {
 
-  /** What makes another dispatcher worth while, in a cluster that has nodes to spare. */
-  static final double JOBS_PER_SECOND_MIN = 5_000;
+  /**
+   * What makes another dispatcher worth while, in a cluster that has nodes to spare. With less,
+   * each has too few slots to keep healthy types apart from slow ones.
+   */
+  static final double JOBS_PER_SECOND_MIN = 3_000;
 
   /** As on the smallest cluster, one dispatcher keeps up with the logs of three like nodes. */
   private static final int NODES_PER_DISPATCHER = 3;

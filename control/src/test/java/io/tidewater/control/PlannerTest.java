@@ -272,6 +272,18 @@ class PlannerTest {
   }
 
   @Test
+  void aQueueTakesUpToAThirdOfTheNodesLongBeforeItNeedsThem() {
+    PlannedCluster cluster = PlannedCluster.founded(30, 3);
+    List<Integer> widths = new ArrayList<>();
+    for (double rate : new double[] {5_000, 10_000, 31_500, 100_000}) {
+      cluster.queueRates.put("busy", rate);
+      cluster.settle();
+      widths.add(new Topology(cluster.map).widthOf("busy"));
+    }
+    assertThat(widths).containsExactly(1, 3, 10, 10);
+  }
+
+  @Test
   void noDispatcherOfABusyQueueTalksToMoreThan256Shards() {
     PlannedCluster cluster = PlannedCluster.loaded(600, 3);
     cluster.queueRates.put("busy", 200.0);

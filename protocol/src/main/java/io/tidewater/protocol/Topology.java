@@ -1,6 +1,8 @@
 package io.tidewater.protocol;
 
+import com.dynatrace.hash4j.consistent.ConsistentHashing;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -80,6 +82,15 @@ public final class Topology {
   }
 
   /**
+   * Which of the queue's dispatchers is that of a worker who keeps this random number. As the queue
+   * widens, only those workers move that the new dispatchers need.
+   */
+  public int placeOf(String queue, int lot) {
+    return ConsistentHashing.jumpBackHash(PseudoRandomGeneratorProvider.splitMix64_V1())
+        .getBucket(lot, widthOf(queue));
+  }
+
+  /**
    * The nodes at which a queue's jobs and workers may be: its dispatchers and the first standby.
    */
   public List<Integer> peersOf(String queue) {
@@ -103,7 +114,7 @@ public final class Topology {
    * The queue's dispatchers in the order in which a shard or worker should try them: its own among
    * the active ones, then the standbys. Callers cache this, as it sorts every dispatch node.
    *
-   * @param spread the shard's ID, or any number that a worker keeps
+   * @param spread the shard's ID, or a worker's {@link #placeOf}
    */
   public List<Integer> dispatchersOf(String queue, int spread) {
     long queueHash = JobKey.hashOf(queue);

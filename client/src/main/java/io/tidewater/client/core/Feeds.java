@@ -49,7 +49,7 @@ final class Feeds {
   private final Cluster cluster;
   private final Demand demand;
   private final Owner owner;
-  private final int spread;
+  private final int lot;
   private final Scheduler.Alarm retry;
   private final Scheduler.Alarm rationReview;
   private final List<Feed> feeds = new ArrayList<>();
@@ -74,7 +74,7 @@ final class Feeds {
     this.cluster = cluster;
     this.demand = demand;
     this.owner = owner;
-    spread = cluster.random.nextInt();
+    lot = cluster.random.nextInt();
     retry =
         cluster.scheduler.alarm(() -> {
           refusing.clear();
@@ -88,7 +88,8 @@ final class Feeds {
   }
 
   void reconcile() {
-    List<Integer> present = cluster.dispatchersOf(demand.queue(), spread);
+    int place = cluster.topology().placeOf(demand.queue(), lot);
+    List<Integer> present = cluster.dispatchersOf(demand.queue(), place);
     int width = cluster.topology().widthOf(demand.queue());
     // A dispatcher with an older map may have named a node from which nobody would call it back.
     List<Integer> peers = cluster.peersOf(demand.queue());
@@ -105,7 +106,7 @@ final class Feeds {
     } else if (stopping || lingering) {
       wanted = kept;
     } else {
-      wanted = cluster.liveDispatchersOf(demand.queue(), spread, referral);
+      wanted = cluster.liveDispatchersOf(demand.queue(), place, referral);
     }
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.

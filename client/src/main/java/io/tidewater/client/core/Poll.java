@@ -25,7 +25,7 @@ public final class Poll {
   private final Polls polls;
   private final Cluster cluster;
   private final Demand demand;
-  private final int spread;
+  private final int lot;
   private final CompletableFuture<List<WorkerReply.Delivery>> result = new CompletableFuture<>();
   private final List<Leg> legs = new ArrayList<>(2);
   private final Scheduler.Alarm alarm;
@@ -40,7 +40,7 @@ public final class Poll {
     this.polls = polls;
     this.cluster = cluster;
     this.demand = demand;
-    spread = cluster.random.nextInt();
+    lot = cluster.random.nextInt();
     endMillis = cluster.scheduler.now() + waitMillis;
     alarm = cluster.scheduler.alarm(this::ring);
     alarm.ringWithin(HEAD_START_MILLIS);
@@ -69,7 +69,8 @@ public final class Poll {
       return;
     }
     if (!ending) {
-      List<Peer> live = cluster.liveDispatchersOf(demand.queue(), spread, referral);
+      int place = cluster.topology().placeOf(demand.queue(), lot);
+      List<Peer> live = cluster.liveDispatchersOf(demand.queue(), place, referral);
       if (legs.isEmpty() && live.size() > 1) {
         widened |= polls.isTimeToAskBoth(demand.queue());
         ask(polls.favourite(demand.queue(), live));
