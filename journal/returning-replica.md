@@ -32,6 +32,22 @@ older life would name that one again. So the leader or candidate issues the toke
 - **"The floor is the longest log heard."** A learner can hold entries that its leader sent but never synced, and can never be elected.
   Only voters' answers set the floor. A voter can lose such a tail too, so a replica that is below its floor and has no leader polls again.
 
+## A wrong guess that the simulator found
+
+**"An empty log's answer is an answer."** Seed 7714986 lost 36 committed entries with one old disk. The shard had moved from {1, 3, 6} to {3, 5, 6}
+while 6 slept. Node 3 returned on a disk from before the move, and polled 1 and 6. Node 1 had deleted its replica, and the map had just given it a new,
+empty one. It answered, 3 and 6 elected a leader, and only node 5 had the entries. An empty answer must count for a wiped voter, and the two look alike.
+
+| Remedy | Outcome |
+|---|---|
+| An empty replica stays silent | A cluster would not return from a power cut with one disk wiped |
+| Answers carry the floor | A floor that nobody can reach would pass from poll to poll for good |
+| Every poll awaits every node in the map | A power cut during a move to a dead node would stop the shard |
+| A *hollow* replica, which began empty and has not reached its floor, names the nodes in its map, and they are awaited too | Built. Its map is later than its leaving, since a replica is now deleted only once the map on disk has dropped it |
+
+The first three were weighed on paper. The nodes travel in the answer's membership, so no format changed, but a polling node of 0.1.0 ignores them.
+The price is that a wiped voter, with no leader to readmit it, also waits for a dead node that a move has listed. The model has no node that leaves and returns.
+
 ## The model
 
 [consensus/model/check](../consensus/model/check) searches [returning.pml](../consensus/model/returning.pml) with spin. It asserts one leader

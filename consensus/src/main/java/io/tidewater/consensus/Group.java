@@ -58,6 +58,9 @@ public interface Group {
    */
   void aimFor(List<Integer> voters, int preferredLeader);
 
+  /** Every node that has a replica or is getting one, as far as this node has been told. */
+  void placedOn(List<Integer> nodes);
+
   /**
    * It begins no change of voters in a later term than this, for its aim may be older than what
    * another leader has done since. At first there is no such limit.

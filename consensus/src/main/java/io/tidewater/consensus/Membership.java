@@ -22,7 +22,7 @@ public record Membership(Stage stage, List<Integer> from, List<Integer> to) {
 
   /** The order is part of the disk format. */
   public enum Stage {
-    /** {@code from} and {@code to} are the same. */
+    /** {@code from} and {@code to} are the same, except in a {@link #referral}. */
     STABLE,
     /** {@code from} decides. {@code JOINT} or {@code ABANDONED} follows. */
     ANNOUNCED,
@@ -48,6 +48,21 @@ public record Membership(Stage stage, List<Integer> from, List<Integer> to) {
 
   Membership at(Stage next) {
     return new Membership(next, from, to);
+  }
+
+  /**
+   * What a hollow replica tells a poll in place of this: whether it votes, and whom else to ask. To
+   * an older node it is merely a membership that names more nodes.
+   */
+  Membership referral(int self, List<Integer> holders) {
+    SortedSet<Integer> nodes = named();
+    nodes.addAll(holders);
+    return new Membership(
+        Stage.STABLE, isVoter(self) ? List.of(self) : List.of(), List.copyOf(nodes));
+  }
+
+  boolean isReferral() {
+    return stage == Stage.STABLE && !from.equals(to);
   }
 
   boolean isVoter(int node) {

@@ -107,7 +107,10 @@ final class Replica implements Group {
 
   private void answer(int asker, Signal.Poll poll) {
     election.voidVoteOf(asker);
-    send(asker, new Signal.Answer(store.group, term(), poll.nonce(), log.end(), log.membership()));
+    send(
+        asker,
+        new Signal.Answer(
+            store.group, term(), poll.nonce(), log.end(), returning.membershipToTell()));
     if (leadership != null) {
       leadership.polledBy(asker, poll.nonce());
     }
@@ -118,6 +121,7 @@ final class Replica implements Group {
       applier.wantCheckpoint(unreadableThrough);
     }
     lastBeat = beat;
+    returning.noteIfCaughtUp();
     if (leadership != null) {
       leadership.tick(beat);
     } else {
@@ -363,6 +367,11 @@ final class Replica implements Group {
     aim = List.copyOf(new TreeSet<>(voters));
     this.preferredLeader = preferredLeader;
     stir();
+  }
+
+  @Override
+  public void placedOn(List<Integer> nodes) {
+    returning.placedOn(nodes);
   }
 
   @Override

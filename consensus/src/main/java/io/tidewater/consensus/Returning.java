@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -30,6 +31,7 @@ final class Returning {
   private final Store store;
   private final TreeMap<Integer, Signal.Answer> answers = new TreeMap<>();
   private final SortedSet<Integer> callers = new TreeSet<>();
+  private List<Integer> holders = List.of();
   private @Nullable String doubt;
   private boolean polling;
   private long nonce;
@@ -71,6 +73,7 @@ final class Returning {
       SortedSet<Integer> nodes = latestMembership().named();
       nodes.addAll(callers);
       nodes.addAll(replica.aim());
+      nodes.addAll(awaited());
       nodes.forEach(this::ask);
       settleIfAnswered();
     }
@@ -92,7 +95,7 @@ final class Returning {
 
   void receive(int from, Signal.Answer answer) {
     if (polling && answer.nonce() == nonce) {
-      SortedSet<Integer> asked = latestMembership().named();
+      SortedSet<Integer> asked = awaited();
       answers.put(from, answer);
       awaited().stream().filter(node -> !asked.contains(node)).forEach(this::ask);
       settleIfAnswered();
@@ -103,6 +106,25 @@ final class Returning {
     if (polling && !isSettled() && readmit.nonce() == nonce) {
       LOG.debug("Group {} is readmitted by its leader", store.group);
       settle(readmit.term(), readmit.floor());
+    }
+  }
+
+  void placedOn(List<Integer> nodes) {
+    holders = List.copyOf(nodes);
+  }
+
+  Membership membershipToTell() {
+    Membership own = store.log.membership();
+    return isHollow() ? own.referral(host.self, holders) : own;
+  }
+
+  void noteIfCaughtUp() {
+    Standing standing = store.standing();
+    if (standing.lostEntries()
+        && isSettled()
+        && !isBelowFloor()
+        && store.durable >= Math.min(standing.floor().index(), store.log.last())) {
+      replica.save(standing.caughtUp());
     }
   }
 
@@ -121,7 +143,8 @@ final class Returning {
     boolean wasSettled = isSettled();
     replica.observeTerm(term);
     int vote = wasSettled ? store.standing().vote() : Standing.FORFEITED;
-    replica.save(new Standing(store.term(), vote, floor, host.wal.lineage, false));
+    boolean lacksEntries = !isIntact() && store.log.end().isBefore(floor);
+    replica.save(new Standing(store.term(), vote, floor, host.wal.lineage, lacksEntries));
     polling = false;
     sinceMillis = host.now();
     answers.clear();
@@ -185,6 +208,17 @@ final class Returning {
 
   private SortedSet<Integer> awaited() {
     SortedSet<Integer> awaited = latestMembership().named();
+    if (isHollow()) {
+      awaited.addAll(holders);
+    }
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (Map.Entry<Integer, Signal.Answer> answer : answers.entrySet()) {
+        Membership told = answer.getValue().membership();
+        grew |=
+            told.isReferral() && awaited.contains(answer.getKey()) && awaited.addAll(told.named());
+      }
+    }
     if (awaited.size() == 1 && awaited.contains(host.self)) {
       // The disk may be from before the group gained the voters that it was founded to have.
       awaited.addAll(replica.aim());
@@ -213,6 +247,14 @@ final class Returning {
 
   private boolean isBelowFloor() {
     return store.log.end().isBefore(store.standing().floor());
+  }
+
+  /**
+   * It may have left the group, deleted its log, and be joining again. An old disk's membership
+   * still names it, but it knows nothing of what happened since. The nodes in its map do.
+   */
+  private boolean isHollow() {
+    return store.log.last() == 0 || (store.standing().lostEntries() && isBelowFloor());
   }
 
   private boolean isIntact() {

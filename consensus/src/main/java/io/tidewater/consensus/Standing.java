@@ -8,7 +8,8 @@ import io.tidewater.protocol.wire.Codec;
  * @param vote whom it voted for in {@code term}, {@link #UNCAST} or {@link #FORFEITED}
  * @param floor it votes for no candidate whose log ends before this
  * @param settledIn the {@link BootProof#lineage} in which it last settled, or 0
- * @param lostEntries its log is known to be shorter than it once was
+ * @param lostEntries its log is known to be shorter than it once was, or was empty, and has not
+ *     reached the floor since
  */
 record Standing(long term, int vote, Position floor, long settledIn, boolean lostEntries) {
   static final int UNCAST = 0;
@@ -22,6 +23,10 @@ record Standing(long term, int vote, Position floor, long settledIn, boolean los
 
   Standing voting(long newTerm, int newVote) {
     return new Standing(newTerm, newVote, floor, settledIn, lostEntries);
+  }
+
+  Standing caughtUp() {
+    return new Standing(term, vote, floor, settledIn, false);
   }
 
   Standing afterLoss() {

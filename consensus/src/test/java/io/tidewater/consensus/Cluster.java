@@ -68,7 +68,9 @@ final class Cluster {
           open(id, false);
         }
         if (holds) {
-          Objects.requireNonNull(machines.get(id)).group.aimFor(plan.aim, plan.preferred);
+          Group group = Objects.requireNonNull(machines.get(id)).group;
+          group.placedOn(List.copyOf(plan.holders));
+          group.aimFor(plan.aim, plan.preferred);
         } else if (machines.containsKey(id)) {
           consensus.remove(id);
           machines.remove(id).discard();

@@ -87,6 +87,30 @@ class ReturningReplicaTest {
     cluster.awaitHealthy(2_000);
   }
 
+  /** B's old disk names A, B and C. C has slept since, and A has left and is coming back. */
+  @Seeds
+  void aNodeThatJoinsAgainDoesNotVouchForAnOldDisk(long seed) {
+    int d = 4;
+    Cluster cluster = new Cluster(seed, 4, WAL_BYTES);
+    cluster.found(1, List.of(A, B, C));
+    cluster.commit(1, 5, 100);
+    cluster.host(C).crash();
+    Drive.Snapshot old = cluster.host(B).drive().snapshot();
+    cluster.aim(1, List.of(B, C, d), 0);
+    cluster.await("A has left", () -> cluster.replica(d).voters().equals(List.of(B, C, d)), 5_000);
+    cluster.tidy(1);
+    cluster.commit(1, 5, 100);
+
+    cluster.host(d).crash();
+    cluster.restart(B, drive -> drive.rollBackTo(old));
+    cluster.host(C).start();
+    cluster.aim(1, List.of(A, B, d), 0);
+    assertNobodyLeads(cluster);
+
+    cluster.host(d).start();
+    cluster.awaitHealthy(5_000);
+  }
+
   @Seeds
   void anOperatorCanAcceptTheRisk(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);

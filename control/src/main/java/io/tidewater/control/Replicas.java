@@ -122,8 +122,10 @@ final class Replicas {
       return;
     }
     if (cache.durable().version() > 0) {
+      // After a crash, a map that still listed it would bring it back empty, with old peers.
+      Set<Integer> kept = groupsHere(cache.durable()).keySet();
       Stream.concat(open.keySet().stream(), unopened.stream())
-          .filter(id -> !listed.containsKey(id))
+          .filter(id -> !listed.containsKey(id) && !kept.contains(id))
           .toList()
           .forEach(this::remove);
     }
@@ -135,6 +137,7 @@ final class Replicas {
       }
       Group group = open.get(shard.id());
       if (group != null) {
+        group.placedOn(shard.replicas());
         group.aimFor(shard.target(), shard.preferredLeader());
       }
     }
