@@ -87,7 +87,7 @@ public final class Simulation {
       world.runFor(RESUME_MILLIS);
       load.sendBeacon();
     }
-    if (scenario.smallFileSystem() && (scenario.growing() || scenario.asIfLarge())) {
+    if (scenario.smallFileSystem() && scenario.growing()) {
       // Dead letters may fill such disks, and a split rightly waits for room.
       await(Check.EVERY_JOB_FINISHES, this::leadersHaveNoJobs);
       if (!world.runUntil(() -> cluster.map().forming().isEmpty(), 10_000)) {

@@ -96,7 +96,8 @@ public record Scenario(
         shardBytesMax,
         true,
         wideQueues ? 20 : 80_000,
-        asIfLarge ? 2 : Pacing.DEFAULT.shardsMin(),
+        // Among so few nodes, the halves of a shard that fills a small disk would share that disk.
+        asIfLarge && !smallFileSystem ? 2 : Pacing.DEFAULT.shardsMin(),
         asIfLarge ? 1 : Pacing.DEFAULT.circles());
   }
 

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** An operator who adds, drains and removes nodes, which makes replicas move and shards split. */
 final class Growth {
-  private static final int JOINS_MAX = 3;
+  static final int JOINS_MAX = 3;
 
   private final Stage stage;
   private final Console console;
@@ -52,6 +52,18 @@ final class Growth {
       stage.cluster.expectToLeave(member.id());
     }
     retired.add(member.id());
-    console.send(new ControlRequest.SetDuty(1, member.id(), duty), _ -> {});
+    console.send(
+        new ControlRequest.SetDuty(1, member.id(), duty),
+        _ -> {
+          if (duty == Duty.DRAINING && stage.world.chance(0.5)) {
+            stage.thenAfter(stage.anyMillis(), () -> takeBack(member.id()));
+          }
+        });
+  }
+
+  /** It may be given replicas again that it has just deleted. */
+  private void takeBack(int node) {
+    stage.world.count("a drained node was taken back");
+    console.send(new ControlRequest.SetDuty(1, node, Duty.ACTIVE), _ -> retired.remove(node));
   }
 }

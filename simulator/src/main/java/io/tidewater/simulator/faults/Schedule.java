@@ -8,6 +8,7 @@ import io.tidewater.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Strikes at random times with the faults that the weather allows. */
 public final class Schedule {
@@ -106,7 +107,10 @@ public final class Schedule {
     switch (world.random().nextInt(4)) {
       case 0 -> stage.pauseFor(millis, leader);
       case 1 -> {
-        stage.isolate(leader);
+        // Through a node that joins meanwhile it could lead again, out of its dispatchers' reach.
+        int nodesMax =
+            stage.scenario.logNodes() + stage.scenario.dispatchNodes() + Growth.JOINS_MAX;
+        IntStream.rangeClosed(1, nodesMax).forEach(node -> world.network().cut(leader.id(), node));
         stage.healAfter(millis);
       }
       default -> {
