@@ -79,6 +79,7 @@ final class Intake {
     }
     if (feed.recall() && !session.recalled) {
       recall(session);
+      leases.recordYoung(session, now);
     }
     return true;
   }

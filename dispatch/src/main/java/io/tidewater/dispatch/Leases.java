@@ -125,6 +125,15 @@ final class Leases {
     receive(outcome, answer, 0, now);
   }
 
+  /** A shard that splits offers none of the range's jobs until their leases are in its log. */
+  void recordYoung(Session session, long now) {
+    for (HeldJob job : session.jobs.values()) {
+      if (job instanceof Lease lease && lease.running && now - lease.startedAt < RECORD_AFTER) {
+        record(lease);
+      }
+    }
+  }
+
   void releaseIf(Predicate<Lease> test, long now) {
     for (Lease lease :
         byId.values().stream().filter(any -> any.running && test.test(any)).toList()) {
@@ -211,12 +220,16 @@ final class Leases {
     return report;
   }
 
-  /** A new extension stands in for an unsettled one, so a lease never has more than one. */
   private PendingReport extend(Lease lease, long deadline) {
     (lease.timed ? byDeadline : young).remove(lease);
     lease.timed = true;
     lease.deadline = deadline;
     byDeadline.add(lease);
+    return record(lease);
+  }
+
+  /** A new extension stands in for an unsettled one, so a lease never has more than one. */
+  private PendingReport record(Lease lease) {
     PendingReport report = report(lease, Outcome.of(lease.token, Action.EXTEND));
     PendingReport earlier = lease.extension;
     if (earlier != null) {

@@ -168,6 +168,14 @@ class LeaseTest {
   }
 
   @Test
+  void aRecallHasAYoungLeaseRecordedAtOnce() {
+    shard.recall = true;
+    rig.runMillis(200);
+    assertThat(recorded).extracting(Outcome::action).containsExactly(Action.EXTEND);
+    assertThat(recorded.getFirst().millis()).isBetween(4_800L, 5_000L);
+  }
+
+  @Test
   void aRecalledShardGetsItsBufferedJobsBackAndItsLeasesSeenOut() {
     shard.enqueue("mail", 100, 0);
     rig.runMillis(10);

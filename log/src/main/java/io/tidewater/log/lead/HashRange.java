@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** Opens a new shard for jobs, and gives part of its hashes to the child of a split. */
 public final class HashRange {
-  /** Most leases end or are recorded within a second or so. The others' jobs may run again. */
+  /** A recall has leases recorded at once. Those of a silent dispatcher may run again. */
   private static final long QUIESCE_MILLIS_MAX = 3_000;
 
   private static final long ASKER_SILENCE_MILLIS = 2_000;
