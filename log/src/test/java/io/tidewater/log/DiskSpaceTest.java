@@ -1,11 +1,13 @@
 package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Limits;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,51 @@ class DiskSpaceTest {
     for (int i = 0; i < 1_000; i++) {
       String id = i / 50 + "-" + i % 50;
       assertThat(cluster.lookUp(id).getFirst().job().payload()).isEqualTo(LogCluster.payloadOf(id));
+    }
+  }
+
+  @Test
+  void aStretchBetweenJobsThatStayIsFreedWithoutARewrite() throws IOException {
+    cluster.enqueueAtOnce("a", 1_500);
+    cluster.world.runFor(2_000);
+    Drive drive = cluster.host(2).drive();
+    List<String> files = drive.list("spill");
+    IntStream.range(0, 1_500).filter(i -> i % 100 < 35).forEach(i -> cluster.cancel("a" + i));
+    cluster.world.runFor(2_000);
+    long holeBytes =
+        drive.fileSizes().values().stream().mapToLong(size -> size).sum()
+            + drive.index().diskBytes()
+            - drive.usedBytes();
+    assertThat(drive.list("spill")).containsAll(files);
+    assertThat(holeBytes).isGreaterThan(cluster.spilledBytesOn(2) / 10);
+
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(5_000);
+    assertThat(cluster.host(2).program().log.diskBytes())
+        .isCloseTo(drive.usedBytes(), withinPercentage(2));
+  }
+
+  @ParameterizedTest(name = "with holes: {0}")
+  @ValueSource(booleans = {true, false})
+  void jobsThatStayDoNotPinTheirFiles(boolean punches) {
+    Drive drive = cluster.host(2).drive();
+    if (!punches) {
+      drive.refusePunches();
+    }
+    cluster.enqueueAtOnce("a", 1_500);
+    cluster.world.runFor(2_000);
+    long spilledBytes = cluster.spilledBytesOn(2);
+    IntStream.range(0, 1_500).filter(i -> i % 50 != 0).forEach(i -> cluster.cancel("a" + i));
+    cluster.world.runFor(15_000);
+    assertThat(cluster.spilledBytesOn(2)).isLessThan(spilledBytes / 20);
+
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    cluster.lead(2);
+    for (int i = 0; i < 1_500; i += 50) {
+      assertThat(cluster.lookUp("a" + i).getFirst().job().payload())
+          .isEqualTo(LogCluster.payloadOf("a" + i));
     }
   }
 

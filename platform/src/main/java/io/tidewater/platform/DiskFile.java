@@ -5,6 +5,9 @@ import java.nio.ByteBuffer;
 
 /** An open file. Thread-safe and blocking. */
 public interface DiskFile extends ReadableFile {
+  /** The unit in which any usual disk is freed, or written past the page cache. */
+  int BLOCK_BYTES = 4096;
+
   /** Writes all that remains in the buffer. */
   void write(long position, ByteBuffer bytes) throws IOException;
 
@@ -15,6 +18,15 @@ public interface DiskFile extends ReadableFile {
 
   /** Frees all that lies past this size. */
   void truncate(long size) throws IOException;
+
+  /**
+   * Frees whole {@linkplain #BLOCK_BYTES blocks} within the file, which then read as zeros and must
+   * not be written. Returns false if the file system did not.
+   */
+  boolean punch(long from, long to) throws IOException;
+
+  /** Whether it takes less room than its size. */
+  boolean hasHoles() throws IOException;
 
   /** Makes earlier writes durable. After a failure nothing is known of them. */
   void sync() throws IOException;

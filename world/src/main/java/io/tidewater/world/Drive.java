@@ -69,6 +69,7 @@ public final class Drive implements Disk {
   long readQueueNanos;
   private long peakBytes;
   private boolean failNextSync;
+  private boolean punches = true;
   private @Nullable String refusedFolder;
   private int changesUntilCrash;
   private @Nullable Crash armed;
@@ -85,7 +86,7 @@ public final class Drive implements Disk {
   public long usedBytes() {
     long bytes = index.sizeBytes();
     for (Inode file : files.values()) {
-      bytes += file.size();
+      bytes += file.usedBytes();
     }
     return bytes;
   }
@@ -115,6 +116,11 @@ public final class Drive implements Disk {
   /** The mean time of a background task, 300 at first. */
   public void setLatencyMicros(long micros) {
     latencyNanos = micros * 1_000;
+  }
+
+  /** As on a file system that has no holes. */
+  public void refusePunches() {
+    punches = false;
   }
 
   /** The next sync of a file fails, and tears the writes that it should have kept. */
@@ -321,6 +327,22 @@ public final class Drive implements Disk {
       checkOpen();
       beforeChange();
       file.truncate(Math.toIntExact(size));
+    }
+
+    @Override
+    public boolean punch(long from, long to) throws IOException {
+      checkOpen();
+      beforeChange();
+      if (punches) {
+        world.count("hole punched");
+        file.punch(Math.toIntExact(from), Math.toIntExact(to));
+      }
+      return punches;
+    }
+
+    @Override
+    public boolean hasHoles() throws IOException {
+      return file.usedBytes() < size();
     }
 
     @Override

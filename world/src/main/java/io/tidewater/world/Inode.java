@@ -1,8 +1,11 @@
 package io.tidewater.world;
 
+import static io.tidewater.platform.DiskFile.BLOCK_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +18,7 @@ final class Inode {
 
   private final List<Unsynced> unsynced = new ArrayList<>();
   private byte[] bytes = new byte[0];
+  private final BitSet holes = new BitSet();
   private int size;
   private int syncedSize;
 
@@ -22,10 +26,19 @@ final class Inode {
     return size;
   }
 
+  /** The room that it takes. */
+  int usedBytes() {
+    return size - holes.cardinality() * BLOCK_BYTES;
+  }
+
   void write(int position, ByteBuffer from) {
     int length = from.remaining();
     if (length == 0) {
       return;
+    }
+    int hole = holes.nextSetBit(position / BLOCK_BYTES);
+    if (hole >= 0 && hole * BLOCK_BYTES < position + length) {
+      throw new IllegalStateException("a write into a hole");
     }
     if (position + length > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(position + length, bytes.length * 2));
@@ -45,7 +58,21 @@ final class Inode {
   void truncate(int newSize) {
     if (newSize < size) {
       Arrays.fill(bytes, newSize, size, (byte) 0);
+      holes.clear(newSize / BLOCK_BYTES, Integer.MAX_VALUE);
       size = newSize;
+      sync();
+    }
+  }
+
+  /** Takes effect on the disk at once, like {@link #truncate}. */
+  void punch(int from, int to) {
+    if (from % BLOCK_BYTES != 0 || to % BLOCK_BYTES != 0) {
+      throw new IllegalArgumentException("a hole must be whole blocks");
+    }
+    int end = Math.min(to, size / BLOCK_BYTES * BLOCK_BYTES);
+    if (from < end) {
+      Arrays.fill(bytes, from, end, (byte) 0);
+      holes.set(from / BLOCK_BYTES, end / BLOCK_BYTES);
       sync();
     }
   }
@@ -90,6 +117,7 @@ final class Inode {
   Inode copy() {
     Inode copy = new Inode();
     copy.bytes = Arrays.copyOf(bytes, size);
+    copy.holes.or(holes);
     copy.size = size;
     copy.syncedSize = size;
     return copy;

@@ -80,6 +80,18 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
     }
 
     @Override
+    public boolean punch(long from, long to) throws IOException {
+      boolean freed = file.punch(from, to);
+      ballast.level();
+      return freed;
+    }
+
+    @Override
+    public boolean hasHoles() throws IOException {
+      return file.hasHoles();
+    }
+
+    @Override
     public void sync() throws IOException {
       file.sync();
     }

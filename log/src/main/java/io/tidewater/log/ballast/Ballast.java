@@ -1,5 +1,7 @@
 package io.tidewater.log.ballast;
 
+import static io.tidewater.platform.DiskFile.BLOCK_BYTES;
+
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
@@ -18,7 +20,6 @@ import java.util.TreeMap;
  */
 public final class Ballast {
   private static final String NAME = "ballast";
-  private static final int BLOCK_BYTES = 4096;
   private static final int WRITE_BYTES = 1 << 20;
 
   interface Write {
@@ -116,8 +117,11 @@ public final class Ballast {
     synchronized (this) {
       try {
         long bytes = sizeOf(name);
-        if (bytes < BLOCK_BYTES) {
-          return false;
+        if (bytes < BLOCK_BYTES || hasHoles(name)) {
+          // Its size is no measure of its room, which must still not be left free.
+          disk.delete(name);
+          level();
+          return true;
         }
         long piece = bytesByPiece.isEmpty() ? 0 : bytesByPiece.lastKey() + 1;
         disk.rename(name, nameOf(piece));
@@ -186,6 +190,12 @@ public final class Ballast {
   private long sizeOf(String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
       return file.size();
+    }
+  }
+
+  private boolean hasHoles(String name) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      return file.hasHoles();
     }
   }
 

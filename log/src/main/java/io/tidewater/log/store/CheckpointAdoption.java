@@ -45,7 +45,10 @@ final class CheckpointAdoption {
       file.unswept.andNot(touched.finished());
       file.withStatus.andNot(touched.finished());
       file.liveBytes = touched.copy().liveBytes;
-      file.sweptAtMillis = store.nowMillis();
+      // A lease that is extended again and again is no sign that the file will empty.
+      if (!touched.finished().isEmpty()) {
+        file.sweptAtMillis = store.nowMillis();
+      }
     }
     written.dropped.forEach(cold::remove);
     SpillFile rewritten = written.rewritten;

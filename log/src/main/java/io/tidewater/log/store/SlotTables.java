@@ -8,8 +8,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.ObjIntConsumer;
+import org.agrona.collections.IntIntConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
@@ -218,23 +218,23 @@ final class SlotTables {
     return found;
   }
 
-  /** Where the last of these jobs ends in its file; empty if a checkpoint has replaced the file. */
-  OptionalLong endOfRecords(SpillFile file, RoaringBitmap jobs) throws IOException {
+  /** Visits these jobs' offsets and lengths. False if a checkpoint has replaced the file. */
+  boolean visitRecords(SpillFile file, RoaringBitmap jobs, IntIntConsumer visitor)
+      throws IOException {
     SlotTable table = tableOf(tables, file.first);
     if (table == null || table.file != file.id) {
-      return OptionalLong.empty();
+      return false;
     }
 
-    long end = 0;
     for (int number = 0; number < table.fullRows.rows(); number++) {
       SlotRow row = readFull(table, number);
-      for (int at = row.size() - 1; at >= 0; at--) {
-        if (row.offsetAt(at) >= end && jobs.contains(file.bit(row.sequenceAt(at)))) {
-          end = (long) row.offsetAt(at) + row.lengthAt(at);
+      for (int at = 0; at < row.size(); at++) {
+        if (jobs.contains(file.bit(row.sequenceAt(at)))) {
+          visitor.accept(row.offsetAt(at), row.lengthAt(at));
         }
       }
     }
-    return OptionalLong.of(end);
+    return true;
   }
 
   private SlotRow readFull(SlotTable table, int row) throws IOException {

@@ -29,6 +29,9 @@ final class SpillFile {
 
   long liveBytesAtTrim;
 
+  /** The blocks that {@link Trimmer} knows to be freed. A background task may hold on to it. */
+  RoaringBitmap holes = new RoaringBitmap();
+
   /** No status here was set by a later log entry, so catch-up can pass over the file. */
   long statusIndex;
 

@@ -1,22 +1,31 @@
 package io.tidewater.log.store;
 
+import static io.tidewater.log.store.SpillWriter.HEADER_BYTES;
+import static io.tidewater.platform.DiskFile.BLOCK_BYTES;
+
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.platform.DiskFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
+import java.util.BitSet;
+import org.agrona.collections.MutableInteger;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cuts finished jobs off the ends of spill files, where {@link SpillWriter} puts those that should
- * finish first. That frees disk without writing. Nothing records it: after a restart the files are
- * found to be short already.
+ * Frees finished jobs without writing. It cuts them off the ends of spill files, where {@link
+ * SpillWriter} puts those that should finish first, and punches out long stretches between jobs
+ * that stay. Nothing records it: after a restart it is done again, at little cost.
  */
 final class Trimmer {
   private static final long LOOK_EVERY_MILLIS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(Trimmer.class);
+
+  /** Each hole costs the file system an extent, and the disk an operation. */
+  private static final int HOLES_PER_FILE_MAX = 256;
+
+  private record Left(long sizeBytes, RoaringBitmap holes) {}
 
   private final ShardStore store;
   private final ArrayDeque<SpillFile> waiting = new ArrayDeque<>();
@@ -68,29 +77,56 @@ final class Trimmer {
     file.liveBytesAtTrim = file.liveBytes;
     // A restart would bring back the jobs whose end the index does not have yet.
     RoaringBitmap kept = RoaringBitmap.or(file.live, file.unswept);
-    long sizeBytes = file.sizeBytes;
+    Left before = new Left(file.sizeBytes, file.holes);
     store.gate.run(
         Pool.MAINTENANCE,
-        () -> cut(file, kept, sizeBytes),
-        newSizeBytes -> {
-          store.cold.shrink(file, newSizeBytes);
+        () -> cut(file, kept, before),
+        after -> {
+          file.holes = after.holes();
+          store.cold.shrink(file, after.sizeBytes());
           next();
         });
   }
 
-  private long cut(SpillFile file, RoaringBitmap kept, long sizeBytes) throws IOException {
-    OptionalLong endOfKept = store.index.slots.endOfRecords(file, kept);
-    if (endOfKept.isEmpty()) {
-      return sizeBytes;
+  private Left cut(SpillFile file, RoaringBitmap kept, Left before) throws IOException {
+    BitSet used = new BitSet();
+    used.set(0);
+    MutableInteger end = new MutableInteger(HEADER_BYTES);
+    boolean found =
+        store.index.slots.visitRecords(
+            file,
+            kept,
+            (offset, length) -> {
+              used.set(offset / BLOCK_BYTES, Math.ceilDiv(offset + length, BLOCK_BYTES));
+              end.set(Math.max(end.get(), offset + length));
+            });
+    if (!found) {
+      return before;
     }
-    long end = Math.max(SpillWriter.HEADER_BYTES, endOfKept.getAsLong());
-    if (end - SpillWriter.HEADER_BYTES < sizeBytes) {
-      LOG.debug("shard {} trims file {} to {} bytes", store.shard, file.id, end);
-      try (DiskFile open =
-          store.storage.platform().disk().open(SpillFile.name(store.shard, file.id))) {
-        open.truncate(end);
+    RoaringBitmap holes = before.holes().selectRange(0, used.length());
+    try (DiskFile open =
+        store.storage.platform().disk().open(SpillFile.name(store.shard, file.id))) {
+      if (end.get() < open.size()) {
+        LOG.debug("shard {} trims file {} to {} bytes", store.shard, file.id, end);
+        open.truncate(end.get());
       }
+      punchGaps(open, used, holes);
     }
-    return end - SpillWriter.HEADER_BYTES;
+    holes.runOptimize();
+    return new Left(end.get() - HEADER_BYTES - holes.getLongCardinality() * BLOCK_BYTES, holes);
+  }
+
+  private void punchGaps(DiskFile file, BitSet used, RoaringBitmap holes) throws IOException {
+    int blocksMin = Math.ceilDiv(store.storage.fileBytesMax(), HOLES_PER_FILE_MAX * BLOCK_BYTES);
+    for (long from = used.nextClearBit(0); from < used.length(); ) {
+      long to = used.nextSetBit((int) from);
+      if (to - from - holes.rangeCardinality(from, to) >= blocksMin) {
+        if (!file.punch(from * BLOCK_BYTES, to * BLOCK_BYTES)) {
+          return;
+        }
+        holes.add(from, to);
+      }
+      from = used.nextClearBit((int) to);
+    }
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} on a file channel. Its threads must never be interrupted. */
@@ -16,9 +17,6 @@ final class ChannelFile implements DiskFile {
    * The JDK copies a heap buffer through a native one of the same size, which each thread keeps.
    */
   private static final int STEP_BYTES = 512 << 10;
-
-  /** The alignment that writes past the page cache need, on any usual disk. */
-  private static final int BLOCK_BYTES = 4096;
 
   private static final long SHRINK_STEP_BYTES = 2 << 20;
   private static final Object SHRINKING = new Object();
@@ -108,6 +106,42 @@ final class ChannelFile implements DiskFile {
       for (long left = channel.size(); left > size; left = channel.size()) {
         channel.truncate(Math.max(size, left - SHRINK_STEP_BYTES));
       }
+    }
+  }
+
+  @Override
+  public boolean punch(long from, long to) {
+    return holdsNatively(descriptor -> {
+      synchronized (SHRINKING) {
+        for (long at = from; at < to; at += SHRINK_STEP_BYTES) {
+          if (Libc.punchHole(descriptor, at, Math.min(SHRINK_STEP_BYTES, to - at)) < 0) {
+            return false;
+          }
+        }
+      }
+      return true;
+    });
+  }
+
+  @Override
+  public boolean hasHoles() throws IOException {
+    long size = size();
+    return holdsNatively(descriptor -> {
+      long hole = Libc.firstHole(descriptor);
+      return hole >= 0 && hole < size;
+    });
+  }
+
+  /** False where Linux cannot be asked. A channel does not show its own descriptor. */
+  private boolean holdsNatively(IntPredicate call) {
+    int descriptor = Libc.AVAILABLE ? Libc.open(path, Libc.O_WRONLY) : -1;
+    if (descriptor < 0) {
+      return false;
+    }
+    try {
+      return call.test(descriptor);
+    } finally {
+      Libc.close(descriptor);
     }
   }
 

@@ -17,9 +17,12 @@ final class Libc {
   static final boolean AVAILABLE = System.getProperty("os.name").equals("Linux");
 
   static final int O_RDONLY = 0;
+  static final int O_WRONLY = 1;
   static final int FADV_RANDOM = 1;
 
   private static final int O_CLOEXEC = 0x80000;
+  private static final int PUNCH_HOLE_KEEP_SIZE = 3;
+  private static final int SEEK_HOLE = 4;
 
   /** Linked at the first call, so never on another system. */
   private static final class Calls {
@@ -29,6 +32,9 @@ final class Libc {
         link("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
     static final MethodHandle FADVISE =
         link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    static final MethodHandle FALLOCATE =
+        link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+    static final MethodHandle LSEEK = link("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
   }
 
   private Libc() {}
@@ -62,6 +68,23 @@ final class Libc {
       var _ = (int) Calls.FADVISE.invokeExact(descriptor, position, length, advice);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call posix_fadvise", e);
+    }
+  }
+
+  static int punchHole(int descriptor, long position, long length) {
+    try {
+      return (int) Calls.FALLOCATE.invokeExact(descriptor, PUNCH_HOLE_KEEP_SIZE, position, length);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call fallocate", e);
+    }
+  }
+
+  /** The file's size if it has none. */
+  static long firstHole(int descriptor) {
+    try {
+      return (long) Calls.LSEEK.invokeExact(descriptor, 0L, SEEK_HOLE);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call lseek", e);
     }
   }
 

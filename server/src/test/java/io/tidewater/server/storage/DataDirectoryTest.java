@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -52,6 +53,22 @@ class DataDirectoryTest {
       ByteBuffer read = ByteBuffer.allocate(written.length);
       file.read(4096, read);
       assertThat(read.array()).isEqualTo(written);
+    }
+  }
+
+  @Test
+  void aHoleReadsAsZerosAndSparesItsNeighbours(@TempDir Path root) throws IOException {
+    byte[] expected = new byte[6 << 20];
+    new Random(1).nextBytes(expected);
+    try (DataDirectory disk = DataDirectory.lock(root);
+        DiskFile file = disk.open("spill/1-1")) {
+      file.write(0, ByteBuffer.wrap(expected));
+      file.sync();
+      assertThat(file.hasHoles()).isFalse();
+      assumeTrue(file.punch(4096, 5 << 20));
+      assertThat(file.hasHoles()).isTrue();
+      Arrays.fill(expected, 4096, 5 << 20, (byte) 0);
+      assertThat(Files.readAllBytes(root.resolve("spill/1-1"))).isEqualTo(expected);
     }
   }
 

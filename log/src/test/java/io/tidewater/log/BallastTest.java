@@ -1,0 +1,35 @@
+package io.tidewater.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.log.ballast.Ballast;
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Host;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BallastTest {
+  @ParameterizedTest(name = "{0} bytes, with a hole of {1}")
+  @CsvSource({"1000, 0", "20000, 0", "20000, 8192"})
+  void aDeletedFileGivesBackAllThatItTook(int fileBytes, int holeBytes) throws IOException {
+    LogCluster cluster = new LogCluster(1, 4_000_000);
+    Host<LogNode> host = cluster.host(1);
+    Drive drive = host.drive();
+    Ballast ballast = host.program().ballast;
+    Disk disk = ballast.platform().disk();
+    long heldBytes = ballast.heldBytes();
+    drive.setCapacityBytes(drive.usedBytes());
+    try (DiskFile file = disk.open("spill/x")) {
+      file.write(0, ByteBuffer.allocate(fileBytes));
+      file.punch(0, holeBytes);
+    }
+    assertThat(ballast.heldBytes()).isEqualTo(heldBytes - fileBytes + holeBytes);
+    disk.delete("spill/x");
+    assertThat(ballast.heldBytes()).isEqualTo(heldBytes);
+    assertThat(drive.usableBytes()).isZero();
+  }
+}
