@@ -132,10 +132,11 @@ final class Quota implements Storage.Space, Cargo {
             used.statusBytes(),
             Math.min(used.jobs() * SPARE_INDEX_BYTES_PER_JOB, sizes.reserveBytes()));
     // The index sheds deleted rows at its own pace, which the reserve covers up to a point.
-    long indexBytes =
-        Math.max(
-                used.jobs() * INDEX_BYTES_PER_JOB, measured.indexBytes() - sizes.reserveBytes() / 4)
-            + spareBytes;
+    long usualBytes = used.jobs() * INDEX_BYTES_PER_JOB;
+    long swollenBytes = Math.max(0, measured.indexBytes() - sizes.reserveBytes() / 4 - usualBytes);
+    // An index that errors have swollen shrinks only if it has room for a copy of them.
+    spareBytes += swollenBytes;
+    long indexBytes = usualBytes + swollenBytes + spareBytes;
     long withinQuota =
         sizes.quotaBytes()
             - sizes.reserveBytes()

@@ -32,6 +32,9 @@ public final class RocksIndex implements Index, Closeable {
   /** RocksDB writes a manifest and its options as it opens, or as an option changes. */
   private static final long OPENING_BYTES = 256 << 10;
 
+  /** A compaction that fails fills the disk for a moment. */
+  private static final int TIDIES_PER_RETRY = 10;
+
   private interface Call {
     void run(RocksStore store) throws RocksDBException, IOException;
   }
@@ -50,6 +53,7 @@ public final class RocksIndex implements Index, Closeable {
   private final AtomicBoolean writtenSinceTidy = new AtomicBoolean();
   private @Nullable RocksStore store;
   private volatile boolean ranOutOfRoom;
+  private int tidiesSinceFailure;
 
   RocksIndex(Path folder, long memoryBytes, long quotaBytes) throws IOException {
     this(folder, memoryBytes, quotaBytes, folder.toFile()::getUsableSpace);
@@ -223,15 +227,22 @@ public final class RocksIndex implements Index, Closeable {
    * flushes the last deletions, which would otherwise keep what they delete on disk.
    */
   public void tidy() throws IOException {
-
     boolean written = writtenSinceTidy.getAndSet(false);
     if (!ranOutOfRoom && !isCramped()) {
       call(open -> {
         open.setCompacting(true);
+        // Until it is reopened, RocksDB wants room for all of a compaction's input, garbage too.
+        if (open.hasFailedInBackground() && ++tidiesSinceFailure >= TIDIES_PER_RETRY) {
+          tidiesSinceFailure = 0;
+          ranOutOfRoom = true;
+        }
         if (!written) {
           open.flush(false);
         }
       });
+    }
+    if (ranOutOfRoom) {
+      reopen();
     }
   }
 

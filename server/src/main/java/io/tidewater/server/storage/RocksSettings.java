@@ -89,6 +89,11 @@ final class RocksSettings implements AutoCloseable {
         .setLevelCompactionDynamicLevelBytes(true)
         .setMaxBytesForLevelBase(8 * writeBufferBytes)
         .setTargetFileSizeBase(2 * writeBufferBytes)
+        // RocksDB would hold writes for good behind a compaction that has no room.
+        .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+        .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
+        .setSoftPendingCompactionBytesLimit(0)
+        .setHardPendingCompactionBytesLimit(0)
         .setMemtableMaxRangeDeletions(1_000);
   }
 

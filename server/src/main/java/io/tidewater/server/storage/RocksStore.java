@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -26,6 +27,8 @@ final class RocksStore implements Closeable {
     RocksSettings.loadLibrary();
   }
 
+  private static final int FRESH_FILES_MAX = 30;
+
   private final RocksSettings settings;
   private final RocksDB db;
   private final WriteOptions durably;
@@ -37,7 +40,7 @@ final class RocksStore implements Closeable {
   RocksStore(
       Path folder, long cacheBytes, long writeBufferBytes, boolean readOnly, boolean compacting)
       throws RocksDBException {
-    this.compacting = compacting;
+    this.compacting = compacting && !readOnly;
     settings = new RocksSettings(cacheBytes, writeBufferBytes);
     durably = settings.own(new WriteOptions()).setSync(true);
     try {
@@ -78,6 +81,9 @@ final class RocksStore implements Closeable {
   }
 
   void write(List<Index.Change> changes) throws RocksDBException {
+    while (awaitsCompaction()) {
+      LockSupport.parkNanos(10_000_000);
+    }
     try (WriteBatch batch = new WriteBatch()) {
       for (Index.Change change : changes) {
         switch (change) {
@@ -89,6 +95,17 @@ final class RocksStore implements Closeable {
       }
       db.write(durably, batch);
     }
+  }
+
+  /** Each read looks at every fresh file, so writes wait while compaction can make them fewer. */
+  private synchronized boolean awaitsCompaction() throws RocksDBException {
+    return compacting
+        && Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")) > FRESH_FILES_MAX
+        && !hasFailedInBackground();
+  }
+
+  boolean hasFailedInBackground() throws RocksDBException {
+    return db.getLongProperty("rocksdb.background-errors") > 0;
   }
 
   byte @Nullable [] get(byte[] key) throws RocksDBException {
