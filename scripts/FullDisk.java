@@ -86,6 +86,11 @@ final class FullDisk {
     Thread.sleep(8_000);
     long runnable = saved.get() - PARKED_JOBS - delayed.get();
     work(consumer, "default");
+    if (failing && byProgram) {
+      Thread.sleep(30_000);
+      IO.println("failed in 30 s, after which the other program gives its space back: " + failed);
+      filling = false;
+    }
     if (failing) {
       await("as many jobs have failed as were waiting", () -> failed.get() >= runnable);
       failing = false;
