@@ -92,3 +92,7 @@ given back first. [trailing-follower.md](trailing-follower.md) has the rates.
 `steady.json` sometimes collapsed just as its load tripled, with 100,000 jobs waiting for up to 7 s. These virtual machines hand freed memory back
 to their host after 2 s, and touching it again cost about 3.5 s a gigabyte. The heap was growing, and so was the page cache on the log's first lap. With the heap touched at the start, the backlog
 at that moment was about 20,000. So a node with ZGC now touches two thirds of its heap first, which took 0.7 s for 1 GB and 1.8 s for 2 GB there. Touching memory from another process beforehand did not last.
+
+The page cache had the same cost. On the ring's first lap, buffered writes ran at 170 MB/s, and `brownout-short.json` at scale 2 was 4 s behind when that lap ended. We weighed writing
+whole segments of zeros ahead of need, but those would have to be accounted for on a nearly full disk. Instead a large write to a growing file, which shows that the writer is behind, passes the
+cache by. At scale 1.5 a third to four fifths of the first lap's writes then did, and the writer spent a quarter of its time in them, where it had spent nearly all at scale 2.

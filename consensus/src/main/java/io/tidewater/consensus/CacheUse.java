@@ -9,13 +9,16 @@ final class CacheUse {
   private static final long WINDOW_MILLIS = 500;
   private static final long BYPASS_FROM_BYTES_PER_MILLI = 400_000;
 
+  /** A growing file needs new pages, which can be slow to get. So large a write is behind. */
+  private static final int BEHIND_FROM_BYTES = 384 << 10;
+
   private long windowStartMillis;
   private long writtenBytes;
   private long readBytesAtStart;
   private boolean bypassed;
 
   /** Counts a write, and says whether it is to pass the cache by. */
-  boolean bypasses(int bytes, long readBytesEver, long nowMillis) {
+  boolean bypasses(int bytes, boolean growsFile, long readBytesEver, long nowMillis) {
     long elapsed = nowMillis - windowStartMillis;
     if (elapsed >= WINDOW_MILLIS) {
       // Each change empties or refills the cache, so the present way gets the benefit of the doubt.
@@ -28,6 +31,6 @@ final class CacheUse {
       readBytesAtStart = readBytesEver;
     }
     writtenBytes += bytes;
-    return bypassed;
+    return bypassed || (growsFile && bytes >= BEHIND_FROM_BYTES);
   }
 }

@@ -199,7 +199,9 @@ final class Wal {
     List<SegmentFile> discarded = ring.takeDiscarded();
     long previousEnd = writtenEnd;
     int removalCount = batcher.removals.size();
-    boolean uncached = cacheUse.bypasses(batch.recordBytes(), ring.readBytes(), time.millis());
+    boolean uncached =
+        cacheUse.bypasses(
+            batch.recordBytes(), !ring.isWhole(target.file()), ring.readBytes(), time.millis());
     busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
     bytesUnderWay += batch.recordBytes();
     writtenEnd = batch.end();
