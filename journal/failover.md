@@ -20,7 +20,8 @@ These were built together, so there is no figure for each alone.
 Every run of `chaos/failover.json` had a wait of about 3 s just after its load tripled. The per-second log showed no healthy job starting at all.
 The queue had gone from one dispatcher to three, and each worker cut the first to a third of its slots while slow jobs held nearly all of them.
 The rule for a returning dispatcher now covers this too. Healthy jobs that waited over 100 ms fell from 69,625 in one run to 21,056 and 24,946 in two.
-The longest wait only fell from 2.6 s to 2.3 and 2.4 s: the new dispatchers know no type, and give their few free slots to slow ones.
+The longest wait only fell from 2.6 s to 2.3 and 2.4 s: the new dispatchers knew no type, and gave their few free slots to slow ones.
+[They are now told](starved-types.md#a-dispatcher-that-knows-nothing).
 
 ## A cold JVM takes its shard back
 

@@ -1,6 +1,6 @@
 # Types that the lanes starved
 
-Two faults outlived [the slot policy's](slot-policy.md) tuning. Figures are from its model, on seeds 2 to 9, unless they say otherwise.
+Three faults outlived [the slot policy's](slot-policy.md) tuning. Figures are from its model, on seeds 2 to 9, unless they say otherwise.
 
 ## A rare type with very long jobs
 
@@ -34,16 +34,42 @@ the rule says nothing. The benchmark's downstreams are exact first-come lines, s
 | And a job well short of the line is no strike | 1,082 to 1,280 | 1,151 to 7,296 |
 | And peers are told | 1 | 931 to 3,379 |
 | And a job well over the line is no strike | 1 | 413 to 3,485 |
-| And an overdue second try goes ahead (kept) | 1 | 671 to 2,440 |
+| And an overdue second try goes ahead | 1 | 671 to 2,440 |
+| With the next section's changes | 1 | 513 to 3,644 |
 
 Tried and dropped: believing a peer for 3 s and not 30 (p99 of 358 to 534 ms); sending a type straight to the last lane after one job that fits the line (rare slow
 types waited 14 s); putting such types last among second tries, and disbelieving a peer about a type that has just run here (no clear change).
 
+## A dispatcher that knows nothing
+
+When a node returned in tails.json, healthy types waited 5 to 8 s. When a queue widened beside a slow backlog, they waited 3 s. Both went into the model (seeds 1 to 4).
+
+| Longest healthy wait, ms | `newcomer` | `newcomer-in-full-fleet` |
+|---|---|---|
+| A type that arrives with an old backlog counts as tried once, and half the pool is kept free at first | 1,270 to 1,522 | 662 to 1,385 |
+| And such a type cannot pass for quick | 414 to 472 | 512 to 806 |
+| And the first two dispatchers tell a newcomer which types are slow | 441 to 478 | 122 to 209 |
+
+The second row is a plain bug. Once long jobs are known to be the cause, evidence of any age proves a type quick, and a type that had never run passed that test. Hundreds of
+slow types took the lane for catching up, and with it the reserve.
+
+A wrong guess: that a large worker, which offers a newcomer slots that the old dispatcher may also fill, was the main cause. A client that never books a slot twice
+([patch](starved-types-exact-shares.patch)) did no better on real nodes. These are the first 25 s of `chaos/failover.json`, with three nodes and the generator on one 8-core machine:
+
+| Longest healthy wait, s | Client as it is | Exact shares |
+|---|---|---|
+| Before this entry's changes, and before [the client's fix](failover.md) | 3.1, 3.0 | |
+| With the first row | 1.7, 1.8 | 1.6, 1.7 |
+| With all three | 1.1, 1.7 | 1.4, 3.9 |
+
+That machine runs out of CPU as two more dispatchers start, and enqueues wait up to 0.7 s too, so it cannot show much less.
+
 ## What still misses
 
-- **The worst of 33,000 types** is within 1 s on only half of the seeds. While a healthy job is younger than the line is long, nothing tells it from a slow one.
-  On nine dispatchers at scale 0.3, where second tries get few slots, the worst type still waits 7 to 9 s, and a peer's word can wrong a healthy type everywhere.
+- **The worst of 33,000 types** is within 1 s on only two seeds of twelve. While a healthy job is younger than the line is long, nothing tells it from a slow one.
+  On nine dispatchers at scale 0.3, where second tries get few slots, the worst type still waits 6 to 9 s, and a peer's word can wrong a healthy type everywhere.
 - **shifting.json at scale 0.3** misses on every seed, with a p99 of about 300 ms against 100. It passes at scale 1. Seven hundred
   equally rare types go slow on 300 slots, and trying each once takes three seconds of the database's time. An untried healthy type
   waits in the same line.
-- **brownout.json at scale 0.02** misses on two seeds of eight, as against three before. `IsolationTest` runs seed 1, so a change to the policy can tip it either way.
+- On four fresh seeds (11 to 14) of 35 workloads, 135 of 140 runs pass. Three of the misses are brownout.json at scale 0.02, and in two a single type waited 1.2 and 2.0 s.
+  `IsolationTest` runs seed 1, so a change to the policy can tip it either way.

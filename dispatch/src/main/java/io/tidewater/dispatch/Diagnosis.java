@@ -155,6 +155,11 @@ final class Diagnosis {
     return strikes(claim, now) == 0 || isQuick(claim, now) || hasOnlyStragglers(claim, now);
   }
 
+  /** Whether its long jobs are among the causes of a shortage. */
+  boolean isCulprit(Claim claim, long now) {
+    return !isCalm(now) && claim.isLong(now) && !isUnsuspected(claim, now);
+  }
+
   private int strikes(Claim claim, long now) {
     double slowRun = isJudgedByItsPast(claim, now) ? claim.slowRun() : 0;
     int seen = claim.strikes(Math.max(waitersRunTime / 2, slowRun), now - shortFor(now));
@@ -166,7 +171,8 @@ final class Diagnosis {
   private boolean isQuick(Claim claim, long now) {
     // Once long jobs are known to be the cause, and no slowdown, earlier evidence is good too.
     boolean causeIsKnown = waitersRunTime > Claim.LONG_RUN && !hasSlowedLately(now);
-    if (!claim.isProven(causeIsKnown ? Nanos.NEVER : now - shortFor(now), now)) {
+    if (claim.isSuspectedByHearsay(now)
+        || !claim.isProven(causeIsKnown ? Nanos.NEVER : now - shortFor(now), now)) {
       return false;
     }
     return isJudgedByItsPast(claim, now)

@@ -71,6 +71,7 @@ public final class Dispatcher implements Component {
 
   public void topologyChanged(Topology topology) {
     catalog.topologyChanged(topology, now());
+    hearsay.topologyChanged(now());
   }
 
   public void receive(int from, RelayMessage.ToDispatcher message) {
@@ -108,7 +109,7 @@ public final class Dispatcher implements Component {
     records.tick(now);
     scheduler.tick();
     balancer.tick(now);
-    hearsay.tell();
+    hearsay.tell(now);
     permits.tick(now);
     mandates.tick(now);
     outbox.closeStuckLinks(now);

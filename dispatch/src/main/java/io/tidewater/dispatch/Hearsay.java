@@ -8,16 +8,20 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Tells a wide queue's other dispatchers which trials are taking long. Each has only its share of
- * the slots, and would otherwise spend one on every slow type, ahead of untried healthy ones.
+ * Tells a wide queue's other dispatchers which types are slow. Each has only its share of the
+ * slots, and would otherwise spend one on every slow type, ahead of untried healthy ones.
  */
 final class Hearsay {
-  private static final int TYPES_TOLD_MAX = 1_024;
+  private static final int TYPES_TOLD_MAX = 4_096;
+
+  /** By then a newcomer has the map too, and its first workers. */
+  private static final long BRIEFS_AFTER = 100 * Nanos.MILLI;
 
   private final int self;
   private final Network network;
   private final Catalog catalog;
   private final Map<JobQueue, List<String>> slowTypes = new LinkedHashMap<>();
+  private long briefsAt = Long.MAX_VALUE;
 
   Hearsay(int self, Network network, Catalog catalog) {
     this.self = self;
@@ -26,19 +30,20 @@ final class Hearsay {
   }
 
   void lastedASecond(Lease lease, long now) {
-    JobQueue queue = lease.type.queue;
-    if (lease.lane == Lane.TRIAL
-        && queue.peers.wide()
-        && !queue.peers.mayBeOld()
-        && lease.claim.pool.diagnosis.shortFor(now) > 0) {
-      List<String> types = slowTypes.computeIfAbsent(queue, _ -> new ArrayList<>());
-      if (types.size() < TYPES_TOLD_MAX) {
-        types.add(lease.type.name);
-      }
+    if (lease.lane == Lane.TRIAL && lease.claim.pool.diagnosis.shortFor(now) > 0) {
+      report(lease.type);
     }
   }
 
-  void tell() {
+  void topologyChanged(long now) {
+    briefsAt = Math.min(briefsAt, now + BRIEFS_AFTER);
+  }
+
+  void tell(long now) {
+    if (now >= briefsAt) {
+      briefsAt = Long.MAX_VALUE;
+      catalog.queues().forEach(queue -> briefNewcomers(queue, now));
+    }
     slowTypes.forEach((queue, types) ->
         queue.peers.nodes().stream()
             .filter(node -> node != self)
@@ -48,13 +53,34 @@ final class Hearsay {
 
   void receive(Suspects suspects, long now) {
     JobQueue queue = catalog.find(suspects.queue());
-    if (queue == null || queue.sessions.isEmpty()) {
+    if (queue == null) {
       return;
     }
     for (String name : suspects.types()) {
       JobType type = catalog.spareType(queue, name, now);
       if (type != null) {
         type.suspectedAt = now;
+      }
+    }
+  }
+
+  /** Only two speak, of which one may be the newcomer. All have seen the same mix. */
+  private void briefNewcomers(JobQueue queue, long now) {
+    if (!queue.peers.equals(queue.briefed) && queue.peers.issuers().contains(self)) {
+      for (JobType type : queue.types.values()) {
+        if (type.claims.stream().anyMatch(claim -> claim.pool.diagnosis.isCulprit(claim, now))) {
+          report(type);
+        }
+      }
+    }
+    queue.briefed = queue.peers;
+  }
+
+  private void report(JobType type) {
+    if (type.queue.peers.wide() && !type.queue.peers.mayBeOld()) {
+      List<String> types = slowTypes.computeIfAbsent(type.queue, _ -> new ArrayList<>());
+      if (types.size() < TYPES_TOLD_MAX) {
+        types.add(type.name);
       }
     }
   }

@@ -37,6 +37,10 @@ final class JobQueue {
   long hungryAt = Nanos.NEVER;
 
   int openPulls;
+
+  /** Its peers when {@link Hearsay} last looked. */
+  Peers briefed = Peers.UNKNOWN;
+
   long starts;
   long startsPerSecond;
 

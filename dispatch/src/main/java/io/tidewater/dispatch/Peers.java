@@ -11,8 +11,8 @@ import java.util.stream.Stream;
  * @param voters those that choose who issues permits: the same, and a witness if they are only two
  * @param mayBeOld whether some may run 0.1.0, which takes no part in that choice
  */
-record Peers(List<Integer> nodes, List<Integer> voters, boolean wide, boolean mayBeOld) {
-  static final Peers UNKNOWN = new Peers(List.of(), List.of(), false, false);
+record Peers(List<Integer> nodes, List<Integer> voters, int width, boolean mayBeOld) {
+  static final Peers UNKNOWN = new Peers(List.of(), List.of(), 0, false);
 
   static Peers of(Topology topology, String queue) {
     List<Integer> nodes = topology.peersOf(queue);
@@ -21,12 +21,15 @@ record Peers(List<Integer> nodes, List<Integer> voters, boolean wide, boolean ma
             .filter(member -> member.takesWork() && !nodes.contains(member.id()))
             .map(ClusterMap.Member::id)
             .limit(nodes.size() == 2 ? 1 : 0);
-    boolean wide = topology.widthOf(queue) > 1 && nodes.size() > 1;
     return new Peers(
         nodes,
         Stream.concat(nodes.stream(), witness).toList(),
-        wide,
+        Math.min(topology.widthOf(queue), nodes.size()),
         topology.map().formatVersion() < 2);
+  }
+
+  boolean wide() {
+    return width > 1;
   }
 
   /** Those that may issue permits. */

@@ -321,6 +321,43 @@ final class Workloads {
             new DownstreamUse("db", 35, 200, 0.9)));
   }
 
+  /** workloads/tails.json: a dispatcher that knows nothing joins beside a deep, slow backlog. */
+  static Workload newcomer() {
+    return new Workload(
+        "newcomer",
+        32,
+        42_000_000,
+        List.of(
+            new Group("healthy", 2_500, 1, Steps.of(10_000), new Lognormal(4, 50, 1_000))
+                .with(0.002, 0.02),
+            new Group("stored", 1_500, 1, Steps.of(10_000), SHORT, "db")),
+        Map.of("db", new Steps(0, 25_000, 5, 1_000)),
+        new Fleet(200, 24).onThreeNodes(new Steps(0, 2, 22, 3), Strain.NONE),
+        List.of(
+            new Wait(Set.of("healthy"), 22, 32, 99, false, 250),
+            new Wait(Set.of("healthy"), 22, 32, 100, false, 1_000),
+            new DownstreamUse("db", 22, 32, 0.9)));
+  }
+
+  /** The same where slow jobs hold nearly all the slots, as in chaos/failover.json. */
+  static Workload newcomerInFullFleet() {
+    var rate = new Steps(0, 5_000, 10, 15_000);
+    var handler = new Lognormal(3, 30, 300);
+    return new Workload(
+        "newcomer-in-full-fleet",
+        20,
+        NODE_MEMORY,
+        List.of(
+            new Group("healthy", 3_500, 1, rate.times(2), handler).withPayloads(128, 384),
+            new Group("stored", 500, 1, rate, handler, "db").withPayloads(128, 384)),
+        Map.of("db", Steps.of(1_500)),
+        new Fleet(240, 25).onThreeNodes(new Steps(0, 1, 13, 3), Strain.NONE),
+        List.of(
+            new Wait(Set.of("healthy"), 13, 20, 99, false, 250),
+            new Wait(Set.of("healthy"), 13, 20, 100, false, 1_000),
+            new DownstreamUse("db", 13, 20, 0.9)));
+  }
+
   /** Two backlogs, one with jobs a hundred times as long as the other's. */
   static Workload twoBacklogs() {
     return new Workload(
@@ -431,6 +468,8 @@ final class Workloads {
         longJobs(80),
         twoBacklogs(),
         rareAndLong(),
+        newcomer(),
+        newcomerInFullFleet(),
         manyTypesOnNine(0.3),
         loneBacklog(),
         pollers(1),

@@ -45,7 +45,7 @@ public sealed interface DispatchMessage extends Message {
   @Tag(183)
   record Backing(String queue, long number, boolean backs) implements DispatchMessage {}
 
-  /** A first job of each of these types is taking long. It is sent from cluster format 2 on. */
+  /** These types have proved slow at the sender. It is sent from cluster format 2 on. */
   @Tag(184)
   record Suspects(String queue, List<String> types) implements DispatchMessage {}
 
