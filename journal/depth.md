@@ -1,5 +1,7 @@
 # Making depth cheap
 
+The shallow figures here were too high, and the tables have since left RocksDB: see [index-blobs.md](index-blobs.md).
+
 ## The problem
 
 With 50 million small jobs waiting, enqueue and drain cost 2.7 times the shallow CPU, a repeated ID 16 times, and each job 8.3 bytes of memory and
