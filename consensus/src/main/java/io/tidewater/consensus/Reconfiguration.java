@@ -68,8 +68,12 @@ final class Reconfiguration {
     return voters.contains(self) && Membership.isMajority(voters, this::keepsUp);
   }
 
+  /** One that is out of room may decline what it lacks, and could then never take the change. */
   private boolean keepsUp(int node) {
     Peer peer = leadership.peer(node);
-    return node == self || (peer != null && peer.isWithin(CAUGHT_UP_MILLIS));
+    return node == self
+        || (peer != null
+            && peer.isWithin(CAUGHT_UP_MILLIS)
+            && (!peer.health().isOutOfRoom() || peer.received() >= replica.store.commit));
   }
 }

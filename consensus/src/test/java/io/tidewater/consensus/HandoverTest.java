@@ -68,6 +68,33 @@ class HandoverTest {
   }
 
   @Seeds
+  void aMoveDoesNotMakeTheGroupDependOnFullReplicasThatAreBehind(long seed) {
+    Cluster cluster = new Cluster(seed, 4, 1 << 20);
+    cluster.found(1, List.of(1, 2, 3));
+    cluster.aim(1, List.of(1, 2, 3, 4), 0);
+    cluster.startLoad(2, 100);
+    for (int node : List.of(3, 4)) {
+      cluster.machine(node, 1).room = Room.EXHAUSTED;
+      cluster
+          .replica(node)
+          .limitCargo(
+              new Cargo() {
+                @Override
+                public boolean isIn(byte[] proposal) {
+                  return true;
+                }
+
+                @Override
+                public boolean hasRoom() {
+                  return false;
+                }
+              });
+    }
+
+    assertThat(cluster.longestStallMillis(1, 3_000)).isLessThan(100);
+  }
+
+  @Seeds
   void aLeaderOutOfRoomHandsOverOnlyWhileAMajorityHasRoom(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 3);
     cluster.machine(2, 1).room = Room.EXHAUSTED;
