@@ -1,5 +1,6 @@
 package io.tidewater.simulator;
 
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NodeStats;
@@ -81,7 +82,7 @@ public final class Simulation {
     faults.end();
     load.stop();
     if (faults.keepsDisksFull()) {
-      await(Check.DRAINS_ON_A_FULL_DISK, this::leadersHaveNoJobs);
+      awaitDrainOnFullDisks(faults);
       faults.freeDisks(RESUME_MILLIS);
       // Shards may hold enqueues whose clients have given up, and will now save them.
       world.runFor(RESUME_MILLIS);
@@ -129,15 +130,27 @@ public final class Simulation {
     return load.hosts();
   }
 
-  /** A full follower may lag, and the map may wait for room to be saved. */
+  private void awaitDrainOnFullDisks(Schedule faults) {
+    if (!holdsInTime(this::leadersHaveNoJobs)) {
+      Check.DRAINS_ON_A_FULL_DISK.require(
+          undrainedShards().stream().allMatch(faults::hasTakenMajorityOf), cluster::describe);
+      world.count("a lost copy found no room, and its shard had no majority without it");
+    }
+  }
+
   private boolean leadersHaveNoJobs() {
+    return undrainedShards().isEmpty();
+  }
+
+  /** A full follower may lag, and the map may wait for room to be saved. */
+  private List<ClusterMap.Shard> undrainedShards() {
     Set<Integer> drained =
         cluster.nodes().stream()
             .flatMap(host -> Cluster.replicasOf(host).stream())
             .filter(replica -> replica.leading() && replica.unfinished() == 0)
             .map(NodeStats.Replica::shard)
             .collect(Collectors.toSet());
-    return cluster.map().shards().stream().allMatch(shard -> drained.contains(shard.id()));
+    return cluster.map().shards().stream().filter(shard -> !drained.contains(shard.id())).toList();
   }
 
   private boolean isDrained() {
@@ -204,10 +217,17 @@ public final class Simulation {
   }
 
   private void await(Check check, BooleanSupplier condition) {
+    check.require(holdsInTime(condition), cluster::describe);
+  }
+
+  private boolean holdsInTime(BooleanSupplier condition) {
     long deadlineMillis = world.nowMillis() + RECOVERY_MILLIS_MAX;
     while (!condition.getAsBoolean()) {
-      check.require(world.nowMillis() < deadlineMillis, cluster::describe);
+      if (world.nowMillis() >= deadlineMillis) {
+        return false;
+      }
       world.runFor(POLL_MILLIS);
     }
+    return true;
   }
 }

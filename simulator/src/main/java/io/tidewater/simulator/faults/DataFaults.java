@@ -1,6 +1,10 @@
 package io.tidewater.simulator.faults;
 
+import io.tidewater.protocol.ClusterMap.Duty;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.Console;
 import io.tidewater.simulator.cluster.WatchedNode;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
@@ -11,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Trouble that destroys synced data. The promises hold while one good copy is left, so only a
@@ -28,6 +34,8 @@ final class DataFaults {
   /** How many of each node's losses are not yet made good. Nobody knows when a flipped bit is. */
   private final Map<Integer, Integer> losses = new HashMap<>();
 
+  private boolean awaitsRejoining;
+
   DataFaults(Stage stage) {
     this.stage = stage;
     this.world = stage.world;
@@ -41,7 +49,8 @@ final class DataFaults {
         loss("bits flipped", this::flipBits),
         loss("index damaged", this::damageIndex),
         loss("old disk while the other copy is away", this::oldDiskWhileOtherCopyIsAway),
-        loss("old disk beside a deposed leader", this::oldDiskBesideDeposedLeader));
+        loss("old disk beside a deposed leader", this::oldDiskBesideDeposedLeader),
+        loss("old disk beside a node that joins again", this::oldDiskBesideRejoiningNode));
   }
 
   private Fault loss(String name, Consumer<Host<WatchedNode>> strike) {
@@ -52,6 +61,7 @@ final class DataFaults {
           int copies = Math.min(stage.scenario.copies(), stage.cluster.map().controlNodes().size());
           if (losses.containsKey(host.id()) || losses.size() < (copies - 1) / 2) {
             losses.merge(host.id(), 1, Integer::sum);
+            stage.noteLostData(host);
             strike.accept(host);
           } else {
             world.count("fault withheld to keep a good copy");
@@ -146,6 +156,50 @@ final class DataFaults {
           returnOnBackup(nodeB, 1);
           stage.healAfter(world.random().nextLong(500, 1_500));
         });
+  }
+
+  /**
+   * While C sleeps, A's replicas move to D. Just as A is given one again, D is cut off and B
+   * returns on a disk that names A, B and C.
+   */
+  private void oldDiskBesideRejoiningNode(Host<WatchedNode> nodeB) {
+    List<Host<WatchedNode>> others = otherLogNodes(nodeB);
+    if (others.size() != 3 || stage.scenario.growing() || awaitsRejoining) {
+      rollBack(nodeB);
+      return;
+    }
+    awaitsRejoining = true;
+    Host<WatchedNode> nodeA = others.get(0);
+    Host<WatchedNode> nodeC = others.get(1);
+    backUp(nodeB);
+    stage.pauseFor(Integer.MAX_VALUE, nodeC);
+    setDuty(nodeA, Duty.DRAINING);
+    int replicas = Cluster.replicasOf(nodeA).size();
+    stage.thenOnce(
+        () -> nodeA.isUp() && Cluster.replicasOf(nodeA).size() <= replicas / 2,
+        () -> {
+          Set<Integer> kept = groupsOn(nodeA);
+          setDuty(nodeA, Duty.ACTIVE);
+          stage.thenOnce(
+              () -> !kept.containsAll(groupsOn(nodeA)),
+              () -> {
+                world.count("an old disk met a node that was joining again");
+                stage.isolate(others.get(2));
+                stage.healAfter(world.random().nextLong(1_000, 2_500));
+                returnOnBackup(nodeB, 1);
+                nodeC.resume();
+              });
+        });
+  }
+
+  private static Set<Integer> groupsOn(Host<WatchedNode> host) {
+    return Cluster.replicasOf(host).stream()
+        .map(NodeStats.Replica::shard)
+        .collect(Collectors.toSet());
+  }
+
+  private void setDuty(Host<WatchedNode> host, Duty duty) {
+    new Console(world, stage.cluster).send(new ControlRequest.SetDuty(1, host.id(), duty), _ -> {});
   }
 
   private List<Host<WatchedNode>> otherLogNodes(Host<WatchedNode> host) {

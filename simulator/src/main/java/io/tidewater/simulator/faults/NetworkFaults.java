@@ -36,7 +36,10 @@ final class NetworkFaults {
         new Fault("lossy network", this::lossy),
         new Fault("connections broken", () -> onConnections(Connection::sever)),
         new Fault(
-            "connections stalled", () -> onConnections(link -> link.stall(stage.anyMillis()))));
+            "connections stalled",
+            () ->
+                onConnections(
+                    link -> link.stall(Math.min(stage.anyMillis(), stage.millisLeft())))));
   }
 
   private Fault cut(String name, Runnable cuts) {

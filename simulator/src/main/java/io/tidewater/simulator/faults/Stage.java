@@ -5,9 +5,11 @@ import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.cluster.WatchedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** What every fault needs: a choice of victims, and a way to be undone later or at the end. */
 final class Stage {
@@ -15,6 +17,8 @@ final class Stage {
   final Cluster cluster;
   final Scenario scenario;
   private final Set<Runnable> undos = new LinkedHashSet<>();
+  private final Set<Integer> lostData = new HashSet<>();
+  private final long endsAtMillis;
   private boolean over;
   private boolean filledForGood;
 
@@ -22,6 +26,20 @@ final class Stage {
     this.world = world;
     this.cluster = cluster;
     this.scenario = scenario;
+    endsAtMillis = world.nowMillis() + scenario.loadMillis();
+  }
+
+  /** Until faults end. */
+  long millisLeft() {
+    return endsAtMillis - world.nowMillis();
+  }
+
+  void noteLostData(Host<WatchedNode> host) {
+    lostData.add(host.id());
+  }
+
+  boolean hasLostData(Host<WatchedNode> host) {
+    return lostData.contains(host.id());
   }
 
   <T> T anyOf(List<T> choices) {
@@ -60,6 +78,11 @@ final class Stage {
             step.run();
           }
         });
+  }
+
+  /** Runs a further step of a fault as soon as the condition holds, unless faults have ended. */
+  void thenOnce(BooleanSupplier condition, Runnable step) {
+    thenAfter(10, condition.getAsBoolean() ? step : () -> thenOnce(condition, step));
   }
 
   void kill(Host<WatchedNode> host) {

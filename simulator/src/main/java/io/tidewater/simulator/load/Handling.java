@@ -34,7 +34,9 @@ record Handling(long millis, Action action, long retryMillis) {
     return new Handling(millis, action, Outcome.BY_POLICY);
   }
 
+  /** Now and then as long as a stack trace. */
   String error() {
-    return action == Action.FAIL || action == Action.FAIL_PERMANENTLY ? "it broke" : "";
+    boolean failed = action == Action.FAIL || action == Action.FAIL_PERMANENTLY;
+    return failed ? "it broke".repeat(millis % 40 == 9 ? 250 : 1) : "";
   }
 }
