@@ -73,5 +73,10 @@ Flat out the frames are large, so it never showed. With 16 reads a round, on 20 
 | 200,000 | 65 ms | 11.5 ms |
 | 240,000 | | 18.2 ms |
 
+## 6. A convoy in the Java client
+
+One asynchronous producer of 64-byte jobs was slower than HTTP in batches, though no thread was saturated. The client flushed after 4,096 tasks, so its whole window of 4,000 jobs travelled
+as one batch, and each stage idled while another had it. Two runs each, in jobs/s: 203,000 and 203,000 at 4,096; 290,000 and 296,000 at 512, which we chose; 340,000 and 255,000 at 128. Jobs of 5 KB showed no clear change.
+
 [two-threads.md](two-threads.md) and [log-writes.md](log-writes.md) have more. Still not tried: encoding a job's record on the
 I/O thread, overlapping the log's encoding with its previous sync, and io_uring for the workers' sockets.

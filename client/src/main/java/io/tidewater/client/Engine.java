@@ -26,7 +26,9 @@ import org.slf4j.LoggerFactory;
 final class Engine {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
   private static final SecureRandom SEEDS = new SecureRandom();
-  private static final int TASKS_PER_FLUSH_MAX = 4_096;
+
+  /** With many more, a caller's whole window goes as one batch, and each stage waits for it. */
+  private static final int TASKS_PER_FLUSH_MAX = 512;
 
   /** Timers fall on a common grid, so that many clients on one thread share their wake-ups. */
   private static final long GRID_MILLIS = 10;
