@@ -146,6 +146,8 @@ final class ColdIds {
     for (int to = live.length - 1; to >= 0; to--) {
       long total = 0;
       long largest = 0;
+      // The longest run, as a small table that is left between two merged ones stays there.
+      List<IdTable> longest = List.of();
       for (int from = to; from > Math.max(-1, to - FAN_IN_MAX) && live[from] > 0; from--) {
         total += live[from];
         largest = Math.max(largest, live[from]);
@@ -155,8 +157,11 @@ final class ColdIds {
         }
         boolean cheap = largest <= total / (FAN_IN - 1) || total <= entriesPerWrite() / 16;
         if (to - from + 1 >= FAN_IN && cheap) {
-          return tables.subList(from, to + 1);
+          longest = tables.subList(from, to + 1);
         }
+      }
+      if (!longest.isEmpty()) {
+        return longest;
       }
       if (live[to] > 0 && live[to] < tables.get(to).entries() / 4) {
         return tables.subList(to, to + 1);
