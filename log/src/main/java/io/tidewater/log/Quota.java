@@ -38,6 +38,12 @@ final class Quota implements Storage.Space, Cargo {
   private long measureAtMillis = Long.MIN_VALUE;
   private Room room = Room.RECLAIMING;
   private long walBytesAtMeasure;
+  private long statusBytes;
+
+  /** All that {@link Usage#statusBytes} has ever fallen, which the index may have gained. */
+  private long flushedBytes;
+
+  private long flushedBytesAtMeasure;
   private boolean pinched;
   private boolean measuring;
   private boolean levelling;
@@ -68,6 +74,7 @@ final class Quota implements Storage.Space, Cargo {
       measuring = true;
       long fileBytes = usage.get().fileBytes();
       long walBytes = consensus.walBytes();
+      long flushedSoFar = flushedBytes;
       platform
           .background()
           .run(
@@ -78,6 +85,7 @@ final class Quota implements Storage.Space, Cargo {
                 measured = result;
                 fileBytesAtMeasure = fileBytes;
                 walBytesAtMeasure = walBytes;
+                flushedBytesAtMeasure = flushedSoFar;
                 measureAtMillis = platform.clock().monotonicMillis() + MEASURE_EVERY_MILLIS;
                 levelBallast();
               });
@@ -127,9 +135,11 @@ final class Quota implements Storage.Space, Cargo {
 
   void update() {
     Usage used = usage.get();
+    flushedBytes += Math.max(0, statusBytes - used.statusBytes());
+    statusBytes = used.statusBytes();
     long spareBytes =
         Math.max(
-            used.statusBytes(),
+            statusBytes + flushedBytes - flushedBytesAtMeasure,
             Math.min(used.jobs() * SPARE_INDEX_BYTES_PER_JOB, sizes.reserveBytes()));
     // The index sheds deleted rows at its own pace, which the reserve covers up to a point.
     long usualBytes = used.jobs() * INDEX_BYTES_PER_JOB;

@@ -138,7 +138,7 @@ class DiskSpaceTest {
   }
 
   @ParameterizedTest(name = "on a file system of {0} bytes")
-  @ValueSource(longs = {2 * QUOTA_BYTES, QUOTA_BYTES * 3 / 4})
+  @ValueSource(longs = {2 * QUOTA_BYTES, 3_500_000, 3_200_000, 3_000_000, 2_200_000})
   void everyJobOfAFullNodeCanFail(long fileSystemBytes) {
     cluster.hosts.forEach(host -> host.drive().setCapacityBytes(fileSystemBytes));
     List<String> ids = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.tidewater.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.log.lead.Settlement;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
@@ -21,7 +23,7 @@ import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -203,24 +205,32 @@ final class LogCluster {
 
   /** Reports, as their dispatcher and all at once, that these jobs' first attempts have failed. */
   void failAtOnce(List<String> ids, String error) {
-    List<JobKey> keys = ids.stream().map(id -> lookUp(id).getFirst().key()).toList();
-    List<Outcome.Status> verdicts = new ArrayList<>();
-    host(preferredLeader)
-        .execute(node -> {
-          for (JobKey key : keys) {
-            var lease = new LeaseToken(key, 1, 1, key.sequence() + 1);
-            Objects.requireNonNull(node.leader)
-                .settlement()
-                .settle(
-                    new Outcome(lease, Outcome.Action.FAIL, error, 3_600_000),
-                    Settlement.Source.dispatcher(_ -> true),
-                    verdicts::add);
-          }
-        });
-    world.await(
-        "every failure to be recorded",
-        () -> Collections.frequency(verdicts, Outcome.Status.OK) == keys.size(),
-        60_000);
+    Set<JobKey> open = new LinkedHashSet<>();
+    ids.forEach(id -> open.add(lookUp(id).getFirst().key()));
+    // Full nodes pass the lead among them, and a dispatcher repeats its reports to each.
+    for (int tries = 0; tries < 30 && !open.isEmpty(); tries++) {
+      hosts.stream()
+          .filter(host -> Objects.requireNonNull(host.program().groups.get(1)).canPropose())
+          .forEach(host -> host.execute(node -> fail(node, open, error)));
+      world.runUntil(open::isEmpty, 2_000);
+    }
+    assertThat(open).as("failures that were never recorded").isEmpty();
+  }
+
+  private static void fail(LogNode node, Set<JobKey> open, String error) {
+    for (JobKey key : List.copyOf(open)) {
+      var lease = new LeaseToken(key, 1, 1, key.sequence() + 1);
+      Objects.requireNonNull(node.leader)
+          .settlement()
+          .settle(
+              new Outcome(lease, Outcome.Action.FAIL, error, 3_600_000),
+              Settlement.Source.dispatcher(_ -> true),
+              verdict -> {
+                if (verdict == Outcome.Status.OK) {
+                  open.remove(key);
+                }
+              });
+    }
   }
 
   /** One step of a purge of shard 1. */

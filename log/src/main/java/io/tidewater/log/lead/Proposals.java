@@ -57,6 +57,7 @@ public final class Proposals {
   private Changes.@Nullable Range range;
   private long nextSequence;
   private long sentAtNanos;
+  private long errorChars;
   private boolean stopped;
 
   Proposals(Group group, ShardStore store, Clock clock, int entryBytes) {
@@ -100,6 +101,7 @@ public final class Proposals {
   private void addStatus(JobRef job) {
     open().statuses.add(job);
     open().statusBytes += job.encodedBytes();
+    errorChars += job.statusOrInitial().error().length();
     changed.put(job.sequence(), job);
   }
 
@@ -174,6 +176,11 @@ public final class Proposals {
     return unsent.isEmpty() && !isFull() && group.canPropose() && !group.isCongested();
   }
 
+  /** Errors count against the quota only once they are applied, so few may be on their way. */
+  long roomForErrorChars() {
+    return 4L * entryBytes - errorChars;
+  }
+
   void flushIfFull() {
     if (isFull() || !unsent.isEmpty()) {
       flush();
@@ -215,7 +222,10 @@ public final class Proposals {
       throw new IllegalStateException("applied entry " + index + " in place of " + proposal.index);
     }
     proposal.jobs.forEach(job -> addedById.remove(job.id(), job));
-    proposal.statuses.forEach(job -> changed.remove((Object) job.sequence(), job));
+    for (JobRef job : proposal.statuses) {
+      errorChars -= job.statusOrInitial().error().length();
+      changed.remove((Object) job.sequence(), job);
+    }
     proposal.finished.forEachOrderedLong(finishing::remove);
     marks.forgetOld(clock.monotonicMillis());
     proposal.afterCommit.forEach(Runnable::run);

@@ -87,10 +87,12 @@ public final class Settlement {
   }
 
   void flush() {
-    while (!reading && !waiting.isEmpty()) {
+    while (!reading && !waiting.isEmpty() && proposals.roomForErrorChars() > 0) {
       List<Waiting> batch = new ArrayList<>();
-      while (batch.size() < OUTCOMES_PER_READ && !waiting.isEmpty()) {
+      long roomChars = proposals.roomForErrorChars();
+      while (batch.size() < OUTCOMES_PER_READ && !waiting.isEmpty() && roomChars > 0) {
         batch.add(waiting.remove());
+        roomChars -= batch.getLast().outcome().error().length();
       }
       reading = true;
       leader.reads.find(
