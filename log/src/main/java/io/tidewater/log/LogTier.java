@@ -7,6 +7,7 @@ import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.FilterBudget;
+import io.tidewater.log.store.Scribe;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
@@ -82,7 +83,8 @@ public final class LogTier implements Component {
             consensus.walReader(),
             sizes.fileBytes(),
             quota,
-            new FilterBudget(memoryBytes / 2));
+            new FilterBudget(memoryBytes / 2),
+            new Scribe(platform.disk(), consensus.walReader(), sizes.fileBytes()));
     context = new Replica.Context(platform, sizes, quota, () -> policies, relays);
     unopened = storage.recover();
   }

@@ -1,14 +1,22 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.RecordReader.Extent;
 import io.tidewater.platform.Background;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a store's damaged records, and replaces them with a peer's. */
 public final class Damage {
+  private static final int SCRUB_SLICE_BYTES = 1 << 20;
+
   private final ShardStore store;
   private long scrubFrom;
+  private @Nullable SpillFile scrubbing;
+  private List<Extent> unscrubbed = List.of();
   private long scrubTable;
   private int scrubSlice;
 
@@ -42,8 +50,8 @@ public final class Damage {
   }
 
   /**
-   * Verifies the next spill file, or after the last of those the next slice of an ID table, and
-   * reports its size. At the end of both it reports 0, and starts again.
+   * Verifies the next slice of a spill file, or after the last of those of an ID table, and reports
+   * its size. At the end of both it reports 0, and starts again.
    */
   public void scrubNext(LongConsumer done) {
     Map.Entry<Long, SpillFile> file = store.cold.filesByFirst.ceilingEntry(scrubFrom);
@@ -52,8 +60,10 @@ public final class Damage {
             .filter(each -> each.id() >= scrubTable)
             .min(Comparator.comparingLong(IdTable::id))
             .orElse(null);
-    if (file != null) {
-      scrub(file.getValue(), done);
+    if (!unscrubbed.isEmpty()) {
+      scrubRecords(store.reader, done);
+    } else if (file != null) {
+      startScrubbing(file.getValue(), done);
     } else if (table != null) {
       scrubSlice(table, done);
     } else {
@@ -74,19 +84,45 @@ public final class Damage {
         Background.Pool.MAINTENANCE, () -> store.index.ids.verify(table, slice), done::accept);
   }
 
-  private void scrub(SpillFile file, LongConsumer done) {
+  private void startScrubbing(SpillFile file, LongConsumer done) {
+    scrubbing = file;
     scrubFrom = file.last + 1;
     long[] live = file.sequencesOf(file.live);
     store.gate.run(
         Background.Pool.MAINTENANCE,
         () ->
-            new RecordReader(store.storage, store.shard, store.loose, false)
-                .read(
-                    store.index.slots.locate(live).stream().map(RecordReader.Extent::of).toList(),
-                    (_, _, _) -> {}),
+            store.index.slots.locate(live).stream()
+                .filter(row -> row.file() == file.id)
+                .map(Extent::of)
+                .sorted(Comparator.comparingLong(Extent::position))
+                .toList(),
+        extents -> {
+          unscrubbed = extents;
+          // A descriptor that is kept open would hide that the file has been lost.
+          scrubRecords(new RecordReader(store.storage, store.shard, store.loose, false), done);
+        });
+  }
+
+  /** A whole file at once would hold up the write-ahead log. */
+  private void scrubRecords(RecordReader reader, LongConsumer done) {
+    List<Extent> left = scrubbing != null && store.cold.has(scrubbing) ? unscrubbed : List.of();
+    List<Extent> slice = new ArrayList<>();
+    long bytes = 1;
+    int taken = 0;
+    for (; taken < left.size() && bytes < SCRUB_SLICE_BYTES; taken++) {
+      if (store.contains(left.get(taken).sequence())) {
+        slice.add(left.get(taken));
+        bytes += left.get(taken).length();
+      }
+    }
+    unscrubbed = taken == left.size() ? List.of() : left.subList(taken, left.size());
+    long sliceBytes = bytes;
+    store.gate.run(
+        Background.Pool.MAINTENANCE,
+        () -> reader.read(slice, (_, _, _) -> {}),
         damaged -> {
           store.damaged.addAll(damaged);
-          done.accept(file.bytes);
+          done.accept(sliceBytes);
         });
   }
 }

@@ -37,7 +37,7 @@ public final class ShardStore {
   Rows.Shard durable =
       new Rows.Shard(Rows.FORMAT, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of());
 
-  @Nullable StoreListener listener;
+  volatile @Nullable StoreListener listener;
 
   // Spill files that are on their way in or out.
   long writingBytes;

@@ -1,8 +1,6 @@
 package io.tidewater.log.store;
 
 import io.tidewater.log.store.RecordReader.Extent;
-import io.tidewater.platform.Disk;
-import io.tidewater.platform.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,7 +18,7 @@ final class SpillWriter {
   private static final int MAGIC = 0x54575350; // "TWSP"
   private static final int VERSION = 1;
   static final int HEADER_BYTES = 24;
-  private static final int WRITE_BYTES_MAX = 1 << 20;
+  private static final int SMALL_JOB_BYTES = 1_024;
 
   /** Jobs with a status are delayed, retried or dead, and may stay for long. */
   private static final Comparator<Run> LAST_TO_FINISH_FIRST =
@@ -80,16 +78,11 @@ final class SpillWriter {
               slot.plain()));
       run.offset += slot.length();
     }
-    // The whole file is put together in memory, so that both the reads and the write are
-    // sequential.
-    byte[] image = new byte[size];
-    damaged.addAll(
-        store.reader.read(
-            sources,
-            (extent, bytes, offset) ->
-                System.arraycopy(
-                    bytes, offset, image, offsetOf(extent.sequence(), slots), extent.length())));
-    save(image);
+    // Only a leader reads its files. But small jobs are cheap to cache, and slow for the next one
+    // to read.
+    boolean cached = store.listener != null || size / slots.size() < SMALL_JOB_BYTES;
+    String name = SpillFile.name(store.shard, fileId);
+    store.storage.scribe().write(name, size, image -> fill(image, slots, damaged), cached);
     return slots;
   }
 
@@ -112,32 +105,17 @@ final class SpillWriter {
         .offset();
   }
 
-  private void save(byte[] image) throws IOException {
+  private void fill(byte[] image, List<Rows.Slot> slots, List<Long> damaged) {
     ByteBuffer header =
         ByteBuffer.wrap(image).putInt(MAGIC).putInt(VERSION).putInt(store.shard).putLong(fileId);
     CRC32C crc = new CRC32C();
     crc.update(image, 0, header.position());
     header.putInt((int) crc.getValue());
-    Disk disk = store.storage.platform().disk();
-    try (DiskFile file = disk.open(SpillFile.name(store.shard, fileId))) {
-      int at = 0;
-      // The log's next sync queues behind whatever the disk has been given, so give it little.
-      for (; at < image.length && !store.storage.wal().isFillingUp(); at += WRITE_BYTES_MAX) {
-        synchronized (store.storage) {
-          writeAndSync(file, image, at, Math.min(WRITE_BYTES_MAX, image.length - at));
-        }
-      }
-      // But slices go at the pace of the disk's latency, which can be slower than jobs arrive.
-      if (at < image.length) {
-        writeAndSync(file, image, at, image.length - at);
-      }
-    }
-    disk.syncFolder(Storage.SPILL_FOLDER);
-  }
-
-  private static void writeAndSync(DiskFile file, byte[] image, int at, int length)
-      throws IOException {
-    file.write(at, ByteBuffer.wrap(image, at, length));
-    file.sync();
+    damaged.addAll(
+        store.reader.read(
+            sources,
+            (extent, bytes, offset) ->
+                System.arraycopy(
+                    bytes, offset, image, offsetOf(extent.sequence(), slots), extent.length())));
   }
 }

@@ -14,7 +14,12 @@ import java.util.TreeMap;
  * @param fileBytesMax the size of a full spill file
  */
 public record Storage(
-    Platform platform, WalReader wal, int fileBytesMax, Space space, FilterBudget filterBudget) {
+    Platform platform,
+    WalReader wal,
+    int fileBytesMax,
+    Space space,
+    FilterBudget filterBudget,
+    Scribe scribe) {
   static final String SPILL_FOLDER = "spill";
 
   /** The node's disk, as checkpoints need to know it. */
