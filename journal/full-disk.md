@@ -67,7 +67,28 @@ The ballast is four segments and the index's room, so this holds with no byte fr
 - `fallocate` in place of renaming. It leaves a moment in which the room is free, and reserves nothing on ZFS.
 - A follower that votes for jobs whose payloads it lacks. It would drain a shard whose second copy was lost while all disks are full, but a replica would no longer be a copy.
 
+One later seed in about 60,000 (7605839) did not drain. The ballast adopted no file under 4 KB, so the other program got those: a count showed 180,048 bytes lost, of a ballast of 174,762.
+Such a file is now deleted and its room taken back in one task.
+
+## The index
+
+That left RocksDB, which flushes and compacts in its own time in room that must lie free, and the status that every failure adds. The simulator's index needs no upkeep,
+and its errors have eight characters. So we ran real nodes, and made every job fail with a stack trace of 2,000 (`scripts/full-disk ... failing`).
+
+| Seen | Cause | Change |
+|---|---|---|
+| Two leaders in turn stopped, after 13,760 failures | An entry's size counted jobs but not statuses. This had nothing to do with a full disk | Statuses fill an entry too |
+| A full node never recorded the last failures (`DiskSpaceTest`) | The quota kept 64 bytes a job, and a status with such an error takes over 4,000 | It keeps 160, and while it refuses jobs an error becomes `[no room]` |
+| The same, for some sizes of disk | A flushed status left the accounts at once, and reached the measured size up to 250 ms later. Meanwhile there seemed to be room for errors | It counts until the next measurement |
+| All jobs had finished, and no file was freed in 150 s | RocksDB had stopped writes for a compaction that wanted 1.4 GB, with 348 MB free | Its stalls are off. We wait only while compaction works, and reopen it to try again, as it asks for room for input that is by now garbage |
+| Then one node stayed full for long after the drain | Its compaction really did not fit | What errors add to the index counts twice |
+
+The index's two reserve files went into the ballast. Released, they had lain free for the other program. With little room RocksDB now flushes only within a write, which the ballast backs.
+
 ### What still cannot be promised
 
-RocksDB flushes and compacts in its own time, in room that must lie free, and the simulator's index needs none. And every failed attempt adds a status.
-A leader could hold back first attempts while the index is short, but then one failing type would stop the others.
+The room for statuses lies free, so another program can take it. In one such run calls stopped after 142,000 failures, and went on when space came back.
+
+- Holding that room in the ballast would write 160 bytes of noise a job: 3% more for jobs of 5 KB, and double for the smallest.
+- Not recording a failure would retry it at once, against a service that is already failing.
+- Holding back first attempts would let one failing type stop the others.
