@@ -54,13 +54,13 @@ The second row is a plain bug. Once long jobs are known to be the cause, evidenc
 slow types took the lane for catching up, and with it the reserve.
 
 A wrong guess: that a large worker, which offers a newcomer slots that the old dispatcher may also fill, was the main cause. A client that never books a slot twice
-([patch](starved-types-exact-shares.patch)) did no better on real nodes. These are the first 25 s of `chaos/failover.json`, with three nodes and the generator on one 8-core machine:
+([patch](starved-types-exact-shares.patch)) did worse on real nodes. These are the first 25 s of `chaos/failover.json`, with three nodes and the generator on one 8-core machine:
 
 | Longest healthy wait, s | Client as it is | Exact shares |
 |---|---|---|
 | Before this entry's changes, and before [the client's fix](failover.md) | 3.1, 3.0 | |
 | With the first row | 1.7, 1.8 | 1.6, 1.7 |
-| With all three | 1.1, 1.7 | 1.4, 3.9 |
+| With all three | 1.1, 1.7, 1.2 | 1.4, 3.9, 3.6 |
 
 That machine runs out of CPU as two more dispatchers start, and enqueues wait up to 0.7 s too, so it cannot show much less.
 

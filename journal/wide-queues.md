@@ -40,6 +40,9 @@ load generator's kernel spent 20 s at 70% of its cores, the busy workers' own co
 place of 5. An idle worker now keeps its subscriptions until it gets a job, which made it 6.5 s. The rest is a dip of about a second, when
 every worker is sent the new map. A random delay before moving would need the fleet's size, which a worker does not know.
 
+That rule missed workers large enough to divide their slots ([below](#when-to-widen)), which is what `idle-workers.json` has. With everything on one 8-core machine its
+drain fell to 3,000 and 11,000 jobs/s as the queue widened, and took 15.5 and 18.0 s, against 13.2 s beside 30 idle workers. They now stay too.
+
 ## Limits
 
 Dividing a limit by the width fails for a concurrency of one, and wastes the shares of dispatchers that have no jobs. So the first

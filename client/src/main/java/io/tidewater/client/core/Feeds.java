@@ -97,9 +97,10 @@ final class Feeds {
       ranking = present;
       referral = 0;
     }
-    boolean shares = !stopping && width > 1 && demand.count() >= SHARE_SLOTS_MIN * width;
-    List<Peer> kept = stopping || shares ? List.of() : keptWhileIdle(width, peers);
+    boolean large = width > 1 && demand.count() >= SHARE_SLOTS_MIN * width;
+    List<Peer> kept = stopping || (large && shared) ? List.of() : keptWhileIdle(width, peers);
     lingering = !kept.isEmpty();
+    boolean shares = large && !stopping && !lingering;
     List<Peer> wanted;
     if (shares) {
       wanted = cluster.fedDispatchersOf(demand.queue());

@@ -309,6 +309,18 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void anIdleLargeWorkerDividesItsSlotsOnlyOnceItGetsAJob() {
+    cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 60, 0), this);
+    cluster.run(10);
+    cluster.take(Subscribe.class).forEach(feed -> feeds.put(feed.node(), feed));
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
+    cluster.run(70_000);
+    assertThat(cluster.take(Subscribe.class)).isEmpty();
+    deliver(first, 1);
+    assertThat(slotsAsked()).containsEntry(standby, 20).containsEntry(third, 20);
+  }
+
+  @Test
   void aForbiddenWorkerFailsButOneWithoutRoomAsksAgain() {
     subscribe();
     Arrival<Subscribe> feed = feeds.get(standby);
