@@ -2,11 +2,9 @@ package io.tidewater.server.node;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
-import io.tidewater.consensus.Group;
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.Control;
 import io.tidewater.control.ControlMessage;
-import io.tidewater.control.Tiers;
 import io.tidewater.log.LogTier;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
@@ -26,8 +24,6 @@ import io.tidewater.protocol.wire.Codec;
 import io.tidewater.relay.RelayTier;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -86,7 +82,8 @@ public final class Node implements Side {
             settings.zone(),
             settings.log(),
             settings.dispatch());
-    control = new Control(platform, consensus, book, member, settings.pacing(), new LocalTiers());
+    var tiers = new LocalTiers(log, relays, dispatcher, this::stats);
+    control = new Control(platform, consensus, book, member, settings.pacing(), tiers);
     router = new Router(platform, control::topology);
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
     // Opens the replicas that the cached map lists, before any message for them arrives.
@@ -266,60 +263,6 @@ public final class Node implements Side {
       log.flush();
       consensus.flush();
       relays.flush();
-    }
-  }
-
-  private final class LocalTiers implements Tiers {
-    @Override
-    public void topologyChanged(Topology topology) {
-      log.topologyChanged(topology);
-      relays.topologyChanged(topology);
-      dispatcher.topologyChanged(topology);
-    }
-
-    @Override
-    public Set<Integer> shardsOnDisk() {
-      return log.shardsOnDisk();
-    }
-
-    @Override
-    public Group openShard(int shard) {
-      return log.open(shard);
-    }
-
-    @Override
-    public Group foundShard(int shard) {
-      return log.found(shard);
-    }
-
-    @Override
-    public void removeShard(int shard) {
-      log.remove(shard);
-    }
-
-    @Override
-    public List<Integer> finishedSplits() {
-      return List.copyOf(log.finishedSplits());
-    }
-
-    @Override
-    public Map<String, Long> queueRates() {
-      return dispatcher.jobsPerSecond();
-    }
-
-    @Override
-    public long intake() {
-      return log.intake();
-    }
-
-    @Override
-    public boolean holdsJobs() {
-      return dispatcher.holdsJobs();
-    }
-
-    @Override
-    public NodeStats stats(boolean withTypes) {
-      return Node.this.stats(withTypes);
     }
   }
 }

@@ -1,0 +1,69 @@
+package io.tidewater.server.node;
+
+import io.tidewater.consensus.Group;
+import io.tidewater.control.Tiers;
+import io.tidewater.log.LogTier;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
+import io.tidewater.relay.RelayTier;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** A node's tiers, as its control plane sees them. */
+record LocalTiers(
+    LogTier log, RelayTier relays, DispatchSide dispatcher, Function<Boolean, NodeStats> nodeStats)
+    implements Tiers {
+  @Override
+  public void topologyChanged(Topology topology) {
+    log.topologyChanged(topology);
+    relays.topologyChanged(topology);
+    dispatcher.topologyChanged(topology);
+  }
+
+  @Override
+  public Set<Integer> shardsOnDisk() {
+    return log.shardsOnDisk();
+  }
+
+  @Override
+  public Group openShard(int shard) {
+    return log.open(shard);
+  }
+
+  @Override
+  public Group foundShard(int shard) {
+    return log.found(shard);
+  }
+
+  @Override
+  public void removeShard(int shard) {
+    log.remove(shard);
+  }
+
+  @Override
+  public List<Integer> finishedSplits() {
+    return List.copyOf(log.finishedSplits());
+  }
+
+  @Override
+  public Map<String, Long> queueRates() {
+    return dispatcher.jobsPerSecond();
+  }
+
+  @Override
+  public long intake() {
+    return log.intake();
+  }
+
+  @Override
+  public boolean holdsJobs() {
+    return dispatcher.holdsJobs();
+  }
+
+  @Override
+  public NodeStats stats(boolean withTypes) {
+    return nodeStats.apply(withTypes);
+  }
+}
