@@ -1,6 +1,6 @@
 package io.tidewater.cli;
 
-import io.tidewater.server.node.Rehearsal;
+import io.tidewater.server.rehearsal.Rehearsal;
 import java.io.FilterOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;

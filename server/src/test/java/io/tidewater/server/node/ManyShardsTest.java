@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.List;
@@ -103,9 +104,9 @@ class ManyShardsTest {
   }
 
   private List<Node> form(int count) {
-    List<Host<Running>> hosts =
+    List<Host<HostedNode>> hosts =
         IntStream.rangeClosed(1, count)
-            .mapToObj(id -> world.addHost(id, machine -> Running.in("", 6 << 20, machine)))
+            .mapToObj(id -> world.addHost(id, machine -> HostedNode.in("", 6 << 20, machine)))
             .toList();
     hosts.forEach(Host::start);
     hosts.getFirst().connect(_ -> {}).send(new ControlRequest.Init(1, 3, count));

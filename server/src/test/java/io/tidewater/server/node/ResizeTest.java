@@ -8,6 +8,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Request;
+import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Work takes no simulated time, so the delays seen here are those that the protocols cause. */
 class ResizeTest {
-  private final List<Host<Running>> nodes = new ArrayList<>();
+  private final List<Host<HostedNode>> nodes = new ArrayList<>();
   private World world = new World(0);
 
   static LongStream seeds() {
@@ -57,7 +58,7 @@ class ResizeTest {
   }
 
   private void start(int id) {
-    Host<Running> host = world.addHost(id, Running::on);
+    Host<HostedNode> host = world.addHost(id, HostedNode::on);
     host.mayStopOn(CannotServeException.class::isInstance);
     nodes.add(host);
     host.start();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,7 @@ class SlowNodeTest {
         });
   }
 
-  private Host<Running> dispatcher() {
+  private Host<HostedNode> dispatcher() {
     return cluster.host(leases.getFirst().dispatcher());
   }
 

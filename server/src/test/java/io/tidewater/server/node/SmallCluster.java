@@ -16,6 +16,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ final class SmallCluster {
   static final String QUEUE = "a";
 
   final World world;
-  final List<Host<Running>> hosts = new ArrayList<>();
+  final List<Host<HostedNode>> hosts = new ArrayList<>();
   private long lastSerial;
 
   SmallCluster(long seed) {
@@ -42,11 +43,11 @@ final class SmallCluster {
   }
 
   void start(int id) {
-    hosts.add(world.addHost(id, Running::on));
+    hosts.add(world.addHost(id, HostedNode::on));
     hosts.getLast().start();
   }
 
-  Host<Running> host(int id) {
+  Host<HostedNode> host(int id) {
     return hosts.get(id - 1);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
@@ -27,10 +28,10 @@ class ZoneLossTest {
   @MethodSource("seeds")
   void losingTheDispatchersZoneUnderLoadLosesNoJob(long seed) {
     World world = new World(seed);
-    List<Host<Running>> nodes =
+    List<Host<HostedNode>> nodes =
         IntStream.rangeClosed(1, NODES)
             .mapToObj(id ->
-                world.addHost(id, machine -> Running.in("zone" + id % ZONES, 6 << 20, machine)))
+                world.addHost(id, machine -> HostedNode.in("zone" + id % ZONES, 6 << 20, machine)))
             .toList();
     nodes.forEach(Host::start);
     nodes.getFirst().connect(_ -> {}).send(new ControlRequest.Init(1, 3, NODES));

@@ -4,15 +4,14 @@ import io.tidewater.control.AddressBook;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.ControlRequest;
-import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
+import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Connection;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
-import io.tidewater.world.Program;
 import io.tidewater.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,35 +30,8 @@ final class LoneNode {
 
   private static final Drive.Snapshot FILLED = fill();
 
-  record Running(Node node) implements Program {
-    @Override
-    public void receive(int from, Message message) {
-      node.receive(from, message);
-    }
-
-    @Override
-    public void receive(Link client, Message message) {
-      node.receive(client, message);
-    }
-
-    @Override
-    public void closed(Link client) {
-      node.closed(client);
-    }
-
-    @Override
-    public void tick() {
-      node.tick();
-    }
-
-    @Override
-    public void flush() {
-      node.flush();
-    }
-  }
-
   final World world = new World(1);
-  final Host<Running> host = world.addHost(1, LoneNode::start);
+  final Host<HostedNode> host = world.addHost(1, LoneNode::start);
 
   /** The node is down. */
   static LoneNode filled() {
@@ -95,9 +67,9 @@ final class LoneNode {
         List.of(new ShardRequest.Enqueue(1, 1, number, 1, serial, List.of(job(number)))));
   }
 
-  private static Running start(Platform platform) throws IOException {
+  private static HostedNode start(Platform platform) throws IOException {
     AddressBook book = Node.identify(platform.disk(), SETTINGS, platform.random());
-    return new Running(new Node(platform, SETTINGS, book));
+    return new HostedNode(new Node(platform, SETTINGS, book));
   }
 
   private static Drive.Snapshot fill() {

@@ -1,4 +1,4 @@
-package io.tidewater.server.node;
+package io.tidewater.server.rehearsal;
 
 import io.tidewater.control.AddressBook;
 import io.tidewater.control.Pacing;
@@ -6,17 +6,20 @@ import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.server.node.Node;
+import io.tidewater.server.node.NodeSettings;
 import io.tidewater.world.Program;
 import java.io.IOException;
 import java.util.List;
 
-/** A node whose address is its ID, and whose seed is node 1. Each leads a shard, as under load. */
-record Running(Node node) implements Program {
-  static Running on(Platform machine) throws IOException {
+/** A node as the program of a simulated host. */
+public record HostedNode(Node node) implements Program {
+  public static HostedNode on(Platform machine) throws IOException {
     return in("", 400 << 20, machine);
   }
 
-  static Running in(String zone, long quotaBytes, Platform machine) throws IOException {
+  /** Its address is its ID, and its seed is node 1. Each node leads a shard, as under load. */
+  public static HostedNode in(String zone, long quotaBytes, Platform machine) throws IOException {
     Pacing usual = Pacing.DEFAULT;
     var shardForEachNode =
         new Pacing(
@@ -66,7 +69,7 @@ record Running(Node node) implements Program {
             machine.background(),
             machine.disk(),
             machine.index());
-    return new Running(new Node(platform, settings, book));
+    return new HostedNode(new Node(platform, settings, book));
   }
 
   @Override

@@ -1,4 +1,4 @@
-package io.tidewater.server.node;
+package io.tidewater.server.rehearsal;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
@@ -32,17 +32,17 @@ final class RehearsalLoad {
   private static final long SLOW_MILLIS = 100;
 
   private final World world;
-  private final List<Host<Running>> hosts;
+  private final List<Host<HostedNode>> hosts;
   private final Map<Integer, Link> links = new TreeMap<>();
   private long lastNumber;
   private int completed;
 
-  RehearsalLoad(World world, List<Host<Running>> hosts) {
+  RehearsalLoad(World world, List<Host<HostedNode>> hosts) {
     this.world = world;
     this.hosts = hosts;
   }
 
-  void connect(Host<Running> host) {
+  void connect(Host<HostedNode> host) {
     Link link = host.connect(message -> receive(host.id(), message));
     links.put(host.id(), link);
     link.send(new ControlRequest.FetchMap(++lastNumber, 0, 0));

@@ -1,6 +1,7 @@
-package io.tidewater.server.node;
+package io.tidewater.server.rehearsal;
 
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.server.node.Node;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.List;
@@ -18,9 +19,9 @@ public final class Rehearsal {
   private static final int CALM_MILLIS_APART = 100;
 
   private final World world = new World(1);
-  private final List<Host<Running>> hosts =
+  private final List<Host<HostedNode>> hosts =
       IntStream.rangeClosed(1, 3)
-          .mapToObj(id -> world.addHost(id, machine -> Running.in("", QUOTA_BYTES, machine)))
+          .mapToObj(id -> world.addHost(id, machine -> HostedNode.in("", QUOTA_BYTES, machine)))
           .toList();
   private final RehearsalLoad load = new RehearsalLoad(world, hosts);
 
@@ -40,7 +41,7 @@ public final class Rehearsal {
     hosts.forEach(load::connect);
     load.runFor(3_000, CALM_MILLIS_APART);
     load.runFor(400, BUSY_MILLIS_APART);
-    for (Host<Running> host : hosts.subList(0, 2)) {
+    for (Host<HostedNode> host : hosts.subList(0, 2)) {
       restart(host);
     }
     hosts.getLast().crash();
@@ -48,7 +49,7 @@ public final class Rehearsal {
     return load.completed();
   }
 
-  private void restart(Host<Running> host) {
+  private void restart(Host<HostedNode> host) {
     host.execute(life -> life.node().beginStop());
     load.runFor(400, BUSY_MILLIS_APART);
     host.crash();

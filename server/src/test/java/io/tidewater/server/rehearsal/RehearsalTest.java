@@ -1,4 +1,4 @@
-package io.tidewater.server.node;
+package io.tidewater.server.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
