@@ -19,8 +19,6 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,16 +35,13 @@ public final class Control implements Component {
   private final Replicas replicas;
   private final Deputies deputies;
   private final Heartbeats heartbeats;
+  private final Reception reception;
   private final Founding founding;
   private final Witnesses witnesses;
   private final Forwarder forwarder;
   private final MapWatchers watchers;
   private final StatsTree statsTree;
   private final Inquiries inquiries;
-
-  /** Nodes that asked to join before this one knew of a cluster. */
-  private final Set<Integer> uninvited = new TreeSet<>();
-
   private @Nullable Controller controller;
 
   /** Blocking. No shard is opened before the first {@link #flush}. */
@@ -66,7 +61,8 @@ public final class Control implements Component {
     replicas = new Replicas(platform, consensus, tiers, cache, boot);
     deputies = new Deputies(platform, book, cache, pacing.circles());
     heartbeats = new Heartbeats(platform, book, cache, replicas, tiers, deputies, self, boot);
-    founding = new Founding(platform, book, cache, replicas, self, uninvited::add);
+    reception = new Reception(platform, book, cache, heartbeats, boot);
+    founding = new Founding(platform, book, cache, replicas, self, reception::inviteLater);
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
     forwarder = new Forwarder(platform, cache, heartbeats);
     watchers = new MapWatchers(platform, cache, replicas);
@@ -153,7 +149,7 @@ public final class Control implements Component {
     switch (beat) {
       case Heartbeat heartbeat -> {
         witnesses.receive(heartbeat);
-        answer(origin, heartbeat, controller());
+        reception.answer(origin, heartbeat, controller());
       }
       case Update update -> {
         // A founder that has yet to apply its first entry must not join another cluster.
@@ -208,12 +204,7 @@ public final class Control implements Component {
     if (leading != null) {
       leading.tick();
     }
-    if (cache.isKept() && !uninvited.isEmpty()) {
-      uninvited.forEach(node ->
-          heartbeats.update(
-              node, cache.version(), knownLeader(leading), /* wantsHeartbeat= */ true));
-      uninvited.clear();
-    }
+    reception.tick(leading);
     heartbeats.tick();
     forwarder.tick();
     watchers.tick();
@@ -255,59 +246,6 @@ public final class Control implements Component {
         && cache.map().controlNodes().size() > 1) {
       LOG.warn("This node's replica of the control group is from before the group grew");
       replicas.remove(ClusterMap.CONTROL_GROUP);
-    }
-  }
-
-  private int knownLeader(@Nullable Controller leading) {
-    if (leading != null) {
-      return platform.self();
-    }
-    return heartbeats.leader() == platform.self() ? 0 : heartbeats.leader();
-  }
-
-  private void answer(int from, Heartbeat heartbeat, @Nullable Controller leading) {
-    ClusterMap.Member sender = heartbeat.member();
-    int leader = knownLeader(leading);
-    if (heartbeat.clusterId() != 0
-        && book.clusterId() != 0
-        && heartbeat.clusterId() != book.clusterId()) {
-      if (leader != 0) {
-        platform
-            .network()
-            .send(
-                book.aliasOf(sender.address()),
-                new Unwelcome(
-                    heartbeat.boot(),
-                    "the data directory belongs to cluster "
-                        + Long.toHexString(heartbeat.clusterId())
-                        + ", but the node at "
-                        + book.addressOf(platform.self())
-                        + " belongs to cluster "
-                        + Long.toHexString(book.clusterId())));
-      }
-      return;
-    }
-    ClusterMap.Member listed = cache.topology().member(sender.id());
-    boolean moved = listed != null && !listed.address().equals(sender.address());
-    if (leading != null) {
-      leading.receive(heartbeat);
-    } else if (moved && leader != 0) {
-      // Only the leader can tell a new address from a second node with the same ID.
-      if (from == sender.id()) {
-        platform.network().send(leader, heartbeat);
-      }
-      return;
-    } else if (heartbeat.boot() != boot) {
-      book.learn(sender.id(), sender.address());
-      int route = book.routeTo(sender.id(), sender.address());
-      if (!cache.isKept()) {
-        uninvited.add(route);
-      } else {
-        heartbeats.update(route, heartbeat.mapVersion(), leader, /* wantsHeartbeat= */ false);
-      }
-    }
-    if (heartbeat.mapVersion() > cache.version()) {
-      heartbeats.sendTo(book.routeTo(sender.id(), sender.address()));
     }
   }
 
