@@ -1,6 +1,5 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.lead.Settlement;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.protocol.Job;
@@ -9,9 +8,6 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Demand;
 import io.tidewater.protocol.message.RelayMessage.Opened;
 import io.tidewater.protocol.message.RelayMessage.Reopen;
-import io.tidewater.protocol.message.RelayMessage.Report;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +37,9 @@ final class Session {
   long openedAtMillis;
 
   private final Relay relay;
-  private final Settlement.Source source;
   private final Outbox outbox = new Outbox();
   private final Referrals referrals = new Referrals();
+  private final Reports reports;
   private final Credit credit;
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
@@ -59,9 +55,9 @@ final class Session {
     this.queue = queue;
     this.holder = holder;
     relay = queue.relay;
+    reports = new Reports(this, relay, outbox);
     credit = new Credit(relay, outbox);
     hasUnknownJobs = inherited;
-    source = Settlement.Source.dispatcher(sequence -> held(sequence) != null);
     startRound();
   }
 
@@ -190,51 +186,11 @@ final class Session {
     for (long sequence : demand.returned()) {
       relay.takeBack(this, sequence, false);
     }
-    settle(demand.reports());
+    reports.settle(demand.reports());
     demand.pulls().forEach(pull -> Puller.serve(queue.lane(pull.type()), pull, this));
   }
 
-  private void settle(List<Report> reports) {
-    long reportRound = round;
-    List<RelayMessage.Verdict> completions = new ArrayList<>(reports.size());
-    for (Report report : reports) {
-      Dispatched out = held(report.outcome().lease().key().sequence());
-      if (out != null && report.outcome().action() == Outcome.Action.COMPLETE) {
-        out.completing = true;
-        if (out.job != null && relay.leader.settlement().tryComplete(out.job)) {
-          completions.add(new RelayMessage.Verdict(report.id(), Outcome.Status.OK));
-          continue;
-        }
-      }
-      relay
-          .leader
-          .settlement()
-          .settle(report.outcome(), source, status -> settled(reportRound, report, status));
-    }
-    if (!completions.isEmpty()) {
-      relay.leader.afterCommit(() -> {
-        if (round == reportRound) {
-          outbox.verdicts.addAll(completions);
-          relay.wantsFlush(this);
-        }
-      });
-    }
-  }
-
-  /** After a change of round the dispatcher repeats the report, and that copy gets the verdict. */
-  private void settled(long reportRound, Report report, Outcome.Status status) {
-    if (round == reportRound) {
-      outbox.verdicts.add(
-          new RelayMessage.Verdict(
-              report.id(), status == Outcome.Status.OK ? status : Outcome.Status.STALE));
-      relay.wantsFlush(this);
-      if (report.outcome().action() != Outcome.Action.EXTEND) {
-        relay.takeBack(this, report.outcome().lease().key().sequence(), false);
-      }
-    }
-  }
-
-  private @Nullable Dispatched held(long sequence) {
+  @Nullable Dispatched held(long sequence) {
     Dispatched out = relay.dispatched.get(sequence);
     return out != null && out.session.equals(this) ? out : null;
   }
