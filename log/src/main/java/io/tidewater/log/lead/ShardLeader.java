@@ -12,7 +12,6 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
-import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
@@ -20,8 +19,6 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.message.WorkerReply;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -158,41 +155,10 @@ public final class ShardLeader {
     }
     switch (request) {
       case ShardRequest.Enqueue enqueue -> admission.receive(call, enqueue);
-      case ShardRequest.Settle settle -> settle(call, settle);
+      case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
       case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup.id(), false);
       case ShardRequest.Cancel cancel -> lookups.lookUp(call, cancel.id(), true);
       case ShardRequest.Sweep sweep -> sweeps.step(call, sweep);
-    }
-  }
-
-  private void settle(Call call, ShardRequest.Settle request) {
-    List<Outcome> outcomes = request.outcomes();
-    String problem =
-        outcomes.stream().map(Limits::check).filter(Objects::nonNull).findFirst().orElse(null);
-    if (problem != null) {
-      call.reply(new Refusal.Rejected(call.id(), "invalid", problem));
-      return;
-    }
-    if (outcomes.isEmpty()) {
-      call.reply(new WorkerReply.Settled(call.id(), List.of()));
-    }
-    Outcome.Status[] results = new Outcome.Status[outcomes.size()];
-    int[] unanswered = {outcomes.size()};
-    Settlement.Source client = Settlement.Source.worker(request.resent());
-    for (int i = 0; i < results.length; i++) {
-      int at = i;
-      settlement.settle(
-          outcomes.get(i),
-          client,
-          result -> {
-            results[at] = result;
-
-            if (result == Outcome.Status.ELSEWHERE) {
-              call.redirect();
-            } else if (--unanswered[0] == 0) {
-              call.reply(new WorkerReply.Settled(call.id(), List.of(results)));
-            }
-          });
     }
   }
 
@@ -215,43 +181,9 @@ public final class ShardLeader {
     proposals.flush();
   }
 
-  /**
-   * Several rows for a type, to be summed. Matching thousands of names would hold up this thread
-   * for tens of milliseconds, so that is left to the background.
-   */
+  /** Several rows for a type, to be summed. */
   public List<LogType> typeStats() {
-    List<LogType> rows = new ArrayList<>();
-    store.forEachTally((name, tally) ->
-        rows.add(
-            new LogType(
-                name,
-                tally.unfinished(),
-                tally.timed(),
-                tally.dead(),
-                tally.bytes(),
-                0,
-                0,
-                0,
-                0,
-                0)));
-    store.forEachDueCount((name, due) -> rows.add(new LogType(name, 0, -due, 0, 0, 0, 0, 0, 0, 0)));
-    relay().forEachOldestDue((name, at) -> rows.add(new LogType(name, 0, 0, 0, 0, at, 0, 0, 0, 0)));
-    counters
-        .all()
-        .forEach((name, counts) ->
-            rows.add(
-                new LogType(
-                    name,
-                    0,
-                    0,
-                    0,
-                    0,
-                    0,
-                    counts.enqueued,
-                    counts.completed,
-                    counts.failed,
-                    counts.removed)));
-    return rows;
+    return TypeStats.of(this);
   }
 
   public int shard() {

@@ -1,0 +1,51 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import java.util.List;
+import java.util.Objects;
+
+/** Outcomes that a worker has brought straight to the shard, until each has its status. */
+final class SettleCall {
+  private final Call call;
+  private final Outcome.Status[] results;
+  private int unanswered;
+
+  private SettleCall(Call call, int outcomes) {
+    this.call = call;
+    results = new Outcome.Status[outcomes];
+    unanswered = outcomes;
+  }
+
+  static void serve(Call call, ShardRequest.Settle request, Settlement settlement) {
+    List<Outcome> outcomes = request.outcomes();
+    String problem =
+        outcomes.stream().map(Limits::check).filter(Objects::nonNull).findFirst().orElse(null);
+    if (problem != null) {
+      call.reply(new Refusal.Rejected(call.id(), "invalid", problem));
+      return;
+    }
+    if (outcomes.isEmpty()) {
+      call.reply(new WorkerReply.Settled(call.id(), List.of()));
+    }
+    SettleCall pending = new SettleCall(call, outcomes.size());
+    Settlement.Source worker = Settlement.Source.worker(request.resent());
+    for (int i = 0; i < outcomes.size(); i++) {
+      int at = i;
+      settlement.settle(outcomes.get(i), worker, result -> pending.settled(at, result));
+    }
+  }
+
+  private void settled(int at, Outcome.Status result) {
+    results[at] = result;
+    if (result == Outcome.Status.ELSEWHERE) {
+      call.redirect();
+    } else if (--unanswered == 0) {
+      call.reply(new WorkerReply.Settled(call.id(), List.of(results)));
+    }
+  }
+}

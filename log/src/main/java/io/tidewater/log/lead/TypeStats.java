@@ -1,0 +1,42 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.Tally;
+import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A leader's figures by type, a row from each source. Matching thousands of names would hold up its
+ * thread for tens of milliseconds, so summing them is left to the background.
+ */
+final class TypeStats {
+  private TypeStats() {}
+
+  static List<LogType> of(ShardLeader leader) {
+    List<LogType> rows = new ArrayList<>();
+    leader.store.forEachTally((name, tally) -> rows.add(stored(name, tally)));
+    leader.store.forEachDueCount((name, due) -> rows.add(noLongerDelayed(name, due)));
+    leader.relay().forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));
+    leader.counters.all().forEach((name, counts) -> rows.add(counted(name, counts)));
+    return rows;
+  }
+
+  private static LogType stored(TypeName name, Tally tally) {
+    return new LogType(
+        name, tally.unfinished(), tally.timed(), tally.dead(), tally.bytes(), 0, 0, 0, 0, 0);
+  }
+
+  private static LogType noLongerDelayed(TypeName name, long jobs) {
+    return new LogType(name, 0, -jobs, 0, 0, 0, 0, 0, 0, 0);
+  }
+
+  private static LogType oldestDue(TypeName name, long atMillis) {
+    return new LogType(name, 0, 0, 0, 0, atMillis, 0, 0, 0, 0);
+  }
+
+  private static LogType counted(TypeName name, Counters.Counts counts) {
+    return new LogType(
+        name, 0, 0, 0, 0, 0, counts.enqueued, counts.completed, counts.failed, counts.removed);
+  }
+}
