@@ -13,10 +13,8 @@ import io.tidewater.protocol.message.RelayMessage.Referral;
 import io.tidewater.protocol.message.RelayMessage.Reopen;
 import io.tidewater.protocol.message.RelayMessage.Ruling;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,15 +40,10 @@ final class Sessions {
 
   private static final long BUSY_TURN = 500 * Nanos.MILLI;
 
-  /**
-   * The newest leader of a shard whose session was evicted, and with it the memory of its round.
-   */
-  private record Fence(long term, long until) {}
-
   private final Network network;
   private final Records records;
   private final Rota<Session> rota;
-  private final Map<Integer, Fence> fencesByShard = new HashMap<>();
+  private final Fences fences = new Fences();
   private final Memory memory;
   private final Catalog catalog;
   private final Intake intake;
@@ -143,7 +136,7 @@ final class Sessions {
   }
 
   void trim(long now) {
-    fencesByShard.values().removeIf(fence -> fence.until() < now);
+    fences.trim(now);
     for (Session session : all) {
       LongMaps.trim(session.jobs);
       LongMaps.trim(session.reports);
@@ -180,8 +173,7 @@ final class Sessions {
       }
       return;
     }
-    Fence fence = known == null ? fencesByShard.get(open.shard()) : null;
-    if (fence != null && RelayMessage.termOf(open.round()) < fence.term()) {
+    if (known == null && fences.bars(open)) {
       return;
     }
     Session session = known != null ? known : add(open, now);
@@ -294,10 +286,7 @@ final class Sessions {
     public void evict(Session session, long now) {
       leaveRound(session, now);
       forget(session, now);
-      fencesByShard.merge(
-          session.shard,
-          new Fence(RelayMessage.termOf(session.round), now + FORGET_AFTER),
-          (old, next) -> old.term() > next.term() ? old : next);
+      fences.raise(session, now + FORGET_AFTER);
       network.send(session.relay, Reopen.later(session.shard, session.queue.name, session.round));
     }
   }
