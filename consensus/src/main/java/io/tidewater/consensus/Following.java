@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 final class Following {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
 
-  final Intake intake;
+  final CargoGate cargoGate;
 
   private final Replica replica;
   private final Store store;
@@ -33,7 +33,7 @@ final class Following {
     this.replica = replica;
     store = replica.store;
     log = store.log;
-    intake = new Intake(replica.host);
+    cargoGate = new CargoGate(replica.host);
   }
 
   void termChanged() {
@@ -46,7 +46,7 @@ final class Following {
   void logReplaced() {
     matched = 0;
     ackedDurable = 0;
-    intake.forget();
+    cargoGate.forget();
     needsState = false;
   }
 
@@ -181,7 +181,7 @@ final class Following {
       contradict(index + 1);
       return;
     }
-    int admitted = intake.admit(lacking, index + 1, Math.max(leaderCommit, append.commit()));
+    int admitted = cargoGate.admit(lacking, index + 1, Math.max(leaderCommit, append.commit()));
     if (admitted > 0 && index < log.last()) {
       LOG.debug("Group {} drops its uncommitted entries from {}", store.group, index + 1);
       store.truncateAfter(index);
@@ -192,7 +192,7 @@ final class Following {
   }
 
   boolean declinesCargo() {
-    return !replica.isLeader() && intake.isClosedAfter(matched, leaderCommit);
+    return !replica.isLeader() && cargoGate.isClosedAfter(matched, leaderCommit);
   }
 
   /** Harmless if the leader is a deposed one, whose successor's checkpoint this replica holds. */

@@ -303,7 +303,7 @@ final class Replica implements Group {
   public Room majorityRoom() {
     Room room = leadership == null ? Room.RECLAIMING : leadership.majorityRoom();
     // A leader that cannot keep a copy itself is about to hand over.
-    return room == Room.AVAILABLE && !following.intake.cargo.hasRoom() ? Room.RECLAIMING : room;
+    return room == Room.AVAILABLE && !following.cargoGate.cargo.hasRoom() ? Room.RECLAIMING : room;
   }
 
   @Override
@@ -313,7 +313,7 @@ final class Replica implements Group {
 
   @Override
   public void limitCargo(Cargo cargo) {
-    following.intake.cargo = cargo;
+    following.cargoGate.cargo = cargo;
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.List;
  * never be freed of it, and would then take no outcome or vote for any group. The follower falls
  * behind instead, unless its group cannot commit without it.
  */
-final class Intake {
+final class CargoGate {
   private static final long NEEDED_AFTER_MILLIS = 300;
 
   Cargo cargo = Cargo.NONE;
@@ -16,7 +16,7 @@ final class Intake {
   private long declinedIndex;
   private long declinedAtMillis;
 
-  Intake(Host host) {
+  CargoGate(Host host) {
     this.host = host;
   }
 
