@@ -33,5 +33,8 @@ Three things had to survive an eviction:
 60 queues whose workers do not all fit, every one is served and the bound holds. The simulator holds its smallest dispatchers to the one second with three queues.
 With 7 or 19 busy queues in 64 KB, offers under load took up to 3.5 s (seeds 7604067 and 7504823), so promise 5 names memory as a condition.
 
+Shorter turns do not cure that. In 150 calm runs with such queues, 139 of some 4,000 offers took over a second. Keeping a session until the work that it named was pulled made it
+160; also evicting idle ones at once, 123; and busy turns of 100 ms, 75. None was kept.
+
 What remains: if every session that fits is held by a long lease, a job of another shard waits for one of those leases to end. That takes about 2,000 busy pairs
 at the smallest memory that a node accepts.

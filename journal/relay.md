@@ -36,6 +36,12 @@ would need no memory but a read; it was not built.
 Pulls of jobs that are under 2 s late also have their own threads. They had queued behind backlogs, and behind the reads for a replica that catches up.
 Limiting the backlog's open pulls instead was rejected on paper: a recovery of 4,000 types needs thousands of pulls a second.
 
+## A million jobs due at once
+
+With three nodes and the generator on one 8-core machine, a million reminders drained in 11 to 14 s beside 45,000 jobs/s. Other types waited 245 to 570 ms at p99 in four runs, but
+so did enqueues, nearly: the machine was out of CPU. The guess was that 40 open pulls of 512 jobs stood in line ahead of them. With at most 2,048 jobs asked of a shard,
+the p99 was 439 ms, against 245 in the run after it, so that was dropped. In a profile the largest single cost, at 15%, was the checkpoint reading each finished job's status row.
+
 ## The dispatcher owns nothing
 
 If the control group chose a queue's dispatcher, losing a node would cost a control election, then detection, then 3,000 workers

@@ -38,7 +38,7 @@ the rule says nothing. The benchmark's downstreams are exact first-come lines, s
 | With the next section's changes | 1 | 513 to 3,644 |
 
 Tried and dropped: believing a peer for 3 s and not 30 (p99 of 358 to 534 ms); sending a type straight to the last lane after one job that fits the line (rare slow
-types waited 14 s); putting such types last among second tries, and disbelieving a peer about a type that has just run here (no clear change).
+types waited 14 s); putting such types last among second tries, disbelieving a peer about a type that has just run here, and ordering second tries by each type's own tail (no clear change).
 
 ## A dispatcher that knows nothing
 
