@@ -59,6 +59,7 @@ public final class Load implements AutoCloseable {
             Stream.generate(() -> new JavaPort(Tidewater.builder(servers).connect()))
                 .limit(2)
                 .toList(),
+            new JavaPort(Tidewater.builder(servers).connectionsMax(16).connect()),
             new HttpPort(web),
             new SqsPort(web));
     queues = Queues.named(queuePrefix);
@@ -153,6 +154,7 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     ports.javas().forEach(port -> port.client().abort());
+    ports.narrow().client().abort();
   }
 
   private void checkStatsAtRest(long dead) throws IOException, InterruptedException {

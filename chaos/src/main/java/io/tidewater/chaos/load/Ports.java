@@ -3,8 +3,13 @@ package io.tidewater.chaos.load;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The ways into the cluster. Several Java clients make several senders, each with its own map. */
-record Ports(List<JavaPort> javas, HttpPort http, SqsPort sqs) {
+/**
+ * The ways into the cluster. Several Java clients make several senders, each with its own map.
+ *
+ * @param narrow has the fewest connections allowed, so with over 16 leaders nodes pass its requests
+ *     on
+ */
+record Ports(List<JavaPort> javas, JavaPort narrow, HttpPort http, SqsPort sqs) {
   JavaPort java(long number) {
     return javas.get((int) (number % javas.size()));
   }
@@ -14,6 +19,10 @@ record Ports(List<JavaPort> javas, HttpPort http, SqsPort sqs) {
   }
 
   Port.ById byId(RandomGenerator random) {
-    return random.nextInt(6) == 0 ? http : java(random.nextInt(javas.size()));
+    return switch (random.nextInt(6)) {
+      case 0 -> http;
+      case 1 -> narrow;
+      default -> java(random.nextInt(javas.size()));
+    };
   }
 }

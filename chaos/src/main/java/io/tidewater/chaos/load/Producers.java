@@ -22,6 +22,9 @@ final class Producers {
   private static final int SENDS_AN_ID = 6;
   private static final int PAYLOAD_BYTES_MAX = (1 << 20) - 16;
 
+  /** Spilled IDs of over 48 bytes are compared another way. These differ only after that. */
+  private static final String LONG_ID_PREFIX = "long-".repeat(10);
+
   private final Load.Settings settings;
   private final Ports ports;
   private final Queues queues;
@@ -117,11 +120,11 @@ final class Producers {
           case LONG, PLAIN -> random.nextBoolean() ? queues.polled(planned) : queues.mixed(planned);
           default -> queues.mixed(planned);
         };
-    String id = queue + ":" + planned;
-    if (kind == Kind.PARKED) {
-      parkedIds.add(id);
+    if (kind != Kind.PARKED) {
+      return queue + ":" + planned;
     }
-    return id;
+    parkedIds.add(queue + ":" + (random.nextBoolean() ? LONG_ID_PREFIX : "") + planned);
+    return parkedIds.getLast();
   }
 
   /** Most repeats race one another. A few come seconds later, and so cross a fault. */
