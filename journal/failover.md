@@ -21,7 +21,8 @@ Every run of `chaos/failover.json` had a wait of about 3 s just after its load t
 The queue had gone from one dispatcher to three, and each worker cut the first to a third of its slots while slow jobs held nearly all of them.
 The rule for a returning dispatcher now covers this too. Healthy jobs that waited over 100 ms fell from 69,625 in one run to 21,056 and 24,946 in two.
 The longest wait only fell from 2.6 s to 2.3 and 2.4 s: the new dispatchers knew no type, and gave their few free slots to slow ones.
-[They are now told](starved-types.md#a-dispatcher-that-knows-nothing).
+[They are now told](starved-types.md#a-dispatcher-that-knows-nothing). That did not end it here: at 388b255, on slower machines, 66,657 jobs
+waited over 100 ms, and the longest 3.4 s.
 
 ## A cold JVM takes its shard back
 
@@ -39,6 +40,9 @@ on three 8-core virtual machines, at b2360f3 with 1 GB of the heap touched at th
 | With | 127, 65, 71, 97, 68, 66 | 201, 127, 117, 114, 165, 162 |
 
 The first two rows leave out stalls of the machine at other moments, of up to 210 ms for an enqueue.
+
+On slower machines, where the calm worst was 172 ms, three restarts with the rehearsal still took 159 to 193 ms. We did not run those without it.
+The target of 100 ms for a first run was met nowhere under this load. The late jobs are mostly those that waited for the new leader, and then 40 to 80 ms more.
 
 It has a price. The server now ships the simulator's in-memory platform, 55 KB, and the compiler sees two kinds of disk and network where it saw one. With three nodes on
 one machine, the one that had rehearsed used 3.3%, 1.4% and 0.6% more CPU than the mean of its peers, in three runs of 70 s. A node listened after 2.2 to 3.8 s
@@ -58,6 +62,9 @@ In `TrailTest`'s simulated group, over eight seeds, the longest gap between comm
 | The leader stops | 3 to 4 | 2 to 4 |
 | It hands over to the spare follower | 3 to 4 | 2 to 4 |
 | It falls silent | 369 to 456 | 362 to 452 |
+
+The small payloads of `chaos/failover.json` are probably too few bytes to start the trailing, so it was also run with larger ones (run C in
+[chaos.md](../docs/chaos.md)). The nodes then sent 122 MB/s, where we reckon 117 with trailing and 143 without. Kills, pauses and restarts took about as long as with small jobs.
 
 ## Ready, but slow after an outage
 

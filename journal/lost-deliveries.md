@@ -17,4 +17,4 @@ request numbers at random among 2^47. The notice is a `Subscribe` with a negativ
 on a new kind of message, and takes this one for the end of a subscription that it does not have. The dispatcher gathers notices for a tick,
 so that thousands of returning workers cost one pass over its leases.
 
-A worker that never reaches the dispatcher again still leaves its jobs to their leases.
+In seven later `refuse` faults the worst first run took 1,326 ms. A worker that never reaches the dispatcher again still leaves its jobs to their leases.
