@@ -5,8 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
@@ -26,7 +24,7 @@ public final class HugePages {
   public static ByteBuffer allocate(int bytes) {
     MemorySegment memory =
         Arena.ofAuto().allocate(Math.ceilDiv(bytes, BYTES) * (long) BYTES, BYTES);
-    if (System.getProperty("os.name").equals("Linux")) {
+    if (Linux.IS_HERE) {
       advise(memory, MADV_HUGEPAGE);
       // The arena has filled it with zeros, and so with small pages.
       advise(memory, MADV_DONTNEED);
@@ -34,17 +32,8 @@ public final class HugePages {
     return memory.asByteBuffer();
   }
 
-  @SuppressWarnings("restricted")
   private static void advise(MemorySegment memory, int advice) {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle madvise =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("madvise"),
-            FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
-    try {
-      madvise.invokeExact(memory, memory.byteSize(), advice);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call madvise", e);
-    }
+    MethodHandle madvise = Linux.link("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
+    Linux.call(() -> (int) madvise.invokeExact(memory, memory.byteSize(), advice));
   }
 }

@@ -1,20 +1,20 @@
 package io.tidewater.server.storage;
 
+import static io.tidewater.platform.Linux.call;
+import static io.tidewater.platform.Linux.link;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.tidewater.platform.Linux;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /** Linux's calls on files that Java has no form of. A negative result is a failure. */
 final class Libc {
-  static final boolean AVAILABLE = System.getProperty("os.name").equals("Linux");
+  static final boolean AVAILABLE = Linux.IS_HERE;
 
   static final int O_RDONLY = 0;
   static final int O_WRONLY = 1;
@@ -39,60 +39,35 @@ final class Libc {
 
   private Libc() {}
 
-  @SuppressWarnings("restricted")
-  private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... arguments) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
-  }
-
   static int open(Path path, int mode) {
     try (Arena arena = Arena.ofConfined()) {
-      return (int) Calls.OPEN.invokeExact(arena.allocateFrom(path.toString()), mode | O_CLOEXEC);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call open", e);
+      return (int)
+          call(() ->
+              (int) Calls.OPEN.invokeExact(arena.allocateFrom(path.toString()), mode | O_CLOEXEC));
     }
   }
 
   static long pread(int descriptor, MemorySegment into, long bytes, long position) {
-    try {
-      return (long) Calls.PREAD.invokeExact(descriptor, into, bytes, position);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call pread", e);
-    }
+    return call(() -> (long) Calls.PREAD.invokeExact(descriptor, into, bytes, position));
   }
 
   /** A length of 0 reaches the file's end. It is only advice, so a failure is ignored. */
   static void fadvise(int descriptor, long position, long length, int advice) {
-    try {
-      var _ = (int) Calls.FADVISE.invokeExact(descriptor, position, length, advice);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call posix_fadvise", e);
-    }
+    call(() -> (int) Calls.FADVISE.invokeExact(descriptor, position, length, advice));
   }
 
   static int punchHole(int descriptor, long position, long length) {
-    try {
-      return (int) Calls.FALLOCATE.invokeExact(descriptor, PUNCH_HOLE_KEEP_SIZE, position, length);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call fallocate", e);
-    }
+    return (int)
+        call(() ->
+            (int) Calls.FALLOCATE.invokeExact(descriptor, PUNCH_HOLE_KEEP_SIZE, position, length));
   }
 
   /** The file's size if it has none. */
   static long firstHole(int descriptor) {
-    try {
-      return (long) Calls.LSEEK.invokeExact(descriptor, 0L, SEEK_HOLE);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call lseek", e);
-    }
+    return call(() -> (long) Calls.LSEEK.invokeExact(descriptor, 0L, SEEK_HOLE));
   }
 
   static void close(int descriptor) {
-    try {
-      var _ = (int) Calls.CLOSE.invokeExact(descriptor);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call close", e);
-    }
+    call(() -> (int) Calls.CLOSE.invokeExact(descriptor));
   }
 }

@@ -1,0 +1,35 @@
+package io.tidewater.platform;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
+
+/** The one way into Linux's C library. */
+public final class Linux {
+  /** Nothing may be linked where this is false. */
+  public static final boolean IS_HERE = System.getProperty("os.name").equals("Linux");
+
+  /** The invocation of a linked function. */
+  public interface Call {
+    long invoke() throws Throwable;
+  }
+
+  private Linux() {}
+
+  @SuppressWarnings("restricted")
+  public static MethodHandle link(String name, MemoryLayout result, MemoryLayout... arguments) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
+  }
+
+  /** A function that fails says so in its result, so only a mistake in calling it throws. */
+  public static long call(Call call) {
+    try {
+      return call.invoke();
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call the C library", e);
+    }
+  }
+}
