@@ -106,7 +106,8 @@ final class ServerOptions {
   @Option(
       names = "--max-connections",
       paramLabel = "N",
-      description = "Clients on each of the two ports (default: 8 for each MB of --memory).")
+      description =
+          "Clients on each of the two ports (default: 8 for each MB of --memory, within the limit on open files).")
   private int connectionsMax;
 
   @Option(

@@ -25,6 +25,7 @@ public final class Dispatcher implements Component {
   /** So many shards make a queue count as busy, with as many jobs a second. */
   private static final int CROWD = 128;
 
+  private final int self;
   private final Clock clock;
   private final long origin;
   private final Memory memory;
@@ -48,6 +49,7 @@ public final class Dispatcher implements Component {
 
   /** The memory should be at least four times the largest job. */
   public Dispatcher(Platform platform, long memoryBytesMax) {
+    self = platform.self();
     clock = platform.clock();
     origin = clock.monotonicNanos();
     memory = new Memory(memoryBytesMax);
@@ -169,12 +171,18 @@ public final class Dispatcher implements Component {
     return stats;
   }
 
-  /** For each queue with a load here, {@link JobQueue#loadPerSecond}. */
+  /**
+   * For each queue with a load here, {@link JobQueue#loadPerSecond}. A worker counts for at least a
+   * job a second, as its connection has to fit in some node however idle it is.
+   */
   public Map<String, Long> jobsPerSecond() {
     Map<String, Long> rates = new LinkedHashMap<>();
     for (JobQueue queue : catalog.queues()) {
       // Without workers a queue has no such load, but a crowd of shards still sends heartbeats.
       long rate = Math.max(queue.loadPerSecond, queue.sessions.size() >= CROWD ? CROWD : 0);
+      if (queue.peers.isActive(self)) {
+        rate = Math.max(rate, queue.smallWorkers());
+      }
       if (rate > 0) {
         rates.put(queue.name, rate);
       }

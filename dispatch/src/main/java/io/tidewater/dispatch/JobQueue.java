@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What this dispatcher knows of one queue: its types, its pools of workers and its shards. */
 final class JobQueue {
+  /** The least that the Java client gives each dispatcher when it divides a worker's slots. */
+  private static final int LARGE_WORKER_SLOTS = 16;
+
   static final int BYTES = 768;
 
   final String name;
@@ -56,6 +59,16 @@ final class JobQueue {
     starts = 0;
     boolean contended = pools.values().stream().anyMatch(pool -> !pool.lanes.isEmpty());
     loadPerSecond = Math.max(startsPerSecond, contended ? loadPerSecond : 0);
+  }
+
+  /**
+   * A larger worker may subscribe at every dispatcher, so more of those would not thin them out.
+   */
+  long smallWorkers() {
+    return pools.values().stream()
+        .flatMap(pool -> pool.takers.stream())
+        .filter(taker -> taker.slots < LARGE_WORKER_SLOTS)
+        .count();
   }
 
   Session addSession(int shard, List<Session> speakers, long now) {

@@ -32,6 +32,11 @@ record Peers(List<Integer> nodes, List<Integer> voters, int width, boolean mayBe
     return width > 1;
   }
 
+  /** Whether it is one of the dispatchers, and not the standby, which is listed second. */
+  boolean isActive(int node) {
+    return nodes.contains(node) && (nodes.size() == width || nodes.get(1) != node);
+  }
+
   /** Those that may issue permits. */
   List<Integer> issuers() {
     return nodes.subList(0, Math.min(2, nodes.size()));

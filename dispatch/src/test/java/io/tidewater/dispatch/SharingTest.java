@@ -203,6 +203,26 @@ class SharingTest {
             job -> job.firstStartAt >= 0 && job.firstStartAt - job.firstDueAt <= Nanos.SECOND);
   }
 
+  @Test
+  void idleWorkersCountAsLoadUnlessTheyMayBeAtEveryDispatcherOrAreAtTheStandby() {
+    rig = new Rig(1, 64_000_000, 3, 2, 6);
+    addWorkers(500);
+    addWorker(64, false);
+    rig.runMillis(10);
+    assertThat(loads()).isEqualTo(500);
+
+    rig.setWidth(1);
+    rig.runMillis(10);
+
+    assertThat(loads()).isBetween(200L, 300L);
+  }
+
+  private long loads() {
+    return rig.nodes.stream()
+        .mapToLong(node -> node.dispatcher.jobsPerSecond().getOrDefault(Rig.QUEUE, 0L))
+        .sum();
+  }
+
   private void start(int dispatchers) {
     rig = new Rig(1, 64_000_000, dispatchers, 6);
     rig.runMillis(10);

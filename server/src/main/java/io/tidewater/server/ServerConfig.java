@@ -1,5 +1,7 @@
 package io.tidewater.server;
 
+import io.tidewater.server.net.NetLimits;
+import io.tidewater.server.runtime.Descriptors;
 import io.tidewater.transport.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param advertise where others reach {@code listen}; its host also names the HTTP port
  * @param seeds members of the cluster, or of the one about to be founded
  * @param diskQuotaBytes 0 takes four fifths of the file system
- * @param connectionsMax for each of the two ports; 0 derives it from the memory
+ * @param connectionsMax for each of the two ports; 0 derives it from the memory and the limit on
+ *     open files
  * @param tlsFolder holds what {@code tidewater certs} writes
  * @param insecure allows listening beyond loopback without TLS and tokens
  */
@@ -63,7 +66,7 @@ public record ServerConfig(
           "others cannot reach " + advertise + "; give this node's address with --advertise");
     }
     if (connectionsMax <= 0) {
-      connectionsMax = (int) Math.min(memory.totalBytes() / (128 << 10), 100_000);
+      connectionsMax = NetLimits.connectionsFor(memory.totalBytes(), Descriptors.MAX);
     }
   }
 

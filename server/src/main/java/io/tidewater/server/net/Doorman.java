@@ -10,8 +10,6 @@ import io.tidewater.transport.TransportException;
 
 /** Admits connections to the native port, as a peer's or a client's. It runs on I/O threads. */
 public final class Doorman implements Acceptor {
-  private static final int PEER_CONNECTIONS_MAX = 4_096;
-
   private final AddressBook book;
   private final Security security;
   private final Peers peers;
@@ -41,7 +39,7 @@ public final class Doorman implements Acceptor {
   /** Beyond the limit on clients there is room for peers, so that a crowd cannot lock them out. */
   @Override
   public int connectionsMax() {
-    return connectionsMax + PEER_CONNECTIONS_MAX;
+    return connectionsMax + NetLimits.PEER_CONNECTIONS_MAX;
   }
 
   @Override

@@ -1,9 +1,8 @@
 package io.tidewater.server.storage;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidewater.platform.ReadableFile;
+import io.tidewater.server.runtime.Descriptors;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,10 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Keeps the files that were last read open, as a drain reads one for each job of a rare type. */
 final class OpenFiles {
   /** Enough for 200 million small jobs, if sockets leave that many descriptors. */
-  static final long FILES_MAX =
-      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-          ? Math.clamp(system.getMaxFileDescriptorCount() / 16, 128, 4_096)
-          : 512;
+  static final long FILES_MAX = Math.clamp(Descriptors.MAX / 16, 128, 4_096);
 
   interface Opener {
     ReadableFile open(String name) throws IOException;
