@@ -26,6 +26,13 @@ final class Peer {
 
   private static final long QUIET_MILLIS = 100;
   private static final long PROBE_PATIENCE_MILLIS = 200;
+
+  /**
+   * For a dispatcher's first word. Workers come in crowds, and one that tried the next node instead
+   * would only add to the connections that everyone is waiting for.
+   */
+  private static final long NEWCOMER_PATIENCE_MILLIS = 4_000;
+
   private static final long PROBE_GAP_MILLIS = 40;
   private static final long REDIAL_MILLIS_MAX = 500;
   private static final long FAILURES_FORGOTTEN_MILLIS = 10_000;
@@ -53,6 +60,8 @@ final class Peer {
   private int failures;
   private long roundTripMillisMin = -1;
   private boolean used;
+  private boolean everHeard;
+  private boolean subscribed;
 
   Peer(int id, String address, Cluster cluster) {
     this.id = id;
@@ -105,6 +114,7 @@ final class Peer {
       watch.ringWithin(QUIET_MILLIS);
     }
     used = true;
+    subscribed |= call.kind == Call.Kind.STREAM;
     if (!upkeep.isSet()) {
       upkeep.ringWithin(UPKEEP_MILLIS);
     }
@@ -140,6 +150,7 @@ final class Peer {
   }
 
   void heard() {
+    everHeard = true;
     if (!lossNotices.isEmpty() && general.isOpen()) {
       lossNotices.forEach(general::send);
       lossNotices.clear();
@@ -198,7 +209,11 @@ final class Peer {
           Math.max(Math.max(quietSinceMillis + QUIET_MILLIS, probeNotBeforeMillis), now + 1));
       return;
     }
-    long patience = PROBE_PATIENCE_MILLIS + 2 * Math.max(roundTripMillisMin, 0);
+    boolean isNewcomer = subscribed && !everHeard && !bulk.awaitsPromptAnswer();
+    long patience =
+        isNewcomer
+            ? NEWCOMER_PATIENCE_MILLIS
+            : PROBE_PATIENCE_MILLIS + 2 * Math.max(roundTripMillisMin, 0);
     long silentAtMillis = Math.max(probe.sentAtMillis, quietSinceMillis) + patience;
     if (now < silentAtMillis) {
       watch.ringBy(Math.min(silentAtMillis, now + QUIET_MILLIS));

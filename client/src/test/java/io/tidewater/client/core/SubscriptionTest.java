@@ -138,6 +138,15 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aNewWorkerWaitsForADispatcherThatIsSlowToGreetItButNotForEver() {
+    cluster.paused.add(first);
+    worker = cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 2, 0), this);
+    cluster.run(3_000);
+    assertThat(cluster.take(Subscribe.class)).extracting(Arrival::node).containsExactly(standby);
+    assertThat(cluster.expect(Subscribe.class, 1_500).node()).isEqualTo(third);
+  }
+
+  @Test
   void jobsFromTheStandbyMakeAnIdleWorkerCheckItsFirstDispatcher() {
     subscribe();
     cluster.paused.add(first);
