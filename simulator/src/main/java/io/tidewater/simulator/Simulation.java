@@ -133,8 +133,8 @@ public final class Simulation {
   private void awaitDrainOnFullDisks(Schedule faults) {
     if (!holdsInTime(this::leadersHaveNoJobs)) {
       Check.DRAINS_ON_A_FULL_DISK.require(
-          undrainedShards().stream().allMatch(faults::hasTakenMajorityOf), cluster::describe);
-      world.count("a lost copy found no room, and its shard had no majority without it");
+          undrainedShards().stream().allMatch(faults::waitsForLostCopy), cluster::describe);
+      world.count("a lost copy found no room, and its shard needed it");
     }
   }
 

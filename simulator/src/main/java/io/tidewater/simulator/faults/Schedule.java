@@ -1,7 +1,6 @@
 package io.tidewater.simulator.faults;
 
 import io.tidewater.protocol.ClusterMap;
-import io.tidewater.protocol.NodeStats;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.cluster.WatchedNode;
@@ -58,24 +57,9 @@ public final class Schedule {
     return stage.isFilledForGood();
   }
 
-  /**
-   * Whether a node that lost data has no room to fetch the shard's jobs again, and so many others
-   * have none for what they lack that no majority is left.
-   */
-  public boolean hasTakenMajorityOf(ClusterMap.Shard shard) {
-    List<Host<WatchedNode>> stuck =
-        cluster.nodes().stream()
-            .filter(host ->
-                host.drive().usableBytes() == 0
-                    && Cluster.replicasOf(host).stream()
-                        .anyMatch(replica -> replica.shard() == shard.id() && lacksJobs(replica)))
-            .toList();
-    return 2 * stuck.size() >= shard.replicas().size()
-        && stuck.stream().anyMatch(stage::hasLostData);
-  }
-
-  private static boolean lacksJobs(NodeStats.Replica replica) {
-    return replica.trouble().startsWith("too far behind") || replica.trouble().contains("no room");
+  /** Whether only a node that lost data, and has no room to get it back, holds the shard up. */
+  public boolean waitsForLostCopy(ClusterMap.Shard shard) {
+    return new LostCopies(stage).areAwaitedBy(shard);
   }
 
   /** The other program gives its space back. */
