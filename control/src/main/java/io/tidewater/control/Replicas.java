@@ -30,6 +30,7 @@ final class Replicas {
   private final long boot;
   private final Map<Integer, Group> open = new TreeMap<>();
   private final Set<Integer> unopened;
+  private final Set<Integer> foundedHere = new TreeSet<>();
   private Map<Integer, ClusterMap.Shard> listed = new TreeMap<>();
   private @Nullable ControlMachine control;
   private @Nullable ControlMachine formerControl;
@@ -203,7 +204,10 @@ final class Replicas {
   private void openReplica(ClusterMap.Shard shard) {
     int id = shard.id();
     if (id != CONTROL_GROUP) {
-      boolean founds = cache.map().forming().contains(new ClusterMap.Forming(shard, boot));
+      // A group may leave its founder while it is still forming, and come back.
+      boolean founds =
+          cache.map().forming().contains(new ClusterMap.Forming(shard, boot))
+              && foundedHere.add(id);
       unopened.remove(id);
       Group group = founds ? tiers.foundShard(id) : tiers.openShard(id);
       group.trustAimThrough(0);

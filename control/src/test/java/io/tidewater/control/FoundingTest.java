@@ -11,6 +11,7 @@ import io.tidewater.protocol.message.Reply;
 import io.tidewater.world.Drive;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,26 @@ class FoundingTest {
     cluster.machine(1).start();
     cluster.awaitSteady();
     assertThat(cluster.map()).isEqualTo(before);
+  }
+
+  @Test
+  void aShardThatLeavesItsFounderAndComesBackIsNotFoundedAgain() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    cluster.splitsFinish = false;
+    cluster.start(4, 1);
+    cluster.await("a split starts", () -> !cluster.map().splits().isEmpty(), 10_000);
+    int founder = cluster.map().forming().getFirst().shard().preferredLeader();
+    Supplier<ClusterMap.Shard> child = () -> cluster.map().forming().getFirst().shard();
+
+    cluster.ask(1, id -> new ControlRequest.SetDuty(id, founder, ClusterMap.Duty.DRAINING));
+    cluster.await("it has left", () -> !child.get().replicas().contains(founder), 20_000);
+    cluster.world.runFor(1_000);
+    cluster.ask(1, id -> new ControlRequest.SetDuty(id, founder, ClusterMap.Duty.ACTIVE));
+    int other = child.get().replicas().getFirst();
+    cluster.ask(1, id -> new ControlRequest.SetDuty(id, other, ClusterMap.Duty.DRAINING));
+    cluster.await("it is back", () -> !child.get().replicas().contains(other), 20_000);
+
+    assertThat(cluster.node(founder).shard(child.get().id()).voters()).hasSize(3).contains(founder);
   }
 
   @Test

@@ -37,6 +37,8 @@ final class TestCluster {
   final World world;
   final Set<String> founded = new HashSet<>();
 
+  boolean splitsFinish = true;
+
   /** What each machine is next started with. */
   final Map<Integer, Integer> configuredIds = new HashMap<>();
 

@@ -182,6 +182,7 @@ final class TestNode implements Program, Tiers {
   public List<Integer> finishedSplits() {
     return map().splits().stream()
         .map(ClusterMap.Split::child)
+        .filter(_ -> cluster.splitsFinish)
         .filter(child -> shards.containsKey(child) && shards.get(child).canPropose())
         .toList();
   }
