@@ -109,8 +109,12 @@ final class LogCluster {
 
   /** Splits the one shard in half. Requests then play the control group's part in finishing it. */
   void startSplit() {
-    found(2);
-    publish(topology.map().shards(), List.of(new ClusterMap.Split(1, 2, MIDDLE, Long.MAX_VALUE)));
+    startSplit(new ClusterMap.Split(1, 2, MIDDLE, Long.MAX_VALUE));
+  }
+
+  void startSplit(ClusterMap.Split split) {
+    found(split.child());
+    publish(topology.map().shards(), List.of(split));
   }
 
   private void finishSplit() {

@@ -3,6 +3,7 @@ package io.tidewater.log.copy;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.JobRecords;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import java.util.List;
@@ -95,8 +96,13 @@ public final class SplitImport {
             List.of(),
             opens ? new Changes.Range(split.firstHash(), split.lastHash(), false) : null,
             page.to());
+    // The parent may still have jobs that an earlier split took.
+    List<byte[]> records =
+        page.records().stream()
+            .filter(record -> JobRecords.hashAt(record, 0) <= split.lastHash())
+            .toList();
     committing = true;
-    child.proposeImport(page.records(), changes, () -> committed(ending != null, opens));
+    child.proposeImport(records, changes, () -> committed(ending != null, opens));
   }
 
   private void committed(boolean passEnded, boolean opened) {

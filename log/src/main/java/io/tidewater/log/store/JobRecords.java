@@ -3,6 +3,7 @@ package io.tidewater.log.store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
 import java.nio.ByteBuffer;
@@ -38,6 +39,10 @@ public final class JobRecords {
 
   public static long sequenceAt(byte[] bytes, int offset) {
     return ByteBuffer.wrap(bytes).getLong(offset + SEQUENCE_AT);
+  }
+
+  public static long hashAt(byte[] bytes, int offset) {
+    return JobKey.hashOf(headAt(bytes, offset).id());
   }
 
   public static boolean isIntact(byte[] bytes, int offset, int length, long sequence) {
