@@ -11,8 +11,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BallastTest {
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aNewBallastSurvivesAPowerCut(long seed) {
+    Host<LogNode> host = new LogCluster(seed, 4_000_000).host(1);
+    long heldBytes = host.program().ballast.heldBytes();
+    host.powerLoss();
+    assertThat(host.drive().fileSizes()).containsEntry("ballast", (int) heldBytes);
+  }
+
   @ParameterizedTest(name = "{0} bytes, with a hole of {1}")
   @CsvSource({"1000, 0", "20000, 0", "20000, 8192"})
   void aDeletedFileGivesBackAllThatItTook(int fileBytes, int holeBytes) throws IOException {

@@ -166,6 +166,10 @@ public final class Ballast {
     new SplittableRandom(heldBytes).nextBytes(noise);
     long piece = bytesByPiece.isEmpty() ? 0 : bytesByPiece.lastKey();
     try (DiskFile file = disk.open(nameOf(piece))) {
+      if (bytesByPiece.isEmpty()) {
+        // A power cut could otherwise drop it, and leave its room to whatever is filling the disk.
+        disk.syncFolder("");
+      }
       try {
         file.write(file.size(), ByteBuffer.wrap(noise));
         file.sync();
