@@ -62,7 +62,10 @@ A wrong guess: that a large worker, which offers a newcomer slots that the old d
 | With the first row | 1.7, 1.8 | 1.6, 1.7 |
 | With all three | 1.1, 1.7, 1.2 | 1.4, 3.9, 3.6 |
 
-That machine runs out of CPU as two more dispatchers start, and enqueues wait up to 0.7 s too, so it cannot show much less.
+That machine runs out of CPU as two more dispatchers start, which seemed to explain the rest. It did not: on four machines the wait was still 3.4 s, with a third of the
+healthy jobs not starting. The likely victim was the *old* dispatcher. A worker left it two slots beyond its slow jobs, and what a ration took from it never came back.
+It now keeps a quarter of its share free, a ration is not for good, and it too holds its backlog back for ten seconds. In three alternating pairs on the one machine,
+the longest waits were 1.5, 0.8 and 3.1 s, against 4.1, 4.3 and 4.5 s (those three void, as the generator lagged by over 5 ms). **So it is better, but not within a second,** and four machines were not tried again.
 
 ## What still misses
 

@@ -66,14 +66,21 @@ final class Hearsay {
 
   /** Only two speak, of which one may be the newcomer. All have seen the same mix. */
   private void briefNewcomers(JobQueue queue, long now) {
-    if (!queue.peers.equals(queue.briefed) && queue.peers.issuers().contains(self)) {
-      for (JobType type : queue.types.values()) {
-        if (type.claims.stream().anyMatch(claim -> claim.pool.diagnosis.isCulprit(claim, now))) {
-          report(type);
+    if (queue.peers.equals(queue.briefed)) {
+      return;
+    }
+    queue.briefed = queue.peers;
+    boolean speaks = queue.peers.issuers().contains(self);
+    for (JobType type : queue.types.values()) {
+      for (Claim claim : type.claims) {
+        if (claim.pool.diagnosis.isCulprit(claim, now)) {
+          claim.pool.reserve.backlogChangesHands(now);
+          if (speaks) {
+            report(type);
+          }
         }
       }
     }
-    queue.briefed = queue.peers;
   }
 
   private void report(JobType type) {

@@ -240,7 +240,7 @@ final class Intake {
       boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > OLD_BACKLOG_MILLIS;
       if (old && type.startedAt == Nanos.NEVER) {
         type.suspectedAt = now;
-        type.claims.forEach(claim -> claim.pool.reserve.backlogInherited(now));
+        type.claims.forEach(claim -> claim.pool.reserve.backlogChangesHands(now));
       }
       type.backlog.waitsAt(session, waiting.oldestDueAtMillis());
       type.activeAt = now;

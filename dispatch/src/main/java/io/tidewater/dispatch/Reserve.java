@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The reserve is a sixteenth. When handlers have just slowed down it is a half, and narrows over
  * a minute: more slots do not help work that waits in a line, and each rare type behind the same
  * downstream will take a slot or two before it is found out. It also widens whenever it proves too
- * small, as it does for jobs that come in bursts, and for ten seconds after taking over a backlog.
+ * small, as it does for jobs that come in bursts, and for ten seconds after a backlog changes
+ * hands.
  */
 final class Reserve {
   private static final long COMPANY_LASTS = 10 * Nanos.SECOND;
@@ -110,8 +111,8 @@ final class Reserve {
     lastTimelyAt = now;
   }
 
-  /** Nothing is known here of the types in it, nor of what the others need. */
-  void backlogInherited(long now) {
+  /** Its new dispatcher knows none of the types, and its old one is about to lose slots. */
+  void backlogChangesHands(long now) {
     inheritedAt = now;
   }
 

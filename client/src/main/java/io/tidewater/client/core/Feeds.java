@@ -25,7 +25,7 @@ final class Feeds {
   private static final long RATION_REVIEW_MILLIS = 10;
   private static final long IDLE_AFTER_MILLIS = 10_000;
   private static final int SHARE_SLOTS_MIN = 16;
-  private static final int SPARE_SLOTS = 2;
+  private static final int SHARES_A_SPARE = 4;
   private static final String MEMORY_FULL = "dispatch_memory_full";
 
   interface Owner {
@@ -126,12 +126,13 @@ final class Feeds {
     for (Peer peer : wanted) {
       int free =
           demand.count() - (rationed.containsKey(peer.id) ? owner.busyUnknownTo(peer.id) : 0);
-      int slots =
-          shares ? Math.min(free, (demand.count() + wanted.indexOf(peer)) / wanted.size()) : free;
+      int share = shares ? (demand.count() + wanted.indexOf(peer)) / wanted.size() : demand.count();
+      int slots = Math.min(free, share);
       Feed feed =
           feeds.stream().filter(f -> f.slots > 0 && f.peer.equals(peer)).findAny().orElse(null);
       if (feed != null) {
-        feed.resize(Math.max(shares ? Math.min(free, towards(feed, slots)) : slots, 0));
+        feed.allowance = shares ? towards(feed, share) : demand.count();
+        feed.resize(Math.max(Math.min(free, feed.allowance), 0));
       } else if (slots > 0 && !refusing.contains(peer.id)) {
         open(peer, slots);
       }
@@ -141,18 +142,19 @@ final class Feeds {
 
   /**
    * A dispatcher that loses slots starts nothing until it is within the rest. So it gives up only
-   * slots that are free, and only once the newcomer that it makes way for has jobs.
+   * slots that are free, and only once the newcomer that it makes way for has jobs. It keeps some,
+   * since slow jobs may hold all the others for seconds.
    */
   private int towards(Feed feed, int share) {
-    if (share >= feed.slots || !feed.hasDelivered) {
+    if (share >= feed.allowance || !feed.hasDelivered) {
       return share;
     }
     if (feeds.stream().filter(other -> other.slots > 0 && other.hasDelivered).count()
         < lastWanted.size()) {
-      return feed.slots;
+      return feed.allowance;
     }
-    int slots =
-        Math.max(share, Math.min(feed.slots, owner.busyAt(feed.peer.id).size() + SPARE_SLOTS));
+    int needed = owner.busyAt(feed.peer.id).size() + share / SHARES_A_SPARE;
+    int slots = Math.max(share, Math.min(feed.allowance, needed));
     shrinking |= slots > share;
     return slots;
   }
@@ -229,6 +231,10 @@ final class Feeds {
     private final Peer peer;
     private List<LeaseToken> lastReceived = List.of();
     private int slots;
+
+    /** Its slots, but for a ration. */
+    private int allowance;
+
     private boolean resized;
     private boolean hasDelivered;
 
@@ -236,6 +242,7 @@ final class Feeds {
       super(Kind.STREAM);
       this.peer = peer;
       this.slots = slots;
+      allowance = slots;
     }
 
     void resize(int newSlots) {

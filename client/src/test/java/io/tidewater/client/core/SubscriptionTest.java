@@ -215,7 +215,7 @@ final class SubscriptionTest implements Subscription.Listener {
     worker = cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 60, 0), this);
     cluster.run(300);
     cluster.take(Subscribe.class).forEach(feed -> feeds.put(feed.node(), feed));
-    deliver(first, 25);
+    deliver(first, 22);
     deliver(standby, 1);
 
     cluster.dead.clear();
@@ -247,7 +247,14 @@ final class SubscriptionTest implements Subscription.Listener {
         .containsExactly(List.of(standby, 10));
     feeds.put(standby, asks.get(0));
     deliver(standby, 1);
-    assertThat(slotsAsked()).isEqualTo(Map.of(first, 52));
+    assertThat(slotsAsked()).isEqualTo(Map.of(first, 57));
+    // What the newcomer fills is not taken from the first for good.
+    deliver(standby, 7);
+    deliver(first, 3);
+    cluster.run(100);
+    assertThat(slotsAsked()).containsEntry(first, 52);
+    started.subList(50, 58).forEach(this::complete);
+    assertThat(slotsAsked()).containsEntry(first, 57);
     started.subList(0, 30).forEach(this::complete);
     assertThat(slotsAsked()).isEqualTo(Map.of(first, 30, standby, 30));
   }
