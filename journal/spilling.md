@@ -40,3 +40,20 @@ times the reads, which is nearly one a job. The drain decides it. A backlog only
 
 The price is plain too: with three nodes on one disk, the worst fill by copying was also below 45,000 a second. If filling becomes
 the limit, the next thing to try is to keep segments while the disk is busy and group them by type once it is not.
+
+## Giving disk back
+
+Files were at first rewritten once they had been quiet for 10 s, so late in a drain they held 2 to 3 times their jobs. Rewriting sooner copies jobs that are about to finish, just when the disk is busiest.
+So the types that should finish first went to a file's end, to be cut off. That is free, but one dead or retried job near the end stops it, and a file of 13,000 jobs nearly always has one.
+
+Stretches of 256 KB or more are now punched out wherever they lie. The order by type still matters, as it is what makes stretches long.
+
+| Spill files and index over live bytes, the worst above 500 MB | Cutting ends | And holes |
+|---|---|---|
+| 14,000 jobs/s of 12 KB, a drain of 20 s; two machines | 1.66, 1.61 | 1.15, 1.06 |
+| `slow-drain.json` | 1.83 | 1.47 |
+
+A drain of 5 GB in 13 s still outruns it. A trace showed 100 to 180 ms to free 10 MB of a file, with 35 files waiting. Taking the files with the most garbage first did not help:
+the excess over 1.5 times was 2.0, 2.4 and 2.4 GB, against 1.6, 1.8, 1.8 and (with the trace) 2.6. It was dropped. Larger or parallel steps might, but [the log would wait for them](spill-latency.md); we did not try.
+
+Wrong for a while: `bench` reported from 1.8 to 6.1 bytes written a payload byte, in runs in which the device wrote 43 to 47 GB each time. The process's counter cannot be trusted on that kernel.
