@@ -40,17 +40,17 @@ final class Balancer {
   private final int self;
   private final Network network;
   private final Catalog catalog;
-  private final Workers workers;
+  private final Takers takers;
   private final Map<Pool, Want> pollsWanted = new LinkedHashMap<>();
   private final Map<Pool, Want> nextStops = new LinkedHashMap<>();
   private long toldAt = Nanos.NEVER;
   private int timesTold;
 
-  Balancer(int self, Network network, Catalog catalog, Workers workers) {
+  Balancer(int self, Network network, Catalog catalog, Takers takers) {
     this.self = self;
     this.network = network;
     this.catalog = catalog;
-    this.workers = workers;
+    this.takers = takers;
   }
 
   void tick(long now) {
@@ -149,7 +149,7 @@ final class Balancer {
   private void redirectPolls(Pool pool, int node, long now) {
     if (pool.lanes.isEmpty() && pool.queue.openPulls == 0) {
       for (Taker poll : pool.freeTakers((pool.freeSlots + 1) / 2)) {
-        workers.dismiss(poll, new Refusal.Redirect(poll.id, node, 0), now);
+        takers.dismiss(poll, new Refusal.Redirect(poll.id, node, 0), now);
       }
     }
   }
@@ -172,7 +172,7 @@ final class Balancer {
     }
     for (Taker taker : movers) {
       if (now - taker.admittedAt >= stayMin) {
-        workers.dismiss(taker, new WorkerReply.Move(taker.id, node), now);
+        takers.dismiss(taker, new WorkerReply.Move(taker.id, node), now);
       }
     }
   }

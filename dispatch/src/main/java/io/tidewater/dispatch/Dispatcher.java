@@ -39,6 +39,7 @@ public final class Dispatcher implements Component {
   private final Scheduler scheduler;
   private final Intake intake;
   private final Sessions sessions;
+  private final Takers takers;
   private final Workers workers;
   private final Balancer balancer;
   private final Mandates mandates;
@@ -64,8 +65,9 @@ public final class Dispatcher implements Component {
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(platform, memory, catalog, agenda, leases, prefetcher);
     sessions = new Sessions(platform.network(), memory, records, catalog, intake, leases);
-    workers = new Workers(memory, records, catalog, agenda, leases, strays, prefetcher);
-    balancer = new Balancer(platform.self(), platform.network(), catalog, workers);
+    takers = new Takers(memory, records, catalog, agenda, strays, prefetcher);
+    workers = new Workers(takers, catalog, agenda, leases, strays);
+    balancer = new Balancer(platform.self(), platform.network(), catalog, takers);
     mandates = new Mandates(platform.self(), platform.network(), catalog, ~firstLeaseId);
     permits = new Permits(platform.network(), catalog, agenda, mandates, firstLeaseId);
     issuer = new PermitIssuer(platform.self(), platform.network(), memory, catalog, mandates);
@@ -98,7 +100,7 @@ public final class Dispatcher implements Component {
 
   /** Ends the connection's subscriptions and polls. Its leases run on. */
   public void closed(Link worker) {
-    workers.closed(worker, now());
+    takers.closed(worker, now());
   }
 
   @Override
@@ -136,7 +138,7 @@ public final class Dispatcher implements Component {
     }
     intake.sweepLapsed(now);
     scheduler.run(now);
-    outbox.send(poll -> workers.end(poll, now), now);
+    outbox.send(poll -> takers.end(poll, now), now);
     intake.limitFresh(now);
     prefetcher.pull(now);
     sessions.flush(now);

@@ -14,13 +14,13 @@ final class LostDeliveries {
 
   private final Catalog catalog;
   private final Leases leases;
-  private final Workers workers;
+  private final Takers takers;
   private Long2ObjectHashMap<Loss> byTaker = new Long2ObjectHashMap<>();
 
-  LostDeliveries(Catalog catalog, Leases leases, Workers workers) {
+  LostDeliveries(Catalog catalog, Leases leases, Takers takers) {
     this.catalog = catalog;
     this.leases = leases;
-    this.workers = workers;
+    this.takers = takers;
   }
 
   void note(WorkerRequest.Subscribe notice) {
@@ -44,7 +44,7 @@ final class LostDeliveries {
             .flatMap(pool -> pool.takers.stream())
             .filter(taker -> isLost(taker.id, taker.pool.queue, Long.MAX_VALUE))
             .toList();
-    ghosts.forEach(taker -> workers.end(taker, now));
+    ghosts.forEach(taker -> takers.end(taker, now));
     leases.releaseIf(lease -> isLost(lease.sentTo, lease.type.queue, lease.token.leaseId()), now);
     byTaker = new Long2ObjectHashMap<>();
   }

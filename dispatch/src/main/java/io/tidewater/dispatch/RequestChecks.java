@@ -2,6 +2,8 @@ package io.tidewater.dispatch;
 
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,5 +58,13 @@ final class RequestChecks {
       }
     }
     return null;
+  }
+
+  /** Tells the worker of the problem, if there is one. */
+  static boolean rejects(Link link, long requestId, @Nullable String problem) {
+    if (problem != null) {
+      link.send(new Refusal.Rejected(requestId, "invalid", problem));
+    }
+    return problem != null;
   }
 }

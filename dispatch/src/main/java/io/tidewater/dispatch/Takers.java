@@ -1,0 +1,191 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.WorkerReply;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The workers' open subscriptions and polls, and the memory that their records take. */
+final class Takers {
+  /** The Java client asks again this long after it was refused. */
+  private static final long RETRY = 5 * Nanos.SECOND;
+
+  private final Memory memory;
+  private final Records records;
+  private final Rota<Taker> rota;
+  private final Catalog catalog;
+  private final Agenda agenda;
+  private final Strays strays;
+  private final Prefetcher prefetcher;
+  private final Map<Link, Worker> byLink = new LinkedHashMap<>();
+  private final TreeSet<Taker> polls =
+      new TreeSet<>(
+          Comparator.<Taker>comparingLong(poll -> poll.deadline)
+              .thenComparingLong(poll -> poll.serial));
+  private long takersMade;
+
+  Takers(
+      Memory memory,
+      Records records,
+      Catalog catalog,
+      Agenda agenda,
+      Strays strays,
+      Prefetcher prefetcher) {
+    this.memory = memory;
+    this.records = records;
+    rota = records.newRota(Use.WORKERS, RETRY, new WorkerTurns());
+    this.catalog = catalog;
+    this.agenda = agenda;
+    this.strays = strays;
+    this.prefetcher = prefetcher;
+  }
+
+  @Nullable Worker workerOn(Link link) {
+    return byLink.get(link);
+  }
+
+  /** Null if the request was refused. */
+  @Nullable Taker open(Link link, long id, String queueName, Pool.Key key, long now) {
+    JobQueue queue = catalog.find(queueName);
+    Pool pool = queue == null ? null : queue.pools.get(key);
+    if (pool == null && RequestChecks.rejects(link, id, RequestChecks.checkTypes(key.types()))) {
+      return null;
+    }
+    int bytes = Taker.BYTES + (byLink.containsKey(link) ? 0 : Worker.BYTES);
+    long allBytes = bytes + (pool == null ? JobQueue.BYTES + key.bytes() : 0);
+    // Nobody is evicted for the sake of slots that would be idle.
+    boolean fits =
+        (pool == null || pool.freeSlots == 0 || rota.fits(allBytes))
+            && records.makeRoom(rota, allBytes, now);
+    prefetcher.makeRoom(allBytes, now);
+    pool = fits ? poolOf(queueName, key, now) : null;
+    Worker worker = byLink.get(link);
+    if (pool == null
+        || !memory.tryRecord(Use.WORKERS, Taker.BYTES + (worker == null ? Worker.BYTES : 0))) {
+      link.send(noRoomFor(id));
+      return null;
+    }
+    if (worker == null) {
+      worker = new Worker(link, Math.min(memory.limitBytes() / 16, 4 << 20));
+      worker.heardAt = now;
+      byLink.put(link, worker);
+    }
+    var taker = new Taker(worker, id, pool, takersMade++, now);
+    worker.takers.put(id, taker);
+    pool.takers.add(taker);
+    rota.add(taker);
+    return taker;
+  }
+
+  void awaitDeadline(Taker poll) {
+    polls.add(poll);
+  }
+
+  void tick(long now) {
+    while (!polls.isEmpty() && polls.first().deadline <= now) {
+      Taker poll = polls.removeFirst();
+      if (poll.pool.queue.openPulls > 0 && now < poll.deadlineMax) {
+        poll.deadline = now + 1;
+        polls.add(poll);
+      } else {
+        endEmpty(poll, now);
+      }
+    }
+  }
+
+  void closed(Link link, long now) {
+    Worker worker = byLink.remove(link);
+    if (worker != null) {
+      List.copyOf(worker.takers.values()).forEach(taker -> end(taker, now));
+      memory.free(Use.WORKERS, Worker.BYTES);
+    }
+  }
+
+  void end(Taker taker, long now) {
+    taker.ended = true;
+    taker.refresh();
+    taker.worker.takers.remove(taker.id);
+    taker.pool.takers.remove(taker);
+    taker.pool.usedAt = now;
+    polls.remove(taker);
+    rota.remove(taker);
+    strays.forget(taker);
+    memory.free(Use.WORKERS, Taker.BYTES);
+  }
+
+  void dismiss(Taker taker, Reply lastWord, long now) {
+    end(taker, now);
+    taker.worker.link.send(lastWord);
+  }
+
+  void endEmpty(Taker taker, long now) {
+    dismiss(taker, new WorkerReply.Deliveries(taker.id, List.of()), now);
+  }
+
+  private @Nullable Pool poolOf(String queueName, Pool.Key key, long now) {
+    JobQueue queue = catalog.queue(queueName);
+    if (queue != null && queue.pools.containsKey(key)) {
+      return queue.pools.get(key);
+    }
+    Pool pool = queue == null ? null : catalog.addPool(queue, key);
+    if (pool != null) {
+      for (JobType type : pool.queue.types.values()) {
+        if (pool.handles(type.name)) {
+          agenda.offer(type);
+          prefetcher.consider(type, now);
+        }
+      }
+    }
+    return pool;
+  }
+
+  private static Reply noRoomFor(long requestId) {
+    String why = "workers and their lists of types fill this node's dispatch memory; raise it";
+    return new Refusal.Rejected(requestId, "dispatch_memory_full", why);
+  }
+
+  private final class WorkerTurns implements Rota.Rules<Taker> {
+    private long tidiesAt;
+
+    /** Forgets the connections and pools that have nothing open. */
+    @Override
+    public void tidy(long now) {
+      if (now >= tidiesAt) {
+        tidiesAt = now + RETRY / 50;
+        List.copyOf(byLink.values()).forEach(worker -> forgetIfUnused(worker, now));
+        List.copyOf(catalog.queues()).stream()
+            .flatMap(queue -> List.copyOf(queue.pools.values()).stream())
+            .forEach(pool -> catalog.forgetIfUnused(pool, now));
+      }
+    }
+
+    @Override
+    public boolean hasHadTurn(Taker taker, long now) {
+      return now - taker.admittedAt >= RETRY / 2;
+    }
+
+    @Override
+    public void evict(Taker taker, long now) {
+      if (taker.pool.key.polled()) {
+        endEmpty(taker, now);
+      } else {
+        dismiss(taker, noRoomFor(taker.id), now);
+      }
+      forgetIfUnused(taker.worker, now);
+      catalog.forgetIfUnused(taker.pool, now);
+    }
+
+    private void forgetIfUnused(Worker worker, long now) {
+      if (worker.takers.isEmpty()) {
+        closed(worker.link, now);
+      }
+    }
+  }
+}
