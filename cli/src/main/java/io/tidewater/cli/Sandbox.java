@@ -124,7 +124,7 @@ final class Sandbox implements AutoCloseable {
         Figures.bytes((double) quotaBytes));
     if (Files.getFileStore(directory).type().equals("tmpfs")) {
       out.println(
-          "That directory is in memory, so fsync costs nothing. Use --dir to measure a disk.");
+          "That directory is in memory, so fsync costs nothing. To measure a disk, use bench --dir.");
     }
     out.flush();
     LocalCluster started =
