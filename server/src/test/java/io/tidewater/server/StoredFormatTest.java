@@ -46,7 +46,7 @@ class StoredFormatTest {
   @TempDir Path copy;
 
   @ParameterizedTest
-  @CsvSource({"data-0.1.0.zip, false", "data-index-2.zip, true"})
+  @CsvSource({"data-0.1.0.zip, false", "data-index-2.zip, true", "data-index-3.zip, true"})
   void aReleasesDataDirectoryOpensWhole(String name, boolean crowded) throws Exception {
     checkWhole(Path.of("src/test/resources/formats", name), crowded);
   }
