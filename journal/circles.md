@@ -37,6 +37,9 @@ The first version counted every request that came back as a setback. One silent 
 each new entrance waited its own 600 ms for the same node. With an entrance paused among 64 simulated nodes, the longest enqueue took over 2 s in 19 seeds
 of 20; the test's one seed hid that. Since b2360f3 counts them as one, it is 0.7 to 1.0 s in the same seeds.
 
+With both changes, 1,002 nodes offered every job within 608 ms at 2,000 jobs/s once they were warm, and no node looked at had over 149 connections. That run had 32 shards, so its producers
+went straight to the leaders: passing requests on has not been timed on real nodes.
+
 ## Checks
 
 In the simulator a fifth of the clients go through other nodes, and every cluster of three nodes or more has a deputy.

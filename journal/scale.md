@@ -39,14 +39,59 @@ The tree also left out the asker, so its edges shifted whenever the client tried
 The tree now has one shape, and its patience grows with the cluster. A node that is known to be dead is still replaced at once.
 
 The third run, which also had 216 cores in place of 144, stayed up. Its waits were still long for the queue's first half minute, while the queue widened and the
-dispatchers were compiled; which of those matters was not separated. Next: start a queue wide in a large cluster.
+dispatchers were compiled; which of those matters was not separated. The cure was fewer shards: see [circles.md](circles.md).
 
 ## Ten times the machines
 
 Three nodes passed at 3,750 jobs/s each and thirty at 1,500. Capacity was not the limit: at 45,000 jobs/s a node used 0.5 to 1.1 of its four cores, the tunnel took about as much again,
 and the same nodes carried 450,000 once clients batched. The tail was. Every producer enqueues to every node, so one slow machine in thirty is 3% of the jobs, and some lost a fifth of
 their time to neighbours. The other part is the start: a queue widens in steps over eight seconds, and each step moves most workers, as a worker's place is its number modulo the width.
-A consistent hash would move few; it was not tried. With 40,000 types on ten dispatchers, healthy types waited seconds; the cause was not found.
+Workers now find their place by a consistent hash; its effect alone was not measured. The waits with 40,000 types are in [starved-types.md](starved-types.md).
+
+## How wide a queue should be
+
+On 30 nodes of two cores, at 31,500 jobs/s, the rule gave six dispatchers, and the slowest enqueues were at a handful of nodes. Making every node a dispatcher evens that out,
+and each shard then feeds its own ([scale-full-width.patch](scale-full-width.patch)). One run each, on the same machines, in ms:
+
+| Dispatchers | Jobs/s | Enqueue p99 | Healthy types' p99 wait | Worst type |
+|---|---|---|---|---|
+| 30, on new JVMs | 31,500 | 46 | 2,394 | 8,868 |
+| 30 | 45,000 | 38 | 57 | 6,582 |
+| 6 | 31,500 | 57 | 146 | 1,195 |
+| 30 | 31,500 | 24 | 268 | 4,169 |
+
+I had expected the full width to pass, and had begun to build it. But a dispatcher then has 280 slots for 700 slow types, and cannot tell them from the rest. The dispatcher's model agreed,
+even with peers telling each other which types are slow. On two seeds the worst type waited 7.8 and 10.2 s on 30 dispatchers, and 65 and 771 ms on ten. Isolation is the main job,
+so a queue stops at a third of the nodes, and only gets there sooner: at 3,000 jobs/s each, not 5,000. That this helps enqueues is not shown. It was measured on other machines,
+where three nodes failed at any load.
+
+A node at 1,050 jobs/s used nearly as much CPU as one of three at 2,100, so the cost follows wake-ups and packets and not jobs. The nodes with the most slow enqueues were the ones that lost the most time to neighbours.
+What is left to try is to move leaderships and dispatchers off a node that is slow, which needs more shards than nodes to do evenly.
+
+## Thirty thousand workers
+
+A queue's width followed only the jobs that it started. So 30,000 workers dialled one dispatcher and its standby, few jobs started, and the queue stayed narrow. The default limit on
+connections also passed the limit on open files. Both are fixed: a small worker counts for a job a second. A large one does not, as it may subscribe at every dispatcher, and would widen the queue without end.
+
+With 18 nodes and all the workers on one machine of eight cores, they could then connect, but three jobs finished in 52 s. Counting messages showed thousands of verdicts of silence a second: a worker gave a busy node 300 ms,
+and then dialled the next one too. A first greeting now gets 4 s. About half the jobs then finished as they came; that run also had no optimising compiler, and the machine was still saturated.
+
+On separate machines it still fails. Idle workers keep their first two connections until they get a job, which I think leaves two nodes full and turning producers away. The generators ran out of descriptors too, and
+the two causes were not separated. Next: let idle workers leave a crowded dispatcher at a measured pace, and keep room for producers.
+
+## Cold JVMs
+
+What still misses among a thousand nodes is the first seconds of anything: the first load, and the first calls for stats. With 72 nodes on eight cores under 2,000 jobs/s, the optimising compiler
+took half of all CPU, and it took 137 of 300 samples in a node's first answer for 40,000 types. One run each:
+
+| JVM | First and second call for stats, s | Enqueue p99, ms |
+|---|---|---|
+| As it is | 2.7, 1.2 | 1,157 |
+| Compiler threads at nice 10 | 2.9, 1.4 | 1,264 |
+| Thresholds for optimising 20 times as high | 2.8, 1.3 | 588 |
+| No optimising compiler | 1.6, 0.9 | 132 |
+
+The last would make a fine benchmark. But three such nodes at 9,000 jobs/s used 89 s of CPU in each of three runs, where the usual JVM used 88, 64 and 58. Nodes live for weeks, so nothing was changed.
 
 ## The listen queue
 
