@@ -16,27 +16,22 @@ import org.jspecify.annotations.Nullable;
  * out of the index, and rewrites sparse files. The log keeps being applied meanwhile.
  */
 public final class Checkpointer {
-  static final int JOBS_PER_FILE_MAX = 50_000;
 
   private static final long INTERVAL_MILLIS = 1_000;
   private static final long HURRIED_INTERVAL_MILLIS = 50;
   private static final long RETRY_MILLIS = 200;
   private static final int UNFLUSHED_MAX = 20_000;
-  private static final int SMALL_JOB_BYTES = 512;
-  private static final int SMALL_HOT_JOBS_MAX = 60_000;
 
   private final ShardStore store;
   private final Group group;
   private final Platform platform;
   private final ReadGate deletions;
   private final Trimmer trimmer;
+  private final SpillChooser chooser;
   private long releasedIndex;
-  private long spillThroughIndex;
-  private long spillBelowSequence;
   private @Nullable Checkpoint toInstall;
   private boolean running;
   private boolean outOfSpace;
-  private boolean pinched;
   private long notBeforeMillis;
   private long nextRoutineMillis;
   private @Nullable Runnable retry;
@@ -48,17 +43,18 @@ public final class Checkpointer {
     platform = store.storage.platform();
     deletions = new ReadGate(platform.background());
     trimmer = new Trimmer(store);
+    chooser = new SpillChooser(store);
     releasedIndex = store.checkpoint().index();
   }
 
   /** Frees the log through this index. */
   public void spillThrough(long logIndex) {
-    spillThroughIndex = Math.max(spillThroughIndex, logIndex);
+    chooser.wantThrough(logIndex);
   }
 
   /** Frees the memory of the jobs that are hot now. */
   public void spillAll() {
-    spillBelowSequence = store.nextSequence();
+    chooser.wantAll();
   }
 
   /** Makes a peer's state durable, then moves the log to its place. Null calls that off. */
@@ -95,17 +91,9 @@ public final class Checkpointer {
       return;
     }
     Storage.Space space = store.storage.space();
-    if (space.isPinched() && !pinched) {
-      // The log asks again, and for less now that it knows that the disk is full.
-      spillThroughIndex = 0;
-    }
-    pinched = space.isPinched();
-    Spill spill = chooseSpill(nextSpillJobsMax());
-    while (spill.size() > 1 && !fits(spill)) {
-      spill = chooseSpill(spill.size() / 2);
-    }
+    Spill spill = chooser.choose(toInstall != null);
     long spillBytes = spill.bytes();
-    outOfSpace = spillBytes > 0 && !fits(spill);
+    outOfSpace = spillBytes > 0 && !chooser.fits(spill);
     if (outOfSpace) {
       spill = Spill.NONE;
       spillBytes = 0;
@@ -115,7 +103,8 @@ public final class Checkpointer {
         now >= nextRoutineMillis
             || store.cold.unflushed.size() >= UNFLUSHED_MAX
             || trimmer.trailsDrain();
-    boolean wanted = !spill.isEmpty() || toInstall != null || spillThroughIndex > releasedIndex;
+    boolean wanted =
+        !spill.isEmpty() || toInstall != null || chooser.throughIndex() > releasedIndex;
     if (!wanted && !routine) {
       return;
     }
@@ -142,40 +131,6 @@ public final class Checkpointer {
       store.writingBytes = spillBytes + rewriteBytes;
       start(spill, rewrite, slots, ids, due);
     }
-  }
-
-  private boolean fits(Spill spill) {
-    boolean freesLog = spill.getLast().addedIndex() <= spillThroughIndex;
-    return store.storage.space().canSpill(spill.bytes(), freesLog);
-  }
-
-  /** Small jobs cost about as much to describe in memory as to write out, so they go early. */
-  private boolean isCrowded() {
-    Tally hot = store.hot.lanes.total();
-    return hot.jobs() >= SMALL_HOT_JOBS_MAX && hot.bytes() / hot.jobs() < SMALL_JOB_BYTES;
-  }
-
-  /**
-   * Shards fill at one rate, so all their replicas would spill at the same moments. A first spill
-   * of random size sets them apart for good.
-   */
-  private int nextSpillJobsMax() {
-    return store.cold.filesByFirst.isEmpty() && isCrowded()
-        ? 1 + platform.random().nextInt(JOBS_PER_FILE_MAX)
-        : JOBS_PER_FILE_MAX;
-  }
-
-  private Spill chooseSpill(int jobsMax) {
-    boolean all = toInstall != null || isCrowded();
-    return store.hot.choose((chosen, sequence, addedIndex, length) -> {
-      boolean aged = all || addedIndex <= spillThroughIndex || sequence < spillBelowSequence;
-      boolean fits =
-          chosen.isEmpty()
-              || (chosen.bytes() + length <= store.storage.fileBytesMax()
-                  && chosen.size() < jobsMax
-                  && sequence - chosen.pages.getFirst().first < SpillFile.SPAN_MAX);
-      return aged && fits;
-    });
   }
 
   private void start(

@@ -41,7 +41,7 @@ final class Compaction {
         gain += file.sizeBytes - file.liveBytes + overheadBytes;
         boolean tooLarge =
             live > bytesMax
-                || jobs > Checkpointer.JOBS_PER_FILE_MAX
+                || jobs > SpillChooser.JOBS_PER_FILE_MAX
                 || file.last - files.get(from).first >= SpillFile.SPAN_MAX;
         if (file.sweptAtMillis > quietBefore || file.awaitsTrim() || (tooLarge && to > from)) {
           break;
