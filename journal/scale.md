@@ -63,7 +63,7 @@ and each shard then feeds its own ([scale-full-width.patch](scale-full-width.pat
 I had expected the full width to pass, and had begun to build it. But a dispatcher then has 280 slots for 700 slow types, and cannot tell them from the rest. The dispatcher's model agreed,
 even with peers telling each other which types are slow. On two seeds the worst type waited 7.8 and 10.2 s on 30 dispatchers, and 65 and 771 ms on ten. Isolation is the main job,
 so a queue stops at a third of the nodes, and only gets there sooner: at 3,000 jobs/s each, not 5,000. That this helps enqueues is not shown. It was measured on other machines,
-where three nodes failed at any load.
+where three nodes failed at every load tried.
 
 A node at 1,050 jobs/s used nearly as much CPU as one of three at 2,100, so the cost follows wake-ups and packets and not jobs. The nodes with the most slow enqueues were the ones that lost the most time to neighbours.
 What is left to try is to move leaderships and dispatchers off a node that is slow, which needs more shards than nodes to do evenly.
