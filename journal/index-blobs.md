@@ -46,6 +46,7 @@ Filters take 5%. In a drain, reads take 14%, trims and sweeps 12%, and finding e
 - **No read-ahead for spill files and blobs.** The kernel's was 8 MB, and what lies past a type's run is wanted much later. With 5 KB jobs and 6 GB for everything, the disk read 720 to 1,150 MB/s in a drain
   before and 590 to 890 after, in one run each. The drain was no faster (60,400 and 59,000 jobs/s), as the 8 cores were full. Java cannot give that advice, so `ScatteredFile` calls libc.
 - **A first spill of random size.** Nine replicas filled at one rate, and spilled together. Enqueue p99 in `deep-backlog.json` was 86 and 85 ms before, and 32 and 37 with this and the previous change.
+  Later runs gave 40 to 183, on machines that had slowed. Two pairs of this build and one with later work on spills (137 and 121, 58 and 183) do not settle whether that work cost any of it.
 - **Tried: touching 1 GB of a G1 heap at the start,** as most long pauses in `tails.json` are page faults in a heap that has just grown. In three pairs of runs enqueue p99.9 while spilling went from 37, 39 and 48 ms
   to 14, 21 and 20. But the longest safepoint of a run went from 120, 87 and 225 ms to 542, 659 and 1,034. It was dropped. The flags were `-Xms1g -XX:+AlwaysPreTouch`.
 
@@ -55,3 +56,6 @@ A node converts one file's slots at a time, and deletes the old rows in the writ
 
 One node with the only copy of 15 million jobs, written by c0f6605, was stopped eight times as it started: six by `kill -9`, and two by a power cut. At least four fell within the conversion.
 Then 1.5 million repeats were all duplicates, and every job came out once. Undisturbed, the conversion took 5.4 s.
+
+Two early tries at counting abridged entries in a rolling upgrade used JFR's method timing on `Changes`. The node died of a `NoSuchFieldError` as the recording began, and in a third try it stopped as the recording ended.
+That did not happen without JFR. A counter in a throwaway build did the job.
