@@ -51,7 +51,7 @@ Stretches of 256 KB or more are now punched out wherever they lie. The order by 
 | Spill files and index over live bytes, the worst above 500 MB | Cutting ends | And holes |
 |---|---|---|
 | 14,000 jobs/s of 12 KB, a drain of 20 s; two machines | 1.66, 1.61 | 1.15, 1.06 |
-| `slow-drain.json` | 1.83 | 1.47 |
+| `slow-drain.json` | 1.8 | 1.47 |
 
 A drain of 5 GB in 13 s still outruns it. A trace showed 100 to 180 ms to free 10 MB of a file, with 35 files waiting. Taking the files with the most garbage first did not help:
 the excess over 1.5 times was 2.0, 2.4 and 2.4 GB, against 1.6, 1.8, 1.8 and (with the trace) 2.6. It was dropped. Larger or parallel steps might, but [the log would wait for them](spill-latency.md); we did not try.

@@ -102,9 +102,11 @@ class DiskSpaceTest {
 
     cluster.hosts.forEach(Host::powerLoss);
     cluster.hosts.forEach(Host::start);
-    cluster.world.runFor(5_000);
-    assertThat(cluster.host(2).program().log.diskBytes())
-        .isCloseTo(drive.usedBytes(), withinPercentage(2));
+    for (int millis : new int[] {0, 5_000}) {
+      cluster.world.runFor(millis);
+      assertThat(cluster.host(2).program().log.diskBytes())
+          .isCloseTo(drive.usedBytes(), withinPercentage(2));
+    }
   }
 
   @ParameterizedTest(name = "with holes: {0}")

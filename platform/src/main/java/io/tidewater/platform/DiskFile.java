@@ -25,8 +25,8 @@ public interface DiskFile extends ReadableFile {
    */
   boolean punch(long from, long to) throws IOException;
 
-  /** Whether it takes less room than its size. */
-  boolean hasHoles() throws IOException;
+  /** Its size less its holes. */
+  long usedBytes() throws IOException;
 
   /** Makes earlier writes durable. After a failure nothing is known of them. */
   void sync() throws IOException;

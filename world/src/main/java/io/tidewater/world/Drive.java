@@ -341,8 +341,9 @@ public final class Drive implements Disk {
     }
 
     @Override
-    public boolean hasHoles() throws IOException {
-      return file.usedBytes() < size();
+    public long usedBytes() throws IOException {
+      checkOpen();
+      return file.usedBytes();
     }
 
     @Override

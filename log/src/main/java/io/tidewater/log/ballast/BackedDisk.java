@@ -87,8 +87,8 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
     }
 
     @Override
-    public boolean hasHoles() throws IOException {
-      return file.hasHoles();
+    public long usedBytes() throws IOException {
+      return file.usedBytes();
     }
 
     @Override

@@ -199,7 +199,7 @@ public final class Ballast {
 
   private boolean hasHoles(String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
-      return file.hasHoles();
+      return file.usedBytes() < file.size();
     }
   }
 

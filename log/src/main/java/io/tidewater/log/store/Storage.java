@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import io.tidewater.consensus.WalReader;
+import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.util.HashSet;
@@ -51,7 +52,10 @@ public record Storage(
       ShardStore store = new ShardStore(this, shard);
       store.recover();
       stores.put(shard, store);
-      store.cold.filesByFirst.values().forEach(file -> listed.add(SpillFile.name(shard, file.id)));
+      for (SpillFile file : store.cold.filesByFirst.values()) {
+        listed.add(SpillFile.name(shard, file.id));
+        measure(store, file);
+      }
     }
     for (String name : platform.disk().list(SPILL_FOLDER)) {
       if (!listed.contains(SPILL_FOLDER + "/" + name)) {
@@ -59,6 +63,16 @@ public record Storage(
       }
     }
     return stores;
+  }
+
+  /** The index has a file's first size, and not what {@link Trimmer} has freed. */
+  private void measure(ShardStore store, SpillFile file) throws IOException {
+    if (file.liveBytes < file.bytes) {
+      try (DiskFile open = platform.disk().open(SpillFile.name(store.shard, file.id))) {
+        long bytes = open.usedBytes() - SpillWriter.HEADER_BYTES;
+        store.cold.shrink(file, Math.clamp(bytes, file.liveBytes, file.bytes));
+      }
+    }
   }
 
   /** Removes all that the disk holds of a shard. Blocks. */

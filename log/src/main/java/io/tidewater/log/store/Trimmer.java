@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Frees finished jobs without writing. It cuts them off the ends of spill files, where {@link
  * SpillWriter} puts those that should finish first, and punches out long stretches between jobs
- * that stay. Nothing records it: after a restart it is done again, at little cost.
+ * that stay. Nothing records it: a restart measures the files, and does it again at little cost.
  */
 final class Trimmer {
   private static final long LOOK_EVERY_MILLIS = 200;

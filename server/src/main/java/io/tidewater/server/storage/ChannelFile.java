@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} on a file channel. Its threads must never be interrupted. */
@@ -111,35 +111,48 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public boolean punch(long from, long to) {
-    return holdsNatively(descriptor -> {
-      synchronized (SHRINKING) {
-        for (long at = from; at < to; at += SHRINK_STEP_BYTES) {
-          if (Libc.punchHole(descriptor, at, Math.min(SHRINK_STEP_BYTES, to - at)) < 0) {
-            return false;
+    return natively(
+        false,
+        descriptor -> {
+          synchronized (SHRINKING) {
+            for (long at = from; at < to; at += SHRINK_STEP_BYTES) {
+              if (Libc.punchHole(descriptor, at, Math.min(SHRINK_STEP_BYTES, to - at)) < 0) {
+                return false;
+              }
+            }
           }
-        }
-      }
-      return true;
-    });
+          return true;
+        });
   }
 
   @Override
-  public boolean hasHoles() throws IOException {
+  public long usedBytes() throws IOException {
     long size = size();
-    return holdsNatively(descriptor -> {
-      long hole = Libc.firstHole(descriptor);
-      return hole >= 0 && hole < size;
-    });
+    return natively(
+        size,
+        descriptor -> {
+          long bytes = 0;
+          for (long data = 0, hole;
+              data >= 0 && data < size;
+              data = Libc.lseek(descriptor, hole, Libc.SEEK_DATA)) {
+            hole = Libc.lseek(descriptor, data, Libc.SEEK_HOLE);
+            if (hole < 0) {
+              return size;
+            }
+            bytes += hole - data;
+          }
+          return bytes;
+        });
   }
 
-  /** False where Linux cannot be asked. A channel does not show its own descriptor. */
-  private boolean holdsNatively(IntPredicate call) {
+  /** A channel does not show its own descriptor. */
+  private <T> T natively(T otherwise, IntFunction<T> call) {
     int descriptor = Libc.AVAILABLE ? Libc.open(path, Libc.O_WRONLY) : -1;
     if (descriptor < 0) {
-      return false;
+      return otherwise;
     }
     try {
-      return call.test(descriptor);
+      return call.apply(descriptor);
     } finally {
       Libc.close(descriptor);
     }

@@ -18,11 +18,12 @@ final class Libc {
 
   static final int O_RDONLY = 0;
   static final int O_WRONLY = 1;
+  static final int SEEK_DATA = 3;
+  static final int SEEK_HOLE = 4;
   static final int FADV_RANDOM = 1;
 
   private static final int O_CLOEXEC = 0x80000;
   private static final int PUNCH_HOLE_KEEP_SIZE = 3;
-  private static final int SEEK_HOLE = 4;
 
   /** Linked at the first call, so never on another system. */
   private static final class Calls {
@@ -62,9 +63,8 @@ final class Libc {
             (int) Calls.FALLOCATE.invokeExact(descriptor, PUNCH_HOLE_KEEP_SIZE, position, length));
   }
 
-  /** The file's size if it has none. */
-  static long firstHole(int descriptor) {
-    return call(() -> (long) Calls.LSEEK.invokeExact(descriptor, 0L, SEEK_HOLE));
+  static long lseek(int descriptor, long position, int whence) {
+    return call(() -> (long) Calls.LSEEK.invokeExact(descriptor, position, whence));
   }
 
   static void close(int descriptor) {

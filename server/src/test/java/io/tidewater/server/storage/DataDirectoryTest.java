@@ -64,9 +64,9 @@ class DataDirectoryTest {
         DiskFile file = disk.open("spill/1-1")) {
       file.write(0, ByteBuffer.wrap(expected));
       file.sync();
-      assertThat(file.hasHoles()).isFalse();
+      assertThat(file.usedBytes()).isEqualTo(expected.length);
       assumeTrue(file.punch(4096, 5 << 20));
-      assertThat(file.hasHoles()).isTrue();
+      assertThat(file.usedBytes()).isBetween((1L << 20) + 4096, 2L << 20);
       Arrays.fill(expected, 4096, 5 << 20, (byte) 0);
       assertThat(Files.readAllBytes(root.resolve("spill/1-1"))).isEqualTo(expected);
     }
