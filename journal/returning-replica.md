@@ -48,6 +48,9 @@ empty one. It answered, 3 and 6 elected a leader, and only node 5 had the entrie
 The first three were weighed on paper. The nodes travel in the answer's membership, so no format changed, but a polling node of 0.1.0 ignores them.
 The price is that a wiped voter, with no leader to readmit it, also waits for a dead node that a move has listed. The model has no node that leaves and returns.
 
+That remedy had a fault of its own, in seed 5789. A hollow replica also passed on the membership in its own short log, which named a node that had left, and its peers waited for that
+node for good. Only the nodes in its map are now awaited on its word. Its log's membership counts, like any other, only if that log is the longest.
+
 ## The model
 
 [consensus/model/check](../consensus/model/check) searches [returning.pml](../consensus/model/returning.pml) with spin. It asserts one leader

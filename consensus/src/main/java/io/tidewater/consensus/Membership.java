@@ -51,14 +51,17 @@ public record Membership(Stage stage, List<Integer> from, List<Integer> to) {
   }
 
   /**
-   * What a hollow replica tells a poll in place of this: whether it votes, and whom else to ask. To
-   * an older node it is merely a membership that names more nodes.
+   * What a hollow replica tells a poll in place of this. {@code from} has the nodes named here,
+   * which a longer log overrules, and {@code to} the holders, which none does. The replica itself
+   * is in the first if it votes, and otherwise in the second. To an older node this is merely a
+   * membership that names more nodes.
    */
   Membership referral(int self, List<Integer> holders) {
-    SortedSet<Integer> nodes = named();
-    nodes.addAll(holders);
-    return new Membership(
-        Stage.STABLE, isVoter(self) ? List.of(self) : List.of(), List.copyOf(nodes));
+    SortedSet<Integer> logged = named();
+    SortedSet<Integer> placed = new TreeSet<>(holders);
+    (isVoter(self) ? logged : placed).add(self);
+    (isVoter(self) ? placed : logged).remove(self);
+    return new Membership(Stage.STABLE, List.copyOf(logged), List.copyOf(placed));
   }
 
   boolean isReferral() {

@@ -215,8 +215,7 @@ final class Returning {
       grew = false;
       for (Map.Entry<Integer, Signal.Answer> answer : answers.entrySet()) {
         Membership told = answer.getValue().membership();
-        grew |=
-            told.isReferral() && awaited.contains(answer.getKey()) && awaited.addAll(told.named());
+        grew |= told.isReferral() && awaited.contains(answer.getKey()) && awaited.addAll(told.to());
       }
     }
     if (awaited.size() == 1 && awaited.contains(host.self)) {

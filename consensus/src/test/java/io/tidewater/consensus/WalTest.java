@@ -96,6 +96,33 @@ class WalTest {
   }
 
   @Seeds
+  void aDamagedReplicaMakesNobodyWaitForANodeThatHasLeft(long seed) {
+    Cluster cluster = new Cluster(seed, 4, WAL_BYTES);
+    cluster.found(1, List.of(1, 2, 3));
+    cluster.commit(1, 40, 100);
+    cluster.awaitHealthy(2_000);
+    damageEntry(cluster, 3, cluster.history(1).last() - 20);
+    cluster.host(3).crash();
+    cluster.aim(1, List.of(2, 3, 4), 0);
+    cluster.await("1 has left", () -> cluster.replica(4).voters().equals(List.of(2, 3, 4)), 5_000);
+    cluster.tidy(1);
+    cluster.commit(1, 5, 100);
+
+    boolean[] refills = {false};
+    cluster
+        .world
+        .network()
+        .tap((_, to, sent) -> refills[0] || to != 3 || sent instanceof ConsensusMessage.Urgent);
+    cluster.host(3).start();
+    cluster.world.runFor(1_000);
+    cluster.reboot(2, _ -> {});
+    cluster.reboot(4, _ -> {});
+    refills[0] = true;
+
+    cluster.awaitHealthy(5_000);
+  }
+
+  @Seeds
   void aDamagedEntryIsNeverSentToAFollower(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     cluster.host(3).crash();
