@@ -72,3 +72,8 @@ After `old-majority`, enqueues once took 6.9 s on 2-core nodes that all said the
 showed the cause: only the last node to return has every entry, so that cold JVM leads all shards, just as clients send all that they held back for over ten seconds.
 On an 8-core machine of their own, at 1,400 sends a second, the worst in the first second of readiness was 1.5, 2.2 and 2.5 s, and under 0.5 s three seconds later.
 Nothing was changed. Readiness says that a node has caught up, and one that also meant "not busy" would take every node out of a load balancer at once.
+
+## Still open
+
+Three nodes on one 8-core machine stall at their first spill. At 3085932 that cost an election with no fault, and the logs blamed slow ID look-ups and the log's
+writes. On twelve busy cores with the data in memory, throughput halved at the same moment, so we suspect the compiler and not the disk. It was not profiled.

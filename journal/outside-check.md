@@ -65,4 +65,3 @@ After the last-byte fault the simulator excuses refusals for good, so there it c
 
 - Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
   which is more than the 2 KB a pair that the guarantees ask for.
-- In the twenty-minute run, nine 15-minute jobs of at least three types started within one millisecond, the oldest after 272 s. We did not trace what held them or let them go.
