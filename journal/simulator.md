@@ -24,7 +24,7 @@ Of 4,000 seeds, 2,836 had a catch-up, 1,463 a compaction, 1,218 a split, 1,165 a
 
 ## Bugs
 
-One could lose saved jobs, two gave a wrong answer, and most left a node or a shard waiting for ever.
+Of the first ones, below, one could lose saved jobs, two gave a wrong answer, and most left a node or a shard waiting for ever.
 
 | Seed | Seen as | Cause |
 |---|---|---|
@@ -66,23 +66,30 @@ open long after its host was back. Asking why led to TCP keep-alive on real clie
 
 ## Planted bugs
 
-| Bug | First seed | Check |
-|---|---|---|
-| Reply before `fsync` | 0 | `ATTEMPTS_EXACT` |
-| Reply before a majority | 1 | `NO_SAVED_JOB_LOST` |
-| `duplicate` from a deposed leader | 686 | `DEDUP_LINEARIZABLE` |
-| A vote from an old disk | 0 | `ATTEMPTS_EXACT` |
-| An acknowledgement from an old disk | 18 | `RESEND_MAKES_ONE_JOB` |
-| An outcome forgotten in a relay failover | 6 | `NO_NEEDLESS_RERUN` |
-| A live job dropped by compaction | 17 | `EVERY_JOB_FINISHES` |
-| A spill file's folder not synced | 0 | `CLUSTER_RECOVERS` |
-| A resend not recognised | 1 | `RESEND_MAKES_ONE_JOB` |
-| A long lease not kept | 8 | `LONG_LEASE_SURVIVES` |
-| Damage served | 75 | `PAYLOAD_INTACT` |
-| A sweep that misses a split | 3 | `DEAD_LETTERS_EXACT` |
+At a8bcca3 all 18 were caught. The check is the first that a seed trips, which need not be the aptest.
 
-The 200 seeds of the tests would miss the third. It shows in about one seed in 400, since the job must finish elsewhere while the
-deposed leader still holds the repeat.
+| Patch | First seed | Check |
+|---|---|---|
+| `abridged-live-job` | 0 | `STATS_EXACT` |
+| `abridged-numbers-reused` | 2 | `STATS_EXACT` |
+| `ack-from-old-disk` | 21 | `RESEND_MAKES_ONE_JOB` |
+| `compaction-drops-live-job` | 0 | `DEAD_LETTERS_EXACT` |
+| `damage-served` | 26 | `PAYLOAD_INTACT` |
+| `duplicate-from-deposed-leader` | 33 | `DEDUP_LINEARIZABLE` |
+| `empty-answer-trusted` | 4507 | `CLUSTER_RECOVERS` |
+| `ending-forgotten-by-new-leader` | 6 | `RESEND_GETS_SAME_ANSWER` |
+| `long-lease-not-kept` | 6 | `LONG_LEASE_SURVIVES` |
+| `outcome-forgotten-in-failover` | 12 | `NO_NEEDLESS_RERUN` |
+| `reply-before-fsync` | 1 | `ONE_LEADER_A_TERM` |
+| `reply-before-majority` | 0 | `CLUSTER_RECOVERS` |
+| `resend-not-recognised` | 2 | `REFUSED_JOB_NOT_SAVED` |
+| `routed-request-lost` | 91 | `EVERY_CALL_ANSWERED` |
+| `spill-folder-not-synced` | 3 | `EVERY_JOB_FINISHES` |
+| `stale-without-asking` | 21 | `STALE_IS_FINAL` |
+| `sweep-skips-split` | 14 | `DEAD_LETTERS_EXACT` |
+| `vote-from-old-disk` | 19 | An exception in a checkpoint |
+
+The 200 seeds of the tests would miss `empty-answer-trusted`, and on some commits `duplicate-from-deposed-leader`, which once took 686 seeds.
 
 ## Fuzzing
 
@@ -90,27 +97,9 @@ One run of Jazzer found nothing: 4.6 million inputs for frames, 3.2 million for 
 node, and 88,000 for damaged files, in ten minutes all told. It cannot forge a CRC32C, so it tests that damage is caught, and reaches the
 decoders behind the checksums only through the second target.
 
-## Seeds run
+## Five seeds at f0e74db
 
-About 28,000 seeds ran while the simulator itself was changing. Then seeds 100,000 to 135,999 ran, 4,000 at a time, each batch on the
-latest commit: 36,000 seeds and 156 simulated hours, with 7 failures, all named above. The aim of 100,000 on one late commit was missed.
-A seed costs about 0.25 s of a core, so that run needs 7 core-hours.
-Another 1,500 seeds passed with the last fix.
-
-After 0.1.0 the simulator gained a starvation weather, disks that stay full, and clients cut off from one node. Over 100,000 seeds ran while the bugs above were fixed.
-The model was wrong four more times. It expected prompt offers from a dispatcher with less memory than promise 5 asks for (32080), and a split on disks that dead letters had filled (604923).
-It took a disk's last byte twice running (401084), and audited while a shard still held an enqueue that its client had given up on (607248).
-
-| Commit | Seeds | Failed |
-|---|---|---|
-| febb4c3 | 1,000,000 to 1,099,999 | 16, of which 9 pass with later fixes applied to that commit |
-| f0e74db | 2,000,000 to 2,099,999 | 7 |
-
-Neither run lost a job. At 59ff889 all 13 planted bugs were caught, each within the first 80 seeds.
-
-## Five seeds of the last run
-
-| Seeds at f0e74db | Seen as | Cause | Fix |
+| Seeds | Seen as | Cause | Fix |
 |---|---|---|---|
 | 2001168, 2052580 | Jobs of a wide queue wait for a minute | An order to move reached the only worker after the map that drained the node it named. Only a change of the ranking cancels a move, and that had passed | A worker follows a move only to a node that hears calls for workers |
 | 2092604 | The quota is passed by 1% | Five catch-ups grew a new node's index past its room within the 250 ms between two measurements | A write counts the index as at least 64 bytes a job |
@@ -123,15 +112,68 @@ With all four fixes the five seeds passed at f0e74db, which showed nothing: each
 So we switched on one fix at a time, at a simulated moment just before its cause. Each seed then passed, and still failed with none switched on.
 Seeds 3,000,000 to 3,004,499 then passed at 7456587, too few to show faults as rare as these.
 
+## Wider runs
+
+At b2360f3 one seed in 36,000 failed, so we asked what the seeds did not reach. JaCoCo over 600 of them ran 1,876 of the 2,004 lines that the 17 commits after c0f6605
+had changed in the simulated code. No seed had an ID of over 48 bytes, a worker large enough to divide its slots, or workers that took turns. Worse, since circles came,
+every seed had sent its heartbeats by way of a deputy, which no small cluster does. All four were added, then drained nodes that are taken back, and long errors.
+Batches of one weather did the rest, as a bug that needs one weather shows 14 times sooner in it.
+
+| Seeds | Seen as | Cause | Test |
+|---|---|---|---|
+| 7714986 | Two jobs with one number; committed entries lost | An old disk trusted the empty answer of a node that was joining again ([returning-replica.md](returning-replica.md)) | `ReturningReplicaTest` |
+| 5789 | A shard waits for a node that has left | Our fix for 7714986 also passed on the membership in a hollow replica's short log | `WalTest` |
+| 17313673 | A split's child with two histories | It moved off its founder and back while forming, and was founded again | `FoundingTest` |
+| 17363997 | Jobs that count as unfinished for ever | A second split copied jobs that the first had left in the parent | `SecondSplitTest` |
+| 7107916 | `duplicate` named an earlier job | A remembered ID that had expired came back with the clock | `RememberedIdTest` |
+| 7600174, 7913501 | Needless reruns | A dispatcher was written off after a pause of under 0.8 s ([slow-nodes.md](slow-nodes.md)) | `PatienceTest` |
+| 7504551 | An offer after 1.6 s | A child's new leader asked the stopped parent's replicas in turn, 300 ms apart | `SplitHandoverTest` |
+| 8053649, 10000325, 10019842 | Offers after 1.0 to 1.1 s | A split waited for a young lease to be recorded. A recall now has that done at once | `LeaseTest` |
+| 9067979, 9105175 | A shard stops on full disks | A move made voters of full replicas that were under a second behind, and would never take the rest | `HandoverTest` |
+| 7605839 | The same | Files of under 4 KB took room from the ballast and did not give it back | `BallastTest` |
+| 15003286, 17038802 | The same | A power cut dropped a new ballast, whose folder was not synced | `BallastTest` |
+
+Reading found one more, since no seed checks limits: two issuers of permits ([wide-queues.md](wide-queues.md)). It found no fault in abridged entries, blobs or trimming.
+
+The first bug had outlived every earlier run. It needs a node to leave a shard and return while a second sleeps, and a third to be rolled back just then.
+A compound fault now arranges that. With the bug planted again, 8 of 5,000 seeds got that far, and 2 failed.
+
+The model was wrong, or asked for more than is promised, in these ways:
+
+| Seeds | What it did | Now |
+|---|---|---|
+| 15, 350, 7504621 and others | Expected prompt offers with 7 or 19 busy queues in 64 KB, where sessions and workers take turns | In such runs only at rest, and once the worker is back. Runs with three queues are checked as before |
+| 9142210, 15001692 | Expected a drain that needed a rolled-back node with no byte left | That shard gets its disks back first. The seeds of the last two rows above are not excused by this |
+| 7414474, 7720830, 8056714 | Split a shard for its size onto the small disks that it had filled | Only runs with larger disks start with few shards |
+| 7825728 | Let a node that it had cut off reach one that joined later, and lead again | It is cut off from those too |
+| 10002084 | Audited while a stalled connection still held an enqueue | Stalls end with the faults |
+
+## Seeds run
+
+A seed costs 0.12 to 0.3 s of a core, by machine. Each row is one commit and fresh seeds.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| febb4c3 | 1,000,000 to 1,099,999 | 16 |
+| f0e74db | 2,000,000 to 2,099,999 | 7 |
+| b2360f3 | 36,000 from 7,000,000 up | 1 |
+| 70fa5d9 | 30,000,000 to 30,099,999 | 1, which is still open below |
+
+The last run simulated 465 hours, in 20 minutes on 24 cores. In it 2 seeds gave a split larger disks, 2,913 turned the beacons' worker away, and none excused a shard from draining.
+
+Some 160,000 more ran while the first bugs were fixed, and some 480,000 while the runs were made wider. `once-failed.txt` names the seeds that failed, but for that one and
+about 130 that repeated seed 15's late offer and were not traced one by one.
+
+Earlier, the model had been wrong four more times. It expected prompt offers from a dispatcher with too little memory (32080), and a split on disks that dead letters had filled (604923).
+It took a disk's last byte twice running (401084), and audited while a shard still held an enqueue that its client had given up on (607248).
+
 ## Still open
 
-These seeds are not among the tests.
-
-| Seeds | Commit | Seen as | Cause |
-|---|---|---|---|
-| 1019576, 1020080, 1052974, 1076466, 1090302; 2027478, 2096549 | febb4c3; f0e74db | A full disk does not drain | Where we looked, a log of eight files had shrunk to its four, on some nodes with no byte left |
-| 1021400, 1098537 | febb4c3 | Jobs wait for ever | In the first, twelve shards' sessions fill a 64 KB dispatcher, which turns workers away |
-| 3004617 | fc8a93a | An offer is 1.8 s late with no fault; the one failure in 24,000 fresh seeds | Nine shards and three queues fill a 64 KB dispatcher, though they meet the 2 KB a pair that the check allows for |
-
-An outside review of the simulator's allowances found two that are looser than their promises. The last-byte fault also skips disks that still hold
-their ballast (81 of 182 seeds, of which one does not drain without the skip). And a stuck split gets larger disks without a check that dead letters fill them.
+- **Seed 30062349 fails at 70fa5d9:** an enqueue that was answered `duplicate` made a job. The network repeated a passed-on request, and the copy came 780 ms later, after the leader had restarted
+  and the ID had become free. A node forgets which such requests it has seen when it restarts, and a sender's fence stops only earlier requests, not the same one again. A passed-on cancel would be repeated likewise.
+  The server's `PeerChannel` never sends a message twice, so by our reading real nodes cannot meet this, but `Network` allows it. The seed is not among the tests.
+- A split judges room by the quota. On a file system that is smaller, it can start, run out, and keep its partial copy until there is room, so enqueues are refused sooner (seed 8056714).
+- A dispatcher that is short of memory can admit a session without credit, and evict it before it has brought a job (seed 7604067).
+- A polling node of 0.1.0 ignores a hollow replica's referral, so the first bug above is closed only once every node is upgraded.
+- No seed has older nodes, one copy, a check on limits, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
+- A truncation or a hole is durable at once, and a move between folders syncs the one that it leaves. A real file system may lose the first two, which only brings finished jobs' bytes back.
