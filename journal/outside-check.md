@@ -32,6 +32,26 @@ successor has finished a job. The fault `deposed` adds a client that makes no ca
 stopped, and it repeats their IDs as that node wakes, cut off from its peers. With the bug, `dedup` failed for 26 and 13 IDs (seeds 1 and 2, three
 faults each, b2360f3). Without it, seed 1 passed with 21,777 cases.
 
+## A busy log
+
+The check's own load is a few MB/s, at which no replica trails, so `bench` now runs beside it. Getting the rate right took several tries, at a328a65 and c593f4b.
+
+| Nodes | Beside the check | Written a payload byte | Verdict |
+|---|---|---|---|
+| Three machines of 2 cores | 48 MB/s | Overloaded | Failed `bounds`, and `refusal` at a full quota. Nothing was lost |
+| Three of 4 cores | 48 MB/s | About 2.4; 2.2 with `bench` alone | Passed. `bench` failed, having shed 4,142 sends for lack of heap |
+| One machine of 8 cores | 48 MB/s | Overloaded | Failed `bounds`. `bench` shed 6,635 sends |
+| The same | 19 MB/s | 2.8 | Failed `bounds` |
+| The same | 29 MB/s, in jobs four times as large | 2.5 | Passed, but `bench` saw two nodes over their quota |
+
+Bytes are the disk's own count. A process's `write_bytes` showed bursts of 1 GB/s at 16 MB/s of jobs, and was no use.
+
+The `bounds` failures were one bug. For its first moments a restarted node counted sparse spill files at their full length. With 247 MiB on disk and a quota of 500,
+it reported 1,027 MiB and refused three enqueues. We first took it for double counting in the statistics, and a first try to provoke it polled too late to see it. After 6909690 the same steps refuse nothing.
+
+Two changes were made to `bench`'s command after it had failed. It got more heap, so that it offers every send. On separate machines it got the 100 ms
+for clocks that `chaos` has: with none it found 4 and 144 early starts, and in the first of those clusters a node's clock was about 20 ms ahead.
+
 ## Wrong guesses
 
 - **Limits.** The first rule flagged 11 cases two seconds after a fault, while a queue moved back to its first dispatcher. The manual allows each
@@ -65,3 +85,7 @@ After the last-byte fault the simulator excuses refusals for good, so there it c
 
 - Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
   which is more than the 2 KB a pair that the guarantees ask for.
+- `refusal` and `available` do not know of another load's jobs, so they fail whenever that load fills the quota. Whether live payloads filled half of it at each such refusal is unchecked.
+- `limits-hold` failed once at a8bcca3, 2 s after a restarted node was back. Tokens named the old dispatcher until then and the new one 5 s later, and three of the four jobs
+  were pushed to a Java worker. That looks like the false alarm foreseen above, but it is not proved.
+- With two of five nodes isolated from their peers, a job first ran after 5.9 s at a328a65 and 6.3 s at a8bcca3. One isolated node of three costs about a second.
