@@ -23,3 +23,9 @@ The first halved the compiler's CPU in those seconds and looked like a gain, unt
 
 None is in. Yielding helps most, and the drain kept its full rate. But it is still far from the limit of 25 ms, and as built it would also hold up catch-up, statistics, and on a small node
 workers' outcomes, whenever the thread is saturated. It needs a queue for the relay's reads alone. To pass at 1.5 or 2 on one machine, a job must cost less CPU, in the client as much as in the server.
+
+## The short copy hid a lower limit
+
+All of this was tuned on a slowdown of 10 s. The full workload's lasts 30 s, and at scale 1.25 it failed three times of three at 70fa5d9, with an enqueue p99 of 3.1, 3.1 and 6.2 s.
+c0f6605, alternating with it, gave 0.5, 8.6 and 12.3 s, the last void. The delay mostly begins over 20 s into the slowdown, once the write-ahead log can absorb no more. At scale 1 thread dumps
+already show spills waiting for their turn at the disk and for a free array, so the rate of spilling is the next thing to measure.
