@@ -147,7 +147,7 @@ final class ChannelFile implements DiskFile {
 
   /** A channel does not show its own descriptor. */
   private <T> T natively(T otherwise, IntFunction<T> call) {
-    int descriptor = Libc.AVAILABLE ? Libc.open(path, Libc.O_WRONLY) : -1;
+    int descriptor = Libc.open(path, Libc.O_WRONLY);
     if (descriptor < 0) {
       return otherwise;
     }

@@ -14,8 +14,6 @@ import java.nio.file.Path;
 
 /** Linux's calls on files that Java has no form of. A negative result is a failure. */
 final class Libc {
-  static final boolean AVAILABLE = Linux.IS_HERE;
-
   static final int O_RDONLY = 0;
   static final int O_WRONLY = 1;
   static final int SEEK_DATA = 3;
@@ -40,7 +38,11 @@ final class Libc {
 
   private Libc() {}
 
+  /** It fails on any other system, so that no call there has a descriptor to use. */
   static int open(Path path, int mode) {
+    if (!Linux.IS_HERE) {
+      return -1;
+    }
     try (Arena arena = Arena.ofConfined()) {
       return (int)
           call(() ->

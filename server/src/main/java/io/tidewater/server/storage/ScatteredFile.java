@@ -30,7 +30,7 @@ final class ScatteredFile implements ReadableFile {
 
   /** It must be closed once, after its last read. A missing file is made, and reads as empty. */
   static ReadableFile open(Path path) throws IOException {
-    int descriptor = Libc.AVAILABLE ? Libc.open(path, Libc.O_RDONLY) : -1;
+    int descriptor = Libc.open(path, Libc.O_RDONLY);
     if (descriptor < 0) {
       return new ChannelFile(path);
     }
