@@ -9,25 +9,25 @@
   <licenses><license><name>Apache-2.0</name><url>https://www.apache.org/licenses/LICENSE-2.0</url></license></licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>transport</module>
+    <module>common/protocol</module>
+    <module>common/transport</module>
     <module>client</module>
-    <module>platform</module>
-    <module>world</module>
-    <module>consensus</module>
-    <module>log</module>
-    <module>relay</module>
-    <module>dispatch</module>
-    <module>control</module>
-    <module>gateway</module>
-    <module>server</module>
-    <module>simulator</module>
-    <module>bench</module>
-    <module>chaos</module>
-    <module>cli</module>
+    <module>common/platform</module>
+    <module>rigs/world</module>
+    <module>log-tier/consensus</module>
+    <module>log-tier/log</module>
+    <module>log-tier/relay</module>
+    <module>dispatch-tier/dispatch</module>
+    <module>node/control</module>
+    <module>node/gateway</module>
+    <module>node/server</module>
+    <module>rigs/simulator</module>
+    <module>rigs/bench</module>
+    <module>rigs/chaos</module>
+    <module>node/cli</module>
     <module>embedded</module>
     <module>examples</module>
-    <module>acceptance</module>
+    <module>rigs/acceptance</module>
   </modules>
 
   <properties>

@@ -53,7 +53,7 @@ node for good. Only the nodes in its map are now awaited on its word. Its log's 
 
 ## The model
 
-[consensus/model/check](../consensus/model/check) searches [returning.pml](../consensus/model/returning.pml) with spin. It asserts one leader
+[log-tier/consensus/model/check](../log-tier/consensus/model/check) searches [returning.pml](../log-tier/consensus/model/returning.pml) with spin. It asserts one leader
 a term, that leaders hold all that was committed, and that no commit counts a copy known to be lost. For liveness it asserts that no
 reachable state is stuck: some node could win if faults stopped. That is weaker than a proof under fair scheduling, and says nothing of timers.
 

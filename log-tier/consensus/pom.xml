@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.1.0</version><relativePath>../..</relativePath></parent>
+  <artifactId>tidewater-consensus</artifactId>
+  <description>Raft groups on one shared write-ahead log</description>
+  <dependencies>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-platform</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-world</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
+  </dependencies>
+</project>

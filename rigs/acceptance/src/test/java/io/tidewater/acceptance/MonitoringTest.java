@@ -1,0 +1,89 @@
+package io.tidewater.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.swagger.v3.parser.OpenAPIV3Parser;
+import io.tidewater.cli.LocalCluster;
+import io.tidewater.gateway.api.Endpoint;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
+
+@ExtendWith(SharedCluster.class)
+class MonitoringTest {
+  private final Api api;
+
+  MonitoringTest(LocalCluster cluster) {
+    api = new Api(cluster);
+  }
+
+  @Test
+  void theOpenApiFileIsServedAndNamesExactlyTheEndpoints() {
+    assertThat(api.get("/openapi.yaml").text()).isEqualTo(Api.SPECIFICATION);
+    List<String> described = new ArrayList<>();
+    new OpenAPIV3Parser()
+        .readContents(Api.SPECIFICATION)
+        .getOpenAPI()
+        .getPaths()
+        .forEach((path, item) ->
+            item.readOperationsMap()
+                .keySet()
+                .forEach(method -> described.add(method + " " + path)));
+    List<String> served = new ArrayList<>(List.of("GET /healthz", "GET /readyz", "GET /metrics"));
+    Endpoint.all(Runnable::run)
+        .forEach(endpoint -> served.add(endpoint.method() + " " + endpoint.path()));
+    assertThat(described).containsExactlyInAnyOrderElementsOf(served);
+    api.get("/readyz").ok();
+  }
+
+  @Test
+  void statisticsSayWhyATypeWaits() throws InterruptedException {
+    api.enqueue("unattended", "t", 7);
+    Api.eventually(() -> {
+      JsonNode stats = api.get("/v1/stats?types=true").ok();
+      assertThat(stats.get("nodes")).hasSize(3);
+      assertThat(stats.get("unfinished").asLong()).isGreaterThanOrEqualTo(7);
+      assertThat(stats.get("types"))
+          .filteredOn(type -> type.get("queue").asString().equals("unattended"))
+          .singleElement()
+          .satisfies(type -> {
+            assertThat(type.get("waiting").asInt()).isEqualTo(7);
+            assertThat(type.get("cause").asString()).isEqualTo("no_workers");
+            assertThat(type.get("oldest_age_ms").asLong()).isPositive();
+          });
+    });
+  }
+
+  @Test
+  void metricsStayFewAndHaveAllThatTheAlertRulesUse() throws Exception {
+    var jobs =
+        IntStream.range(0, 2_000)
+            .mapToObj(i -> Map.of("queue", "m" + i % 400, "type", "\"\n" + i))
+            .toList();
+    api.post("/v1/jobs", "{'jobs':%s}", jobs).ok();
+    List<String> wanted =
+        Pattern.compile("tidewater_\\w+")
+            .matcher(Files.readString(Path.of("../../deploy/alerts.yml")))
+            .results()
+            .map(match -> "\n" + match.group())
+            .toList();
+    Api.eventually(() -> {
+      List<String> scrapes = Stream.generate(() -> api.get("/metrics").text()).limit(3).toList();
+      assertThat(String.join("", scrapes))
+          .contains(wanted)
+          .contains("tidewater_type_oldest_job_age_seconds{");
+      List<String> samples =
+          scrapes.getFirst().lines().filter(line -> !line.startsWith("#")).toList();
+      assertThat(samples).hasSizeLessThan(1_800).allMatch(line -> line.startsWith("tidewater_"));
+    });
+    api.post("/v1/purge", "{'all':true}").ok();
+  }
+}
