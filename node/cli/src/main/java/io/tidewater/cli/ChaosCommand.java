@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import io.tidewater.chaos.Chaos;
 import io.tidewater.chaos.check.Verdict;
 import io.tidewater.chaos.fault.FaultKind;
+import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.load.Load;
 import java.io.IOException;
@@ -11,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -95,6 +98,14 @@ final class ChaosCommand implements Callable<Integer> {
       description = "Allowed when judging what was early (default: 5ms).")
   Duration skew = Duration.ofMillis(5);
 
+  @Option(
+      names = "--waive",
+      split = ",",
+      paramLabel = "CHECK",
+      scope = picocli.CommandLine.ScopeType.INHERIT,
+      description = "Checks that may go without a case. Any other that has none fails the run.")
+  List<String> waivedLabels = List.of();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(nodes == 3 || nodes == 5, "--nodes must be 3 or 5");
@@ -116,6 +127,7 @@ final class ChaosCommand implements Callable<Integer> {
             new Load.Settings(seed, rate, (int) payloadBytes, (int) hold.toSeconds()),
             duration,
             skew,
+            waived(),
             place.toAbsolutePath(),
             System.err::println);
     return show(
@@ -134,7 +146,11 @@ final class ChaosCommand implements Callable<Integer> {
               description = "A history, and any files of faults that came from outside.")
           List<Path> files)
       throws IOException {
-    return show(Verdict.of(Recorder.read(files), skew));
+    return show(Verdict.of(Recorder.read(files), skew, waived()));
+  }
+
+  private Set<Promise> waived() {
+    return waivedLabels.stream().map(Promise::parse).collect(Collectors.toSet());
   }
 
   private static int show(Verdict verdict) {

@@ -5,12 +5,14 @@ import io.tidewater.chaos.fault.Cluster;
 import io.tidewater.chaos.fault.FaultKind;
 import io.tidewater.chaos.fault.Schedule;
 import io.tidewater.chaos.history.Event.Fault;
+import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.load.Load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One run: the load, the faults, the drain, and then the verdict on its history. */
@@ -18,6 +20,7 @@ public record Chaos(
     Load.Settings settings,
     Duration length,
     Duration skew,
+    Set<Promise> waived,
     Path directory,
     Consumer<String> progress) {
   public Path historyFile() {
@@ -43,7 +46,7 @@ public record Chaos(
       }
     }
     Verdict verdict = judge();
-    if (verdict.passed()) {
+    if (verdict.broken().isEmpty()) {
       cluster.discardData();
     }
     return verdict;
@@ -66,6 +69,6 @@ public record Chaos(
   }
 
   private Verdict judge() throws IOException {
-    return Verdict.of(Recorder.read(List.of(historyFile())), skew);
+    return Verdict.of(Recorder.read(List.of(historyFile())), skew, waived);
   }
 }

@@ -24,6 +24,15 @@ public record Verdict(
     Timeline timeline) {
   public static final double LAG_P99_MILLIS_MAX = 5;
 
+  private static final List<Kind> NEVER_EXCUSED =
+      List.of(
+          Kind.LOST,
+          Kind.CORRUPTED,
+          Kind.EARLY_STARTS,
+          Kind.EARLY_RETRIES,
+          Kind.DEAD_TOO_SOON,
+          Kind.DOUBLED);
+
   /** {@code problems} says, in words, each way in which the rule was broken. */
   public record Rule(String text, List<String> problems) {
     public boolean ok() {
@@ -87,9 +96,14 @@ public record Verdict(
             examples.isEmpty() ? "" : " (" + examples + ")");
   }
 
-  /** The generator fell behind, so the queue was not offered the load as written. */
+  /**
+   * The generator fell behind, so the queue was not offered the load as written. That excuses what
+   * was slow, but no wrong answer: such a run has failed.
+   */
   public boolean isVoid() {
-    return lagP99Millis > LAG_P99_MILLIS_MAX;
+    return lagP99Millis > LAG_P99_MILLIS_MAX
+        && usage.breaches().isEmpty()
+        && NEVER_EXCUSED.stream().allMatch(kind -> tally.count(kind) == 0);
   }
 
   public boolean rulesHeld() {

@@ -117,6 +117,14 @@ class MetricsTest {
   }
 
   @Test
+  void aLostJobFailsTheRunEvenIfTheGeneratorLagged() {
+    Verdict verdict = history(Workloads.with(), 6, (send, _) -> send.number() == 9 ? -1 : 9);
+    assertThat(verdict.tally().count(Kind.LOST)).isOne();
+    assertThat(verdict.isVoid()).isFalse();
+    assertThat(verdict.passed()).isFalse();
+  }
+
+  @Test
   void aCopySentAfterConfirmedCompletionMustBeANewJob() {
     Workload workload =
         Workloads.with("/groups/0/repeat", "{'share': 0.1, 'copies': 1, 'after_ms': 100}");

@@ -1,5 +1,6 @@
 package io.tidewater.chaos.check;
 
+import io.tidewater.chaos.fault.FaultKind;
 import io.tidewater.chaos.history.Event;
 import io.tidewater.chaos.history.Promise;
 import java.time.Duration;
@@ -8,10 +9,10 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What a history shows: for each promise, how many cases tested it and which broke it. */
 public final class Verdict {
@@ -22,15 +23,22 @@ public final class Verdict {
   private final Map<Promise, Map<String, List<String>>> examples = new EnumMap<>(Promise.class);
   private final Map<Promise, Long> violations = new EnumMap<>(Promise.class);
   private final History history;
+  private final Set<Promise> waived;
 
-  private Verdict(History history) {
+  private Verdict(History history, Set<Promise> waived) {
     this.history = history;
+    this.waived = waived;
   }
 
-  /** {@code skew} is how far the nodes' clocks may be from the clients'. */
-  public static Verdict of(List<Event> events, Duration skew) {
+  /**
+   * Judges a history.
+   *
+   * @param skew how far the nodes' clocks may be from the clients'
+   * @param waived promises that may go without a case. Any that they do have is judged
+   */
+  public static Verdict of(List<Event> events, Duration skew, Set<Promise> waived) {
     History history = new History(events, skew.toNanos() / 1_000);
-    Verdict verdict = new Verdict(history);
+    Verdict verdict = new Verdict(history, waived);
     new JobChecks(history, verdict).run();
     new DedupCheck(history, verdict).run();
     new LeaseChecks(history, verdict).run();
@@ -45,7 +53,30 @@ public final class Verdict {
   }
 
   public boolean passed() {
-    return violations.isEmpty();
+    return violations.isEmpty() && unjudged().isEmpty();
+  }
+
+  /** The promises that the run should have tested, and had no case of. */
+  public List<Promise> unjudged() {
+    return withoutCase().filter(this::isOwed).toList();
+  }
+
+  private Stream<Promise> withoutCase() {
+    return Arrays.stream(Promise.values()).filter(promise -> !cases.containsKey(promise));
+  }
+
+  /** Two promises have cases only in one fault each, which a run may leave out. */
+  private boolean isOwed(Promise promise) {
+    return !waived.contains(promise)
+        && switch (promise) {
+          case REFUSAL -> hadFault(FaultKind.QUOTA.label());
+          case OLD_DISK -> hadFault(FaultKind.OLD_MAJORITY.label());
+          default -> true;
+        };
+  }
+
+  private boolean hadFault(String kind) {
+    return history.faults.all.stream().anyMatch(fault -> fault.kind().equals(kind));
   }
 
   public String report() {
@@ -53,25 +84,19 @@ public final class Verdict {
     examples.forEach((promise, byRule) ->
         byRule.forEach((rule, excerpts) ->
             excerpts.forEach(
-                excerpt -> text.append("%s: %s%n%s%n".formatted(label(promise), rule, excerpt)))));
+                excerpt -> text.append("%s: %s%n%s%n".formatted(promise.label(), rule, excerpt)))));
     text.append(new Pauses(history).report());
     text.append("%n%-16s %10s %10s%n".formatted("promise", "cases", "broken"));
     for (Promise promise : Promise.values()) {
       text.append(
           "%-16s %10d %10d%n"
               .formatted(
-                  label(promise),
+                  promise.label(),
                   cases.getOrDefault(promise, 0L),
                   violations.getOrDefault(promise, 0L)));
     }
-    List<String> untested =
-        Arrays.stream(Promise.values())
-            .filter(promise -> !cases.containsKey(promise))
-            .map(Verdict::label)
-            .toList();
-    if (!untested.isEmpty()) {
-      text.append("%nNOT TESTED, for lack of a case: %s%n".formatted(String.join(", ", untested)));
-    }
+    list(text, "Not part of this run", withoutCase().filter(promise -> !isOwed(promise)).toList());
+    list(text, "NOT TESTED, for lack of a case, which fails the run", unjudged());
     return text.append(
             "%n%s: %d sends, %d jobs, %d deliveries%n"
                 .formatted(
@@ -118,7 +143,10 @@ public final class Verdict {
         });
   }
 
-  private static String label(Promise promise) {
-    return promise.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  private static void list(StringBuilder text, String heading, List<Promise> promises) {
+    if (!promises.isEmpty()) {
+      List<String> labels = promises.stream().map(Promise::label).toList();
+      text.append("%n%s: %s%n".formatted(heading, String.join(", ", labels)));
+    }
   }
 }

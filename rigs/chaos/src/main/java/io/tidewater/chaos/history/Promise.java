@@ -1,5 +1,8 @@
 package io.tidewater.chaos.history;
 
+import java.util.Arrays;
+import java.util.Locale;
+
 /** What a history is checked for. docs/chaos.md gives the exact rules. */
 public enum Promise {
   NOTHING_LOST,
@@ -19,5 +22,16 @@ public enum Promise {
   REFUSAL,
   BOUNDS,
   OLD_DISK,
-  AVAILABLE
+  AVAILABLE;
+
+  public static Promise parse(String label) {
+    return Arrays.stream(values())
+        .filter(promise -> promise.label().equals(label))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no check is called '" + label + "'"));
+  }
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
 }

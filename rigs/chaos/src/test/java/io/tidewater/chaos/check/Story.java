@@ -12,9 +12,11 @@ import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
+import io.tidewater.chaos.history.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Writes a small history. Times are in milliseconds, and each call takes one. */
 final class Story {
@@ -104,8 +106,12 @@ final class Story {
   }
 
   Verdict verdict() {
+    return verdict(Set.of());
+  }
+
+  Verdict verdict(Set<Promise> waived) {
     List<Event> whole = new ArrayList<>(events);
     whole.add(new Drained(unfinished, at(60_000)));
-    return Verdict.of(whole, Duration.ZERO);
+    return Verdict.of(whole, Duration.ZERO, waived);
   }
 }

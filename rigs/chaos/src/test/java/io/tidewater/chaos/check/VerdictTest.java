@@ -12,6 +12,7 @@ import static io.tidewater.chaos.history.Promise.STAYS_FINISHED;
 import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.chaos.history.Event;
 import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Breach;
@@ -32,6 +33,7 @@ import io.tidewater.chaos.history.Recorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,19 @@ final class VerdictTest {
     each.story().accept(broken);
     assertThat(sound.verdict().broken()).as(sound.verdict().report()).isEmpty();
     assertThat(broken.verdict().broken()).contains(each.promise());
+  }
+
+  @Test
+  void aRuleWithNoCaseFailsTheRunUnlessItIsWaived() {
+    Story story = new Story(false);
+    Verdict verdict = story.verdict();
+    assertThat(verdict.broken()).isEmpty();
+    assertThat(verdict.passed()).isFalse();
+    assertThat(verdict.unjudged()).contains(Promise.PAUSE_HOLDS).doesNotContain(Promise.REFUSAL);
+    assertThat(story.verdict(Set.copyOf(verdict.unjudged())).passed()).isTrue();
+
+    story.add(new Event.Fault("quota", List.of(), Story.at(0), Story.at(1)));
+    assertThat(story.verdict().unjudged()).contains(Promise.REFUSAL);
   }
 
   @Test
