@@ -13,4 +13,8 @@ public record Platform(
     Network network,
     Background background,
     Disk disk,
-    Index index) {}
+    Index index) {
+  public Platform withClock(Clock other) {
+    return new Platform(self, other, random, network, background, disk, index);
+  }
+}

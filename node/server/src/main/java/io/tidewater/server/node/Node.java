@@ -3,8 +3,10 @@ package io.tidewater.server.node;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.control.AddressBook;
+import io.tidewater.control.ClusterClock;
 import io.tidewater.control.Control;
 import io.tidewater.control.ControlMessage;
+import io.tidewater.control.TimeMessage;
 import io.tidewater.log.LogTier;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
@@ -23,6 +25,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.relay.RelayTier;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -32,11 +35,13 @@ import org.slf4j.LoggerFactory;
 /** One life of one node: its state machines, and which message goes to which. Deterministic. */
 public final class Node implements Side {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final int AWAITING_TIME_MAX = 256;
   private static final List<Class<? extends Message>> FAMILIES =
       Stream.concat(
               Message.CLIENT_FAMILIES.stream(),
               Stream.of(
                   ControlMessage.class,
+                  TimeMessage.class,
                   RouteMessage.class,
                   RelayMessage.class,
                   DispatchMessage.class,
@@ -47,6 +52,8 @@ public final class Node implements Side {
 
   private final int self;
   private final NodeSettings settings;
+  private final ClusterClock clock;
+  private final ArrayDeque<Runnable> awaitingTime = new ArrayDeque<>();
   private final Consensus consensus;
   private final LogTier log;
   private final RelayTier relays;
@@ -59,7 +66,8 @@ public final class Node implements Side {
 
   /** Recovers from the disk, and so blocks. */
   public Node(Platform bare, NodeSettings settings, AddressBook book) throws IOException {
-    Ballast ballast = new Ballast(bare);
+    clock = new ClusterClock(bare);
+    Ballast ballast = new Ballast(bare.withClock(clock));
     Platform platform = ballast.platform();
     this.self = platform.self();
     this.settings = settings;
@@ -160,6 +168,11 @@ public final class Node implements Side {
     return control.topology();
   }
 
+  /** Cluster time, in milliseconds since 1970. */
+  public long timeMillis() {
+    return clock.wallMillis();
+  }
+
   public long dispatchBytes() {
     return dispatcher.usedBytes();
   }
@@ -212,8 +225,9 @@ public final class Node implements Side {
       switch (message) {
         case ConsensusMessage each -> {
           relays.heardFrom(from, each.acknowledges());
-          consensus.receive(from, each);
+          receiveOnceTimeIsAgreed(from, each);
         }
+        case TimeMessage each -> clock.receive(from, each);
         case RelayMessage.ToRelay each -> relays.receive(from, each);
         case LogMessage each -> log.receive(from, each);
         case ControlMessage each -> control.receive(from, each);
@@ -222,6 +236,18 @@ public final class Node implements Side {
         case RouteMessage.Answer each -> router.receive(each);
         case RouteMessage.Holding each -> router.receive(each);
         default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
+      }
+    }
+
+    /** A node must not come to lead by a wrong clock. What does not fit is sent again. */
+    private void receiveOnceTimeIsAgreed(int from, ConsensusMessage message) {
+      if (clock.isAgreed()) {
+        consensus.receive(from, message);
+      } else {
+        clock.consult(from);
+        if (awaitingTime.size() < AWAITING_TIME_MAX) {
+          awaitingTime.add(() -> consensus.receive(from, message));
+        }
       }
     }
 
@@ -247,7 +273,10 @@ public final class Node implements Side {
 
     @Override
     public void tick() {
-      consensus.tick();
+      clock.tick(topology().map());
+      if (!clock.awaitsPeers()) {
+        consensus.tick();
+      }
       log.tick();
       control.tick();
       relays.tick();
@@ -256,6 +285,9 @@ public final class Node implements Side {
 
     @Override
     public void flush() {
+      while (clock.isAgreed() && !awaitingTime.isEmpty()) {
+        awaitingTime.remove().run();
+      }
       log.flush();
       control.flush();
       consensus.flush();

@@ -84,6 +84,7 @@ class StaleTest {
   @Test
   void aLeaseThatEndedStaysStaleWhenClocksGoBack() {
     LeaseToken lease = leaseOne(60_000);
+    int survivor = lease.dispatcher() % 3 + 1;
     cluster.world.runFor(1_500);
     cluster.host(lease.dispatcher()).crash();
     cluster.world.runFor(2_000);
@@ -91,9 +92,12 @@ class StaleTest {
     // With no dispatcher to feed, the relay does not look for leases that have ended.
     cluster.world.network().tap((_, _, message) -> !(message instanceof RelayMessage));
     cluster.world.runFor(2_000);
-    cluster.hosts.forEach(host -> host.jumpWallClock(100_000));
+    cluster.world.runFor(61_000);
     assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(STALE);
-    cluster.hosts.forEach(host -> host.jumpWallClock(-100_000));
+    long endedByMillis = cluster.node(survivor).timeMillis();
+    cluster.hosts.forEach(host -> host.jumpWallClock(-300_000));
+    cluster.world.runFor(62_000);
+    assertThat(cluster.node(survivor).timeMillis()).isLessThan(endedByMillis - 100_000);
     assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(STALE);
   }
 }

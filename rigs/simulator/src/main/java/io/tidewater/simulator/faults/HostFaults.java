@@ -9,9 +9,12 @@ import java.util.List;
 /** Trouble with processes, disks and clocks that destroys nothing which was synced. */
 final class HostFaults {
   private static final long STOP_MILLIS_MAX = 3_000;
+  private static final long HOUR_MILLIS = 3_600_000;
 
   private final Stage stage;
   private final World world;
+  private boolean hasWrongClock;
+  private boolean hadWrongClock;
 
   HostFaults(Stage stage) {
     this.stage = stage;
@@ -29,7 +32,8 @@ final class HostFaults {
         new Fault("full disk", this::fullDisk),
         new Fault("last byte taken", this::takeLastByte),
         new Fault("failed fsync", () -> stage.anyNode().drive().failNextSync()),
-        new Fault("clock jump", this::clockJump));
+        new Fault("clock jump", this::clockJump),
+        new Fault("wrong clock", this::wrongClock));
   }
 
   private void kill(Host<WatchedNode> host) {
@@ -123,6 +127,31 @@ final class HostFaults {
     if (steps > 1 || world.nowMillis() < untilMillis) {
       world.afterMillis(20, () -> fill(host, Math.max(1, steps - 1), untilMillis));
     }
+  }
+
+  /** One clock of three or more is off by an hour, often through a restart, and shifts nothing. */
+  private void wrongClock() {
+    if (stage.scenario.copies() < 3 || hasWrongClock) {
+      return;
+    }
+    Host<WatchedNode> host = stage.anyNode();
+    long millis = world.chance(0.5) ? HOUR_MILLIS : -HOUR_MILLIS;
+    hasWrongClock = true;
+    if (!hadWrongClock) {
+      // Time that is taken from a peer is exact only to half of a round trip.
+      stage.cluster.audits().history().allowSkew(500);
+      hadWrongClock = true;
+    }
+    host.jumpWallClock(millis);
+    if (world.chance(0.3)) {
+      kill(host);
+    }
+    stage.undoAfter(
+        4 * stage.anyMillis(),
+        () -> {
+          host.jumpWallClock(-millis);
+          hasWrongClock = false;
+        });
   }
 
   private void clockJump() {
