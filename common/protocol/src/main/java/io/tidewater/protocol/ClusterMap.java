@@ -71,6 +71,11 @@ public record ClusterMap(
     return formatVersion >= 2;
   }
 
+  /** Whether nodes may store what only cluster format {@code version} and later can read. */
+  public boolean hasFormat(int version) {
+    return formatVersion >= version;
+  }
+
   /** The control group, described as a shard that owns no hashes. */
   public Shard controlGroup() {
     return new Shard(CONTROL_GROUP, 0, -1, controlNodes, 0, controlLeaving);

@@ -1,6 +1,8 @@
 package io.tidewater.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Varints;
 import io.tidewater.transport.TransportException.Kind;
@@ -16,6 +18,8 @@ final class Frames {
   static final byte MESSAGE = 0;
   static final byte HANDSHAKE = 1;
   static final byte BEAT = 2;
+  static final byte REQUEST = 3;
+  static final byte ADVISORY = 4;
   static final Codec<Handshake> HANDSHAKES = Codec.of(Handshake.class);
 
   private static final byte MAGIC = (byte) 0xD7;
@@ -27,6 +31,18 @@ final class Frames {
   private static final byte TLS_HANDSHAKE = 0x16;
 
   private Frames() {}
+
+  /** The kind tells a receiver that cannot read the message what to do about it. */
+  static byte kindOf(Message message) {
+    if (message instanceof Request) {
+      return REQUEST;
+    }
+    return message.isAdvisory() ? ADVISORY : MESSAGE;
+  }
+
+  static boolean holdsMessage(byte kind) {
+    return kind == MESSAGE || kind == REQUEST || kind == ADVISORY;
+  }
 
   /** Returns where the frame starts, for {@link #end}. */
   static int begin(ByteBuf out, byte kind) {

@@ -5,7 +5,7 @@ import io.tidewater.protocol.wire.Tag;
 
 /** What opens a connection, and what ends one with a reason. */
 public sealed interface Handshake extends Message {
-  int PROTOCOL_VERSION = 1;
+  int PROTOCOL_VERSION = 2;
 
   /**
    * The dialler's first frame.

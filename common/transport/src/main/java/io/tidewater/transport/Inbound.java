@@ -5,7 +5,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.UnsupportedException;
+import io.tidewater.protocol.wire.Varints;
 import io.tidewater.transport.TransportException.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,14 +103,31 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     int bytes = Frames.HEADER_BYTES + body.readableBytes();
     byte kind = body.readByte();
     pulse.frameComplete(kind != Frames.BEAT);
-    if (kind == Frames.MESSAGE && connection.isOpen()) {
-      batch.add(codec.read(body));
-      batchBytes += bytes;
+    if (Frames.holdsMessage(kind) && connection.isOpen()) {
+      int start = body.readerIndex();
+      try {
+        batch.add(codec.read(body));
+        batchBytes += bytes;
+      } catch (UnsupportedException e) {
+        decline(kind, body.readerIndex(start), e);
+      }
     } else if (kind == Frames.HANDSHAKE) {
       deliver();
-      connection.shake(Frames.HANDSHAKES.read(body));
+      connection.shake(Frames.HANDSHAKES.readPrefix(body));
     } else if (kind != Frames.BEAT) {
       throw new TransportException(Kind.MALFORMED, "a frame of kind " + kind + " is out of place");
+    }
+  }
+
+  private void decline(byte kind, ByteBuf message, UnsupportedException cause)
+      throws TransportException {
+    String reason = String.valueOf(cause.getMessage());
+    // A sender that does not read its refusals must not fill our memory with them.
+    if (kind == Frames.REQUEST && connection.unsentBytes() < connection.frameBytesMax()) {
+      long unusedTag = Varints.read(message);
+      connection.send(new Refusal.Rejected(Varints.read(message), "unsupported", reason));
+    } else if (kind != Frames.ADVISORY) {
+      throw new TransportException(Kind.VERSION, reason);
     }
   }
 

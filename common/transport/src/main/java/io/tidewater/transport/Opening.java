@@ -40,8 +40,13 @@ sealed interface Opening {
       if (hello.version() != Handshake.PROTOCOL_VERSION) {
         throw new TransportException(
             Kind.VERSION,
-            "this node speaks protocol version %d, not %d"
-                .formatted(Handshake.PROTOCOL_VERSION, hello.version()));
+            "this node speaks protocol version %d, not %d: upgrade %s, as the changelog describes"
+                .formatted(
+                    Handshake.PROTOCOL_VERSION,
+                    hello.version(),
+                    hello.version() < Handshake.PROTOCOL_VERSION
+                        ? "the client or node that dialled it"
+                        : "it"));
       }
       if (differ(self.clusterId(), hello.clusterId())) {
         throw new TransportException(

@@ -78,7 +78,7 @@ final class Outbound {
           callbacks.add(tracked.gone());
           next = tracked.message();
         }
-        int start = Frames.begin(out, Frames.MESSAGE);
+        int start = Frames.begin(out, Frames.kindOf(next));
         codec.write(out, next);
         Frames.end(out, start);
       }

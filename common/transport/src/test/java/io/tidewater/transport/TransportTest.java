@@ -11,8 +11,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Tag;
 import io.tidewater.transport.TransportException.Kind;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,9 +37,25 @@ final class TransportTest {
   private static final long CLUSTER = 0xABC;
   private static final int NODE = 7;
   private static final Settings PLAIN =
-      Settings.of(Codec.ofFamilies(Message.class, List.of(ShardReply.class)))
+      Settings.of(Codec.ofFamilies(Message.class, List.of(ShardReply.class, Refusal.class)))
           .withSilenceMillis(1_500);
   private static final Handshake.Hello HELLO = Handshake.Hello.ofClient(CLUSTER, NODE, "good");
+
+  sealed interface Newer extends Message {}
+
+  @Tag(900)
+  record Hint() implements Newer {
+    @Override
+    public boolean isAdvisory() {
+      return true;
+    }
+  }
+
+  @Tag(901)
+  record Question(long requestId) implements Newer, Request {}
+
+  @Tag(902)
+  record Order() implements Newer {}
 
   private final Transport transport = new Transport(2);
   private final Recorder server = new Recorder();
@@ -69,6 +88,25 @@ final class TransportTest {
           .isEqualTo(page(thread, page.count(), sizeOf(page.count())).cursor());
     }
     assertThat(connection.welcome()).isEqualTo(new Handshake.Welcome(CLUSTER, NODE));
+  }
+
+  @Test
+  void aNewerProgramsMessagesAreSkippedOrDeclined() throws Exception {
+    listen(PLAIN);
+    Settings newer =
+        Settings.of(
+            Codec.ofFamilies(Message.class, List.of(ShardReply.class, Refusal.class, Newer.class)));
+    Connection connection = dial(HELLO, newer);
+    connection.send(new Hint());
+    connection.send(new Question(41));
+    connection.send(page(1, 2, 3));
+    assertThat(((ShardReply.Page) server.messages.take()).count()).isEqualTo(2);
+    Refusal.Rejected refusal = (Refusal.Rejected) client.messages.take();
+    assertThat(refusal.requestId()).isEqualTo(41);
+    assertThat(refusal.code()).isEqualTo("unsupported");
+
+    connection.send(new Order());
+    assertThat(client.closed.get()).hasMessageContaining("unknown tag 902");
   }
 
   @Test
@@ -135,8 +173,8 @@ final class TransportTest {
     assertDenied(
         Handshake.Hello.ofClient(0, 8, "good"), PLAIN, Kind.WRONG_NODE, "node 7, not node 8");
     assertDenied(Handshake.Hello.ofClient(0, 0, "bad"), PLAIN, Kind.UNAUTHORIZED, "no such token");
-    Handshake.Hello newer = new Handshake.Hello(2, 0, 0, 0, Message.Traffic.URGENT, "good");
-    assertDenied(newer, PLAIN, Kind.VERSION, "version 1, not 2");
+    Handshake.Hello newer = new Handshake.Hello(1, 0, 0, 0, Message.Traffic.URGENT, "good");
+    assertDenied(newer, PLAIN, Kind.VERSION, "version 2, not 1: upgrade the client");
     assertThat(server.messages).isEmpty();
   }
 

@@ -32,4 +32,9 @@ public interface Message {
   default Traffic traffic() {
     return Traffic.URGENT;
   }
+
+  /** Whether a program too old to know this message may skip it. Otherwise it declines it. */
+  default boolean isAdvisory() {
+    return false;
+  }
 }

@@ -103,7 +103,7 @@ final class Layouts {
           long tag = Varints.read(in);
           Layout layout = byTag.get(tag);
           if (layout == null) {
-            throw new MalformedException("unknown tag " + tag);
+            throw new UnsupportedException("tag " + tag);
           }
           return layout.read(in);
         });

@@ -1,7 +1,7 @@
 package io.tidewater.protocol.wire;
 
 /** Bytes that are not an encoding of what they were read as. */
-public final class MalformedException extends RuntimeException {
+public sealed class MalformedException extends RuntimeException permits UnsupportedException {
   public MalformedException(String message) {
     super(message);
   }

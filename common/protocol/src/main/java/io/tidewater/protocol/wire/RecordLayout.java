@@ -18,9 +18,16 @@ import org.jspecify.annotations.Nullable;
  * are joined into one method handle each way, which the JVM compiles like code written for it.
  */
 final class RecordLayout {
-  private record Field(Layout layout, boolean optional) {
+  /** {@code extension} is an {@link Extension}'s number, negated if it is advisory, or else 0. */
+  private record Field(Layout layout, boolean optional, int extension) {
     @SuppressWarnings("UnusedMethod") // Called through a method handle.
     void write(ByteBuf out, @Nullable Object value) {
+      if (extension != 0) {
+        if (value != null) {
+          Trailer.defer(out, extension, layout, value);
+        }
+        return;
+      }
       if (optional) {
         out.writeBoolean(value != null);
       }
@@ -31,6 +38,9 @@ final class RecordLayout {
 
     @SuppressWarnings("UnusedMethod")
     @Nullable Object read(ByteBuf in) {
+      if (extension != 0) {
+        return Trailer.take(in, extension, layout);
+      }
       return !optional || in.readBoolean() ? layout.read(in) : null;
     }
   }
@@ -52,9 +62,16 @@ final class RecordLayout {
   }
 
   private static Field fieldOf(RecordComponent component) {
-    return new Field(
-        Layouts.of(component.getGenericType()),
-        component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+    Layout layout = Layouts.of(component.getGenericType());
+    boolean optional = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+    Extension extension = component.getAnnotation(Extension.class);
+    if (extension == null) {
+      return new Field(layout, optional, 0);
+    }
+    if (!optional || extension.value() <= 0) {
+      throw new IllegalArgumentException(component + " must be @Nullable, with a positive number");
+    }
+    return new Field(layout, true, extension.advisory() ? -extension.value() : extension.value());
   }
 
   private static MethodHandle writerOf(RecordComponent[] components, Field[] fields)

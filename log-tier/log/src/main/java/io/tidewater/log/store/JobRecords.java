@@ -54,7 +54,7 @@ public final class JobRecords {
   }
 
   static Head headAt(byte[] bytes, int offset) {
-    return HEAD.read(body(bytes, offset));
+    return HEAD.readPrefix(body(bytes, offset));
   }
 
   static Job jobAt(byte[] bytes, int offset) {
