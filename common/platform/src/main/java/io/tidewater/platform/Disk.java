@@ -33,10 +33,4 @@ public interface Disk {
 
   /** What the file system can still take. */
   long usableBytes() throws IOException;
-
-  /**
-   * A small file in memory, outside the data directory, that outlives the process but not a reboot.
-   * It is empty after one.
-   */
-  DiskFile openBootFile() throws IOException;
 }

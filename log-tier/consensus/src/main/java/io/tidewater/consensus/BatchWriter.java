@@ -1,7 +1,6 @@
 package io.tidewater.consensus;
 
 import io.tidewater.platform.Disk;
-import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.HugePages;
 import java.io.IOException;
@@ -14,20 +13,16 @@ final class BatchWriter {
   private static final byte[] PADDING = new byte[BatchHeader.BLOCK_BYTES];
 
   private final Disk disk;
-  private final DiskFile bootFile;
   private final int segmentBytes;
-  private final long lineage;
   private final long life;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private @Nullable SegmentFile lastFile;
   private long end;
 
-  BatchWriter(Disk disk, DiskFile bootFile, int segmentBytes, long lineage, long life, long end) {
+  BatchWriter(Disk disk, int segmentBytes, long life, long end) {
     this.end = end;
     this.disk = disk;
-    this.bootFile = bootFile;
     this.segmentBytes = segmentBytes;
-    this.lineage = lineage;
     this.life = life;
     if (segmentBytes > Batcher.BATCH_BYTES_MAX) {
       buffer = HugePages.allocate(Batcher.BATCH_BYTES_MAX);
@@ -59,7 +54,6 @@ final class BatchWriter {
       syncFolder();
     }
     lastFile = file;
-    new BootProof(lineage, life, header.end()).write(bootFile);
     end = header.end();
     return end;
   }

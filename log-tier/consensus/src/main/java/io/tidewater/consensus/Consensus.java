@@ -128,6 +128,19 @@ public final class Consensus implements Component {
   }
 
   /**
+   * The last step of a graceful stop, which cannot be undone. Each replica that follows a leader
+   * falls silent, and tells it so. That leader alone can then readmit the node's next life.
+   */
+  public void sayFarewell() {
+    host.startSayingFarewell();
+  }
+
+  /** Whether a replica that could use a leader's word has yet to get it. */
+  public boolean hasPendingFarewell() {
+    return replicas.stream().anyMatch(replica -> replica.farewell.isPending());
+  }
+
+  /**
    * Lets this node's replica vote though its peers have not all vouched for it. If its disk did
    * lose something, committed entries may be lost with it.
    */

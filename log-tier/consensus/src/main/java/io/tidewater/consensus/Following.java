@@ -36,6 +36,11 @@ final class Following {
     cargoGate = new CargoGate(replica.host);
   }
 
+  /** The latest of the present leader's rounds that it has seen. */
+  long round() {
+    return round;
+  }
+
   void termChanged() {
     leader = 0;
     round = 0;

@@ -15,6 +15,7 @@ final class Host {
   final Outbox outbox;
   final Wal wal;
   private long leavingUntilMillis;
+  private boolean sayingFarewell;
 
   Host(Platform platform, long walBytesMax) throws IOException {
     this.platform = platform;
@@ -39,6 +40,14 @@ final class Host {
 
   void startLeaving() {
     leavingUntilMillis = now() + LEAVING_MILLIS;
+  }
+
+  void startSayingFarewell() {
+    sayingFarewell = true;
+  }
+
+  boolean isSayingFarewell() {
+    return sayingFarewell;
   }
 
   /** The node is about to stop, and would rather not lead. */

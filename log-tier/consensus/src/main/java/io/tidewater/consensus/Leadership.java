@@ -97,6 +97,13 @@ final class Leadership {
     }
   }
 
+  void receive(int from, Signal.Farewell farewell) {
+    Peer peer = peer(from);
+    if (peer != null && peer.isValid(farewell.round())) {
+      replica.keptFarewells.keep(from);
+    }
+  }
+
   void polledBy(int node, long nonce) {
     Peer peer = peer(node);
     if (peer != null) {

@@ -82,6 +82,10 @@ public record Membership(Stage stage, List<Integer> from, List<Integer> to) {
     return (!fromDecides() || isMajority(from, agrees)) && (!toDecides() || isMajority(to, agrees));
   }
 
+  boolean isQuorumOfTwo(int one, int other) {
+    return one != other && hasQuorum(node -> node == one || node == other);
+  }
+
   /** The highest index that a quorum has reached. */
   long quorumIndex(IntToLongFunction reached) {
     return Math.min(

@@ -104,8 +104,13 @@ final class Peer {
     return isPresent() ? sent : log.last();
   }
 
+  /** Whether what echoes this round was sent after the follower's latest poll. */
+  boolean isValid(long echoedRound) {
+    return echoedRound >= firstValidRound;
+  }
+
   void receive(Signal.Ack ack) {
-    if (ack.round() < firstValidRound || ack.received() > log.last()) {
+    if (!isValid(ack.round()) || ack.received() > log.last()) {
       return;
     }
     heard(ack.health());
@@ -123,7 +128,7 @@ final class Peer {
   }
 
   void receive(Signal.Reject reject) {
-    if (reject.round() < firstValidRound) {
+    if (!isValid(reject.round())) {
       return;
     }
     heard(reject.health());

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,16 +23,13 @@ final class Recovery {
 
   private record Found(WalRecord record, long position, int bytes) {}
 
-  private final @Nullable BootProof proof;
   private final List<Segment> segments = new ArrayList<>();
   private final List<SegmentFile> unusedFiles = new ArrayList<>();
   private final TreeMap<Integer, Replay> replays = new TreeMap<>();
   private @Nullable BatchHeader last;
-  private boolean proofFound;
   private long damagedBefore;
 
-  Recovery(Disk disk, @Nullable BootProof proof) throws IOException {
-    this.proof = proof;
+  Recovery(Disk disk) throws IOException {
     long largest = 0;
     for (String name : disk.list(SegmentFile.FOLDER)) {
       if (name.matches("[1-9][0-9]{0,8}")) {
@@ -62,9 +58,6 @@ final class Recovery {
     } catch (MalformedException e) {
       throw new IOException("the write-ahead log holds a record that cannot be read", e);
     }
-    if (proof != null && !proofFound) {
-      LOG.warn("The data directory lacks what this node last wrote: it is old, new or damaged");
-    }
   }
 
   List<Segment> segments() {
@@ -81,13 +74,6 @@ final class Recovery {
 
   boolean foundDamage() {
     return damagedBefore != 0;
-  }
-
-  /** Present if nothing that this node ever acknowledged can be missing. */
-  OptionalLong provenLineage() {
-    return proof != null && proofFound && !foundDamage()
-        ? OptionalLong.of(proof.lineage())
-        : OptionalLong.empty();
   }
 
   NavigableMap<Integer, Store> stores() {
@@ -131,7 +117,6 @@ final class Recovery {
       }
       records.forEach(this::replay);
       last = header;
-      proofFound |= proof != null && proof.names(header);
       offset = Segment.offsetOf(header.end());
     }
   }
@@ -202,11 +187,9 @@ final class Recovery {
       return;
     }
     SegmentFile file = segments.getLast().file();
-    if (proof != null && proofFound && !proof.names(last)) {
-      int offset = Segment.offsetOf(last.position());
-      file.read(offset, buffer.clear().limit(BatchHeader.padded(last.recordBytes())));
-      file.write(offset, buffer.flip());
-    }
+    int offset = Segment.offsetOf(last.position());
+    file.read(offset, buffer.clear().limit(BatchHeader.padded(last.recordBytes())));
+    file.write(offset, buffer.flip());
     file.sync();
   }
 }

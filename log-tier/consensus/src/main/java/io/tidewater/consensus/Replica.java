@@ -22,6 +22,8 @@ final class Replica implements Group {
   final Following following;
   final Election election;
   final Returning returning;
+  final Farewell farewell;
+  final KeptFarewells keptFarewells;
 
   private @Nullable Leadership leadership;
   private List<Integer> aim = List.of();
@@ -39,6 +41,8 @@ final class Replica implements Group {
     following = new Following(this);
     election = new Election(this);
     returning = new Returning(this);
+    farewell = new Farewell(this);
+    keptFarewells = new KeptFarewells(this);
   }
 
   void start(Machine machine) {
@@ -73,6 +77,10 @@ final class Replica implements Group {
   }
 
   void receive(int from, Signal signal) {
+    if (farewell.isSaid()) {
+      farewell.receive(from, signal);
+      return;
+    }
     stir();
     if (bindsTerm(signal)) {
       observeTerm(signal.term());
@@ -86,6 +94,8 @@ final class Replica implements Group {
       case Signal.Answer answer -> returning.receive(from, answer);
       case Signal.Readmit readmit -> returning.receive(readmit);
       case Signal.Poll poll -> answer(from, poll);
+      case Signal.Farewell said -> hear(from, said);
+      case Signal.FarewellHeard _ -> {}
       case Signal.TakeOver _ when signal.term() == term() -> election.takeOver();
       case Signal.Resign _ when signal.term() == term() -> election.leaderResigned();
       case Signal.Ack ack when leadership != null && ack.term() == term() ->
@@ -105,8 +115,18 @@ final class Replica implements Group {
     };
   }
 
+  private void hear(int from, Signal.Farewell said) {
+    if (leadership != null && said.term() == term()) {
+      leadership.receive(from, said);
+    }
+    send(from, new Signal.FarewellHeard(store.group, term()));
+  }
+
   private void answer(int asker, Signal.Poll poll) {
     election.voidVoteOf(asker);
+    if (keptFarewells.redeem(asker, poll.nonce())) {
+      send(asker, new Signal.Readmit(store.group, term(), poll.nonce(), log.end()));
+    }
     send(
         asker,
         new Signal.Answer(
@@ -117,6 +137,12 @@ final class Replica implements Group {
   }
 
   void tick(long beat) {
+    if (host.isSayingFarewell()) {
+      farewell.say();
+    }
+    if (farewell.isSaid()) {
+      return;
+    }
     if (hasUnmendedDamage() && beat != lastBeat) {
       applier.wantCheckpoint(unreadableThrough);
     }
@@ -133,7 +159,7 @@ final class Replica implements Group {
 
   /** Sends what the events since the last call gave rise to. */
   void send() {
-    if (store.stirred) {
+    if (store.stirred && !farewell.isSaid()) {
       store.stirred = false;
       election.flush();
       if (leadership != null) {
@@ -241,6 +267,7 @@ final class Replica implements Group {
 
     } else {
       stepDown();
+      keptFarewells.forget();
       store.truncateAfter(index - 1);
       following.logReplaced();
       save(store.standing().afterLoss());

@@ -11,10 +11,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The returning-replica rule. A replica cannot tell from its disk that the disk is old, so unless
- * the {@link BootProof} covers it, it neither votes nor acknowledges until it has settled: by
- * answers from all its peers, by a leader's readmission, or by an operator's word. Settling gives
- * it a term and a floor that stand in for whatever it may have forgotten.
+ * The returning-replica rule. A replica cannot tell from its disk that the disk is old, and nothing
+ * on its machine can, so in each life it neither votes nor acknowledges until it has settled: by
+ * answers from all its peers, by a leader's readmission, by the keeper of its {@link Farewell}, or
+ * by an operator's word. Settling gives it a term and a floor that stand in for whatever it may
+ * have forgotten.
  */
 final class Returning {
   private static final Logger LOG = LoggerFactory.getLogger(Returning.class);
@@ -33,6 +34,7 @@ final class Returning {
   private final SortedSet<Integer> callers = new TreeSet<>();
   private List<Integer> holders = List.of();
   private @Nullable String doubt;
+  private boolean settledInThisLife;
   private boolean polling;
   private long nonce;
   private long sinceMillis;
@@ -46,7 +48,7 @@ final class Returning {
   }
 
   boolean isSettled() {
-    return store.standing().settledIn() == host.wal.lineage;
+    return settledInThisLife && store.standing().hasSettledSinceLoss();
   }
 
   /** Begins a poll to which no earlier answer counts. */
@@ -144,7 +146,8 @@ final class Returning {
     replica.observeTerm(term);
     int vote = wasSettled ? store.standing().vote() : Standing.FORFEITED;
     boolean lacksEntries = !isIntact() && store.log.end().isBefore(floor);
-    replica.save(new Standing(store.term(), vote, floor, host.wal.lineage, lacksEntries));
+    replica.save(store.standing().settling(vote, floor, lacksEntries));
+    settledInThisLife = true;
     polling = false;
     sinceMillis = host.now();
     answers.clear();

@@ -74,7 +74,17 @@ public sealed interface Signal {
   record Answer(int group, long term, long nonce, Position last, Membership membership)
       implements Signal {}
 
-  /** The entry at {@code floor} was appended after the poll, and committed without the asker. */
+  /**
+   * The asker may settle. Either the entry at {@code floor} was appended after the poll and
+   * committed without the asker, or the sender has kept the asker's farewell.
+   */
   @Tag(132)
   record Readmit(int group, long term, long nonce, Position floor) implements Signal {}
+
+  /** The sender is about to stop, and will cast no vote and acknowledge nothing in this life. */
+  @Tag(133)
+  record Farewell(int group, long term, long round) implements Signal {}
+
+  @Tag(134)
+  record FarewellHeard(int group, long term) implements Signal {}
 }

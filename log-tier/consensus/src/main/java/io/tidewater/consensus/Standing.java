@@ -7,11 +7,11 @@ import io.tidewater.protocol.wire.Codec;
  *
  * @param vote whom it voted for in {@code term}, {@link #UNCAST} or {@link #FORFEITED}
  * @param floor it votes for no candidate whose log ends before this
- * @param settledIn the {@link BootProof#lineage} in which it last settled, or 0
+ * @param settled 0 unless it has settled, in any life, since it last lost entries
  * @param lostEntries its log is known to be shorter than it once was, or was empty, and has not
  *     reached the floor since
  */
-record Standing(long term, int vote, Position floor, long settledIn, boolean lostEntries) {
+record Standing(long term, int vote, Position floor, long settled, boolean lostEntries) {
   static final int UNCAST = 0;
   static final int FORFEITED = -1;
   static final Standing NEW = new Standing(0, UNCAST, Position.START, 0, false);
@@ -21,12 +21,20 @@ record Standing(long term, int vote, Position floor, long settledIn, boolean los
     static final Codec<Saved> CODEC = Codec.of(Saved.class);
   }
 
+  boolean hasSettledSinceLoss() {
+    return settled != 0;
+  }
+
+  Standing settling(int newVote, Position newFloor, boolean lacksEntries) {
+    return new Standing(term, newVote, newFloor, 1, lacksEntries);
+  }
+
   Standing voting(long newTerm, int newVote) {
-    return new Standing(newTerm, newVote, floor, settledIn, lostEntries);
+    return new Standing(newTerm, newVote, floor, settled, lostEntries);
   }
 
   Standing caughtUp() {
-    return new Standing(term, vote, floor, settledIn, false);
+    return new Standing(term, vote, floor, settled, false);
   }
 
   Standing afterLoss() {

@@ -1,7 +1,6 @@
 package io.tidewater.consensus;
 
 import io.tidewater.platform.Background.Pool;
-import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import io.tidewater.platform.RunningTime;
@@ -23,7 +22,6 @@ final class Wal {
   private static final long FULL_DISK_RETRY_MILLIS = 100;
 
   final Ring ring;
-  final long lineage;
   final NavigableMap<Integer, Store> stores;
   private final Platform platform;
   private final RunningTime time;
@@ -49,15 +47,11 @@ final class Wal {
     this.time = time;
     ring = new Ring(platform.disk(), bytesMax);
     space = new SpaceWatch(platform, time, ring, this::changed);
-    DiskFile bootFile = platform.disk().openBootFile();
-    Recovery recovery = new Recovery(platform.disk(), BootProof.read(bootFile));
+    Recovery recovery = new Recovery(platform.disk());
     ring.adopt(recovery.segments(), recovery.unusedFiles());
     stores = recovery.stores();
-    lineage = recovery.provenLineage().orElseGet(() -> platform.random().nextLong() | 1);
     long life = platform.random().nextLong();
-    writer =
-        new BatchWriter(
-            platform.disk(), bootFile, ring.segmentBytes, lineage, life, recovery.end());
+    writer = new BatchWriter(platform.disk(), ring.segmentBytes, life, recovery.end());
     durableEnd = recovery.end();
     writtenEnd = durableEnd;
     batcher = new Batcher(ring, stores, time, platform.random(), durableEnd);

@@ -253,11 +253,20 @@ final class Cluster {
     host(node).start();
   }
 
-  /** Restarts a node's process, which keeps the boot file. */
+  /** Restarts a node's process, which keeps what it has not synced. */
   void restart(int node, Consumer<Drive> meanwhile) {
     host(node).crash();
     meanwhile.accept(host(node).drive());
     host(node).start();
+  }
+
+  /** Stops a node as SIGTERM does. */
+  void stopGracefully(int node) {
+    host(node).execute(program -> program.consensus.handOver());
+    world.runUntil(() -> !host(node).isUp() || !consensus(node).leadsAny(), 500);
+    host(node).execute(program -> program.consensus.sayFarewell());
+    world.runUntil(() -> !host(node).isUp() || !consensus(node).hasPendingFarewell(), 300);
+    host(node).crash();
   }
 
   Group replica(int node) {

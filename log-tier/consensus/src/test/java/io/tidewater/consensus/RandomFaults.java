@@ -73,7 +73,7 @@ final class RandomFaults {
 
   private void strike(int node) {
     Host<Cluster.Node> host = cluster.host(node);
-    switch (random.nextInt(25)) {
+    switch (random.nextInt(27)) {
       case 0 -> restart(host, host::crash);
       case 1 -> restart(host, host::powerLoss);
       case 2 -> host.crashAtDiskOperation(1 + random.nextInt(12), random.nextBoolean());
@@ -95,6 +95,7 @@ final class RandomFaults {
           host.drive().setLatencyMicros(random.nextBoolean() ? 300 : random.nextInt(400_000));
       case 22 -> host.execute(program -> program.consensus.handOver());
       case 23 -> ambush(host);
+      case 24, 25 -> stopGracefully(host);
       default -> squeeze(host);
     }
   }
@@ -103,6 +104,14 @@ final class RandomFaults {
     stop.run();
     if (random.nextBoolean()) {
       host.start();
+    }
+  }
+
+  private void stopGracefully(Host<Cluster.Node> host) {
+    if (host.isUp()) {
+      cluster.stopGracefully(host.id());
+      backups.add(new Backup(host.id(), host.drive().snapshot()));
+      restart(host, host::crash);
     }
   }
 

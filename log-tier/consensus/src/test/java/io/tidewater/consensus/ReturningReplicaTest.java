@@ -124,15 +124,93 @@ class ReturningReplicaTest {
   }
 
   @Seeds
-  void aProcessRestartWithOnePeerDownIsNoOutage(long seed) {
+  void aGracefulRestartWithOnePeerDownIsNoOutage(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     cluster.startLoad(2, 5_000);
     cluster.host(C).powerLoss();
     for (int node : List.of(B, A, B, A)) {
       cluster.world.runFor(200);
-      cluster.restart(node, _ -> {});
+      cluster.stopGracefully(node);
+      cluster.world.runFor(seed % 2 * 2_000);
+      cluster.reboot(node, _ -> {});
       assertThat(cluster.longestStallMillis(1, 1_500)).isLessThan(750);
     }
+  }
+
+  @Seeds
+  void aFarewellReadmitsEvenAnEmptyDiskAndLosesNothing(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.host(C).crash();
+    cluster.commit(1, 5, 100);
+    cluster.stopGracefully(B);
+    cluster.reboot(B, Drive::wipe);
+    cluster.commit(1, 5, 100);
+  }
+
+  /** B returns, saves entries with C behind A's back, and is put back as it was when it stopped. */
+  @Seeds
+  void aFarewellIsGoodForOneLife(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.commit(1, 5, 100);
+    List<Held> late = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((from, to, message) -> {
+          Held copy = new Held(from, to, (ConsensusMessage) message);
+          return copy.message.signals().stream().noneMatch(Signal.Farewell.class::isInstance)
+              || late.add(copy);
+        });
+    cluster.stopGracefully(B);
+    Drive.Snapshot stopped = cluster.host(B).drive().snapshot();
+    cluster.host(B).start();
+    cluster.awaitHealthy(2_000);
+
+    cluster.world.network().partition(List.of(A), List.of(B, C));
+    cluster.host(A).pause();
+    cluster.commit(1, 5, 100);
+    cluster.host(C).crash();
+    cluster.host(B).crash();
+    cluster.world.network().heal();
+    cluster.host(A).resume();
+    deliver(cluster, late);
+    cluster.restart(B, drive -> drive.rollBackTo(stopped));
+    cluster.world.runFor(1_500);
+    assertNobodyLeads(cluster);
+    cluster.host(C).start();
+    cluster.awaitHealthy(2_000);
+  }
+
+  /** C readmits B's second life and saves entries with it, and no poll of that life reaches A. */
+  @Seeds
+  void aFarewellEndsWithItsKeepersTerm(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.commit(1, 5, 100);
+    cluster.stopGracefully(B);
+    Drive.Snapshot stopped = cluster.host(B).drive().snapshot();
+    cluster.aim(1, cluster.nodes(), C);
+    cluster.await("C leads", () -> cluster.leader(1) == C, 3_000);
+    cluster.world.network().cut(A, B);
+    cluster.host(B).start();
+    cluster.await("B is readmitted", () -> cluster.replica(B).trouble().isEmpty(), 2_000);
+    cluster.world.network().cut(A, C);
+    cluster.commit(1, 5, 100);
+    cluster.host(C).crash();
+    cluster.restart(B, drive -> drive.rollBackTo(stopped));
+    cluster.world.network().heal();
+    assertNobodyLeads(cluster);
+    cluster.host(C).start();
+    cluster.awaitHealthy(2_000);
+  }
+
+  @Seeds
+  void aKilledReplicaWaitsForThePeerThatIsDown(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.host(C).crash();
+    cluster.restart(B, _ -> {});
+    cluster.world.runFor(1_500);
+    assertNobodyLeads(cluster);
+    assertThat(cluster.replica(B).trouble()).contains("waiting for nodes [3]");
   }
 
   @Seeds

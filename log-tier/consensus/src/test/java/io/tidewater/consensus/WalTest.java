@@ -182,6 +182,9 @@ class WalTest {
     cluster.commit(2, 500, 5_000);
     cluster.restart(1, _ -> {});
     cluster.world.network().heal();
+    // Node 3 answers node 1's poll, but cannot help node 2 to lead.
+    cluster.world.network().cut(2, 3);
+    cluster.host(3).start();
     cluster.await("its tail commits", () -> cluster.history(1).size() == 5, 3_000);
   }
 

@@ -63,7 +63,6 @@ public final class Drive implements Disk {
   private final TreeMap<String, Inode> files = new TreeMap<>();
   private final TreeMap<String, Inode> syncedNames = new TreeMap<>();
   private final List<NameChange> unsyncedNames = new ArrayList<>();
-  private Inode bootFile = new Inode();
   private long capacityBytes = 1L << 40;
   private long latencyNanos = 300_000;
   long readQueueNanos;
@@ -147,7 +146,7 @@ public final class Drive implements Disk {
     return new Snapshot(this);
   }
 
-  /** Puts an older copy in place while the host is down. The boot file stays as it is. */
+  /** Puts an older copy in place while the host is down. */
   public void rollBackTo(Snapshot snapshot) {
     wipe();
     snapshot.files.forEach((name, file) -> files.put(name, file.copy()));
@@ -155,7 +154,7 @@ public final class Drive implements Disk {
     index.restore(snapshot.tables);
   }
 
-  /** Empties the data directory while the host is down. The boot file stays as it is. */
+  /** Empties the data directory while the host is down. */
   public void wipe() {
     files.clear();
     syncedNames.clear();
@@ -170,7 +169,7 @@ public final class Drive implements Disk {
       file = new Inode();
       change(new NameChange(folderOf(name), "", name, file));
     }
-    return new Handle(name, file, true);
+    return new Handle(name, file);
   }
 
   @Override
@@ -213,11 +212,6 @@ public final class Drive implements Disk {
   @Override
   public long usableBytes() {
     return Math.max(0, capacityBytes - usedBytes());
-  }
-
-  @Override
-  public DiskFile openBootFile() {
-    return new Handle("the boot file", bootFile, false);
   }
 
   long latencyNanos() {
@@ -267,7 +261,6 @@ public final class Drive implements Disk {
     files.clear();
     files.putAll(syncedNames);
     files.values().forEach(file -> file.loseUnsynced(world));
-    bootFile = new Inode();
   }
 
   static boolean isInjected(@Nullable Throwable failure) {
@@ -290,13 +283,11 @@ public final class Drive implements Disk {
   private final class Handle implements DiskFile {
     private final String name;
     private final Inode file;
-    private final boolean onDisk;
     private boolean closed;
 
-    Handle(String name, Inode file, boolean onDisk) {
+    Handle(String name, Inode file) {
       this.name = name;
       this.file = file;
-      this.onDisk = onDisk;
     }
 
     @Override
@@ -307,13 +298,8 @@ public final class Drive implements Disk {
         refusedFolder = null;
         throw new DiskFullException("No space left on device for " + name);
       }
-      if (onDisk) {
-        reserve(position + bytes.remaining() - file.size(), name);
-      }
+      reserve(position + bytes.remaining() - file.size(), name);
       file.write(Math.toIntExact(position), bytes);
-      if (!onDisk) {
-        file.sync();
-      }
     }
 
     @Override
@@ -350,7 +336,7 @@ public final class Drive implements Disk {
     public void sync() throws IOException {
       checkOpen();
       beforeChange();
-      if (onDisk && failNextSync) {
+      if (failNextSync) {
         failNextSync = false;
         file.loseUnsynced(world);
         throw new SyncFailedException(name);

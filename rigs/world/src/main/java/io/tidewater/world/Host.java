@@ -90,7 +90,7 @@ public final class Host<P extends Program> {
     end(false, true);
   }
 
-  /** Also drops or tears unsynced writes, and loses the boot file. The host may be down already. */
+  /** Also drops or tears unsynced writes. The host may be down already. */
   public void powerLoss() {
     end(true, true);
   }

@@ -106,11 +106,8 @@ class WorldTest {
       file.sync();
       drive.syncFolder("wal");
       file.write(0, ByteBuffer.wrap("b".repeat(1024).getBytes(StandardCharsets.UTF_8)));
-      drive.openBootFile().write(0, ByteBuffer.allocate(8));
       host.crash();
-      assertThat(drive.openBootFile().size()).isEqualTo(8);
       host.powerLoss();
-      assertThat(drive.openBootFile().size()).isZero();
       ByteBuffer read = ByteBuffer.allocate(1024);
       drive.open("wal/1").read(0, read);
       outcomes.add("" + (char) read.get(0) + (char) read.get(1023));

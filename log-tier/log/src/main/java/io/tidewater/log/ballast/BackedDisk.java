@@ -50,11 +50,6 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
     return disk.usableBytes();
   }
 
-  @Override
-  public DiskFile openBootFile() throws IOException {
-    return disk.openBootFile();
-  }
-
   private record BackedFile(DiskFile file, Ballast ballast) implements DiskFile {
     @Override
     public void write(long position, ByteBuffer bytes) throws IOException {

@@ -201,11 +201,6 @@ public final class DataDirectory implements Disk, Closeable {
     return store.getTotalSpace();
   }
 
-  @Override
-  public DiskFile openBootFile() throws IOException {
-    return track(BootFile.open(root));
-  }
-
   private DiskFile track(ChannelFile file) {
     files.add(file);
     file.whenClosed(() -> files.remove(file));

@@ -142,21 +142,6 @@ class DataDirectoryTest {
   }
 
   @Test
-  void theBootFileOutlivesTheProcessButBelongsToOneDirectory() throws IOException {
-    assumeTrue(Files.isWritable(Path.of("/dev/shm")));
-    try (DataDirectory disk = DataDirectory.lock(folder.resolve("a"));
-        DiskFile file = disk.openBootFile()) {
-      file.write(0, ByteBuffer.allocate(8));
-    }
-    for (String name : List.of("a", "b")) {
-      try (DataDirectory disk = DataDirectory.lock(folder.resolve(name));
-          DiskFile file = disk.openBootFile()) {
-        assertThat(file.size()).isEqualTo(name.equals("a") ? 8 : 0);
-      }
-    }
-  }
-
-  @Test
   void aDiscardThatACrashCutShortIsFinishedAndKeepsTheIdentity() throws IOException {
     try (DataDirectory disk = DataDirectory.lock(folder)) {
       for (String name :
