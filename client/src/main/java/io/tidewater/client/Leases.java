@@ -106,7 +106,23 @@ public final class Leases {
    */
   public Request lease(
       String queue, List<String> types, int max, long waitMillis, long leaseMillis) {
-    Demand demand = new Demand(Objects.requireNonNull(queue, "queue"), types, max, leaseMillis);
+    return lease(queue, types, max, waitMillis, leaseMillis, false);
+  }
+
+  /**
+   * Likewise. With {@code chargesEachExpiry} an expired lease costs an attempt even if its whole
+   * batch was lost, which is how SQS counts receives.
+   */
+  public Request lease(
+      String queue,
+      List<String> types,
+      int max,
+      long waitMillis,
+      long leaseMillis,
+      boolean chargesEachExpiry) {
+    Demand demand =
+        new Demand(
+            Objects.requireNonNull(queue, "queue"), types, max, leaseMillis, chargesEachExpiry);
     Request request = new Request();
     engine.run(() -> request.start(demand, waitMillis));
     return request;

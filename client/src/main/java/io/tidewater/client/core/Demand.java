@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param types empty for all
  * @param count a worker's slots, or the most jobs that a poll takes
  * @param leaseMillis 0 for the policy's
+ * @param chargesEachExpiry for a poll: an expired lease costs an attempt even if the whole batch
+ *     was lost
  */
-public record Demand(String queue, List<String> types, int count, long leaseMillis) {
+public record Demand(
+    String queue, List<String> types, int count, long leaseMillis, boolean chargesEachExpiry) {
+  public Demand(String queue, List<String> types, int count, long leaseMillis) {
+    this(queue, types, count, leaseMillis, false);
+  }
+
   /** Sorted, because a dispatcher keeps one copy of equal lists. */
   public Demand {
     types = types.stream().sorted().toList();

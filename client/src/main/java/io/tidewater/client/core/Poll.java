@@ -175,7 +175,8 @@ public final class Poll {
           demand.types(),
           demand.count(),
           remainingMillis(),
-          demand.leaseMillis());
+          demand.leaseMillis(),
+          demand.chargesEachExpiry());
     }
 
     @Override

@@ -162,7 +162,7 @@ public final class Dispatcher implements Component {
     return sessions.isAnyInRound()
         || catalog.queues().stream()
             .flatMap(queue -> queue.types.values().stream())
-            .anyMatch(type -> type.buffered + type.leases > 0);
+            .anyMatch(type -> type.buffered + type.leases > 0 || type.firstSuspect() != null);
   }
 
   /** The types that have jobs here or waiting in the log, or had some lately. */

@@ -2,7 +2,9 @@ package io.tidewater.dispatch;
 
 import io.tidewater.protocol.PolicyInForce;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** One type in one queue: its buffered jobs in order of arrival, and who can run them. */
@@ -35,6 +37,9 @@ final class JobType extends Tenant {
 
   /** The claim to try first, so that pools take turns. */
   int nextClaim;
+
+  /** Jobs that wait to run alone. They stand apart, so that the rest need not wait for them. */
+  private @Nullable SequencedSet<BufferedJob> suspects;
 
   private @Nullable BufferedJob oldest;
   private @Nullable BufferedJob newest;
@@ -78,7 +83,7 @@ final class JobType extends Tenant {
   }
 
   boolean isIdle(long now) {
-    return buffered == 0 && backlog.isEmpty() && !isPinned(now);
+    return buffered == 0 && suspects == null && backlog.isEmpty() && !isPinned(now);
   }
 
   /** Whether forgetting it would lose track of a lease or a pull, or let it pass its rate. */
@@ -94,7 +99,17 @@ final class JobType extends Tenant {
     return newest;
   }
 
+  @Nullable BufferedJob firstSuspect() {
+    return suspects == null ? null : suspects.getFirst();
+  }
+
   void add(BufferedJob job) {
+    backlog.arrived(job);
+    if (job.relayed.runsAlone()) {
+      suspects = suspects == null ? new LinkedHashSet<>() : suspects;
+      suspects.add(job);
+      return;
+    }
     job.older = newest;
     if (newest == null) {
       oldest = job;
@@ -103,10 +118,14 @@ final class JobType extends Tenant {
     }
     newest = job;
     buffered++;
-    backlog.arrived(job);
   }
 
   void remove(BufferedJob job) {
+    backlog.left(job);
+    if (suspects != null && suspects.remove(job)) {
+      suspects = suspects.isEmpty() ? null : suspects;
+      return;
+    }
     if (job.older == null) {
       oldest = job.newer;
     } else {
@@ -120,6 +139,5 @@ final class JobType extends Tenant {
     job.older = null;
     job.newer = null;
     buffered--;
-    backlog.left(job);
   }
 }

@@ -63,6 +63,7 @@ final class Leases {
     lease.timed = lease.deadline - now <= RECORD_AFTER;
     (lease.timed ? byDeadline : young).add(lease);
     taker.busy++;
+    taker.worker.leases++;
     type.leases++;
     job.session.leases++;
     type.running++;
@@ -88,8 +89,11 @@ final class Leases {
       if (lease.type.policy.maxRunMillis() > lease.lengthMillis) {
         doubtWorker(lease, Worker.Standing.SILENT);
       }
+      boolean shared = Quarantine.isSharedLoss(lease, now);
       abandon(lease, now);
-      lease.ending = report(lease, Outcome.of(lease.token, Action.EXPIRE));
+      PendingReport report = report(lease, Outcome.of(lease.token, Action.EXPIRE));
+      report.sharedLoss = shared;
+      lease.ending = report;
     }
   }
 
@@ -149,6 +153,8 @@ final class Leases {
     }
     lease.taker.busy--;
     agenda.refresh(lease.taker);
+    lease.taker.worker.leases--;
+    taker.worker.leases++;
     lease.taker = taker;
     taker.busy++;
     return true;
@@ -265,6 +271,7 @@ final class Leases {
   private void stop(Lease lease, long now) {
     (lease.timed ? byDeadline : young).remove(lease);
     lease.running = false;
+    lease.taker.worker.leases--;
     JobType type = lease.type;
     if (type.throttle.isFull(type.running--)) {
       agenda.offer(type);

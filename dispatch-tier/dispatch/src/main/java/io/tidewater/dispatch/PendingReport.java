@@ -17,6 +17,9 @@ final class PendingReport {
   /** What it holds beyond its lease's bytes. */
   int extraBytes;
 
+  /** Whether it is an expiry for which another job may be to blame. */
+  boolean sharedLoss;
+
   int timesSent;
   private @Nullable Waiter waiters;
 
@@ -30,10 +33,10 @@ final class PendingReport {
   Report toSend(long now) {
     timesSent++;
     if (outcome.action() != Outcome.Action.EXTEND) {
-      return new Report(id, outcome);
+      return new Report(id, outcome, sharedLoss);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline - now, Nanos.MILLI));
-    return new Report(id, new Outcome(lease.token, Outcome.Action.EXTEND, "", millis));
+    return new Report(id, new Outcome(lease.token, Outcome.Action.EXTEND, "", millis), false);
   }
 
   void await(Answer answer, int index) {

@@ -48,6 +48,9 @@ final class Prefetcher {
       consider(type, now);
     } else {
       evictDownTo(type, 0);
+      for (BufferedJob job = type.firstSuspect(); job != null; job = type.firstSuspect()) {
+        giveBack(job);
+      }
     }
   }
 

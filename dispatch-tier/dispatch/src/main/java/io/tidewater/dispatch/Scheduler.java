@@ -10,6 +10,7 @@ final class Scheduler {
   private final Leases leases;
   private final Outbox outbox;
   private final Prefetcher prefetcher;
+  private final Quarantine quarantine;
 
   /** Pools with waiting types, and types held back by their rate: time alone can free these. */
   private final Set<Pool> contended = new LinkedHashSet<>();
@@ -21,6 +22,9 @@ final class Scheduler {
     this.leases = leases;
     this.outbox = outbox;
     this.prefetcher = prefetcher;
+    quarantine =
+        new Quarantine(
+            agenda, (job, claim, taker, now) -> start(job, claim, Lane.FAIR, taker, now));
   }
 
   void tick() {
@@ -31,8 +35,10 @@ final class Scheduler {
   }
 
   void run(long now) {
+    quarantine.release(now);
     for (JobType type = agenda.types.poll(); type != null; type = agenda.types.poll()) {
       type.offered = false;
+      quarantine.note(type);
       startWhereSlotsAbound(type, now);
       if (type.canStart(now)) {
         for (Claim claim : type.claims) {
@@ -46,6 +52,7 @@ final class Scheduler {
       pool.woken = false;
       fill(pool, now);
     }
+    quarantine.admit(now);
   }
 
   /** The common case: nobody waits and there is room for all, so order does not matter. */
@@ -101,11 +108,17 @@ final class Scheduler {
     if ((lane != Lane.FAIR && lane != Lane.OVERDUE) || !type.isBehind(now)) {
       claim.pool.reserve.timelyStart(claim, now);
     }
+    start(job, claim, lane, claim.pool.nextTaker(), now);
+  }
+
+  private Lease start(BufferedJob job, Claim claim, Lane lane, Taker taker, long now) {
+    JobType type = job.type;
     type.remove(job);
     type.backlog.started(job, now);
-    Lease lease = leases.start(job, claim, lane, claim.pool.nextTaker(), now);
+    Lease lease = leases.start(job, claim, lane, taker, now);
     outbox.add(lease, job, now);
     prefetcher.consider(type, now);
+    return lease;
   }
 
   private void noteThrottling(JobType type, long now) {

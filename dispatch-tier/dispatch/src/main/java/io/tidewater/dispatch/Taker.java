@@ -24,6 +24,10 @@ final class Taker extends Tenant {
   int slots;
   int busy;
   boolean ended;
+  boolean chargesEachExpiry;
+
+  /** Whether a poll has lost a lease while it had others open. */
+  boolean lostBatch;
 
   /** Whether a poll has been given a job that may take long. */
   boolean hasSlowJob;

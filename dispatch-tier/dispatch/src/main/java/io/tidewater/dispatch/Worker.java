@@ -28,6 +28,16 @@ final class Worker {
 
   Standing standing = Standing.HEARD;
   long heardAt;
+
+  /** Whether {@link Quarantine} has it to itself. */
+  boolean setAside;
+
+  /** Leases that it was given here, and that are still running. */
+  int leases;
+
+  /** When it last lost a lease while it had others open. */
+  long lostBatchAt = Nanos.NEVER;
+
   long unsentBytes;
 
   /** When its socket last took a delivery, or had none to take. */
@@ -45,7 +55,7 @@ final class Worker {
   }
 
   boolean takesJobs() {
-    return standing != Standing.SILENT && !isClogged();
+    return !setAside && standing != Standing.SILENT && !isClogged();
   }
 
   boolean isDoubtful() {

@@ -116,7 +116,7 @@ final class CostBenchmark implements Clock, Network {
       for (int i = 0; i < JOBS_PER_FEED; i++) {
         String type = "type" + (int) Math.pow(4_000, random.nextDouble());
         var job = new Job("0123456789abcdef", Rig.QUEUE, type, 0, 0, Map.of(), payload);
-        fresh.add(new Relayed(new JobKey(shard, ++sequence), 0, millis, job));
+        fresh.add(new Relayed(new JobKey(shard, ++sequence), 0, 0, millis, job));
       }
       List<Verdict> due = verdicts.set(shard, new ArrayList<>());
       var feed =

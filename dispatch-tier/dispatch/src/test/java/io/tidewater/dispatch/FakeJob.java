@@ -18,6 +18,7 @@ final class FakeJob {
   JobKey key;
   long dueAt;
   int attempts;
+  int sharedLosses;
   int starts;
   long firstStartAt = -1;
   boolean dispatched;
@@ -37,6 +38,6 @@ final class FakeJob {
   Relayed relayed() {
     byte[] payload = PAYLOADS.computeIfAbsent(payloadBytes, byte[]::new);
     var job = new Job("0123456789abcdef", Rig.QUEUE, type, 0, 0, Map.of(), payload);
-    return new Relayed(key, attempts, dueAtMillis(), job);
+    return new Relayed(key, attempts, sharedLosses, dueAtMillis(), job);
   }
 }

@@ -218,7 +218,8 @@ final class Puller {
       Job job = loaded.get(ref.sequence());
       if (job != null && job.weightBytes() <= bytesLeft && to.holdsUnchanged(ref)) {
         bytesLeft -= job.weightBytes();
-        jobs.add(new Relayed(ref.key(), ref.statusOrInitial().attempts(), ref.atMillis(), job));
+        var status = ref.statusOrInitial();
+        jobs.add(new Relayed(ref.key(), status.attempts(), status.losses(), ref.atMillis(), job));
       } else {
         nextBytes = job != null && jobs.isEmpty() && nextBytes == 0 ? job.weightBytes() : nextBytes;
         relay.takeBack(to, ref.sequence(), false);

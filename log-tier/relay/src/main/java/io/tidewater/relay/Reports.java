@@ -6,19 +6,20 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** Takes one dispatcher's reports to the shard, and queues the verdicts on them. */
 final class Reports {
   private final Session session;
   private final Relay relay;
   private final Outbox outbox;
-  private final Settlement.Source source;
+  private final LongPredicate holds;
 
   Reports(Session session, Relay relay, Outbox outbox) {
     this.session = session;
     this.relay = relay;
     this.outbox = outbox;
-    source = Settlement.Source.dispatcher(sequence -> session.held(sequence) != null);
+    holds = sequence -> session.held(sequence) != null;
   }
 
   void settle(List<Report> reports) {
@@ -33,6 +34,7 @@ final class Reports {
           continue;
         }
       }
+      var source = Settlement.Source.dispatcher(holds, report.sharedLoss());
       relay
           .leader
           .settlement()

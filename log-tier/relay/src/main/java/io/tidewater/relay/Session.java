@@ -208,7 +208,7 @@ final class Session {
       return false;
     }
     Dispatched out = relay.dispatch(this, ref.sequence(), ref.name().type(), ref);
-    credit.spend(out, new RelayMessage.Relayed(ref.key(), 0, ref.atMillis(), job), bytes);
+    credit.spend(out, new RelayMessage.Relayed(ref.key(), 0, 0, ref.atMillis(), job), bytes);
     relay.wantsFlush(this);
     return true;
   }

@@ -138,8 +138,18 @@ public sealed interface RelayMessage extends Message {
 
   record Held(long sequence, String type) {}
 
-  /** {@code attempts} have been charged; {@code dueAtMillis} is when it last fell due. */
-  record Relayed(JobKey key, int attempts, long dueAtMillis, Job job) {}
+  /**
+   * {@code attempts} have been charged, and {@code sharedLosses} more leases were lost along with
+   * others of their worker. {@code dueAtMillis} is when it last fell due.
+   */
+  record Relayed(JobKey key, int attempts, int sharedLosses, long dueAtMillis, Job job) {
+    /** Most workers die of something other than a job, so one loss proves nothing. */
+    public static final int LOSSES_TO_RUN_ALONE = 2;
+
+    public boolean runsAlone() {
+      return sharedLosses >= LOSSES_TO_RUN_ALONE;
+    }
+  }
 
   record Waiting(String type, long oldestDueAtMillis) {}
 
@@ -158,8 +168,10 @@ public sealed interface RelayMessage extends Message {
   /**
    * An outcome for the shard to record. The shard works out retries and dead letters. {@code
    * EXTEND} records the lease, to end {@code millis} from now; any other action gives the job back.
+   *
+   * @param sharedLoss the lease expired, but any of its worker's jobs may have been the cause
    */
-  record Report(long id, Outcome outcome) {}
+  record Report(long id, Outcome outcome, boolean sharedLoss) {}
 
   /** The report is durable ({@code OK}), or had no effect ({@code STALE}). */
   record Verdict(long id, Outcome.Status status) {}

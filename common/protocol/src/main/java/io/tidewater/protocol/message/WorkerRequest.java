@@ -42,11 +42,31 @@ public sealed interface WorkerRequest extends Message {
     }
   }
 
-  /** Asks for one {@link WorkerReply.Deliveries}: when there is a job, or empty after the wait. */
+  /**
+   * Asks for one {@link WorkerReply.Deliveries}: when there is a job, or empty after the wait.
+   *
+   * @param chargesEachExpiry an expired lease costs an attempt even if the whole batch was lost
+   */
   @Tag(31)
   record Poll(
-      long requestId, String queue, List<String> types, int max, long waitMillis, long leaseMillis)
-      implements WorkerRequest, Request {}
+      long requestId,
+      String queue,
+      List<String> types,
+      int max,
+      long waitMillis,
+      long leaseMillis,
+      boolean chargesEachExpiry)
+      implements WorkerRequest, Request {
+    public Poll(
+        long requestId,
+        String queue,
+        List<String> types,
+        int max,
+        long waitMillis,
+        long leaseMillis) {
+      this(requestId, queue, types, max, waitMillis, leaseMillis, false);
+    }
+  }
 
   /** Ends a poll's wait now. */
   @Tag(32)

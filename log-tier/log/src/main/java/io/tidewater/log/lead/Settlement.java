@@ -10,6 +10,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class Settlement {
   private static final int OUTCOMES_PER_READ = 4_096;
   private static final String NO_ROOM = "[no room]";
+  private static final String EXPIRED = "the lease expired";
+
+  /** A job that is never seen to fail alone must still run out of attempts in the end. */
+  private static final int SHARED_LOSSES_MAX = 8;
 
   /** A dispatcher's clock and this one may disagree by this much on when a lease ends. */
   private static final long EXPIRY_SLACK_MILLIS = 250;
@@ -37,16 +42,21 @@ public final class Settlement {
    * @param holds whether the sender is the dispatcher that holds a job; a client holds none
    * @param mayRepeat an earlier copy of the outcome may have taken effect
    * @param refers whether the lease's dispatcher has yet to have its say
+   * @param sharedLoss whether an expired lease was lost along with others of its worker
    */
-  public record Source(LongPredicate holds, boolean mayRepeat, boolean refers) {
-    private static final Source DISOWNED = new Source(_ -> false, true, false);
+  public record Source(LongPredicate holds, boolean mayRepeat, boolean refers, boolean sharedLoss) {
+    private static final Source DISOWNED = new Source(_ -> false, true, false, false);
 
     public static Source dispatcher(LongPredicate holds) {
-      return new Source(holds, true, false);
+      return dispatcher(holds, false);
+    }
+
+    public static Source dispatcher(LongPredicate holds, boolean sharedLoss) {
+      return new Source(holds, true, false, sharedLoss);
     }
 
     static Source worker(boolean mayRepeat) {
-      return new Source(_ -> false, mayRepeat, true);
+      return new Source(_ -> false, mayRepeat, true, false);
     }
   }
 
@@ -81,9 +91,30 @@ public final class Settlement {
     return true;
   }
 
-  /** Charges the attempt of a recorded lease that ended with no dispatcher watching it. */
+  /**
+   * Ends a recorded lease that ran out with no dispatcher watching it. Nobody knows what else its
+   * worker ran, so it is charged, but its last attempt only once it has had a run alone.
+   */
   public void expire(JobRef job) {
-    fail(job, job.statusOrInitial().attempts(), 0, "the lease expired", Outcome.BY_POLICY, false);
+    Status status = job.statusOrInitial();
+    boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
+    if (isLast && status.losses() < Relayed.LOSSES_TO_RUN_ALONE && keepsLosses()) {
+      spare(job, status.attempts(), Relayed.LOSSES_TO_RUN_ALONE);
+    } else {
+      fail(job, status.attempts(), 0, EXPIRED, Outcome.BY_POLICY, false);
+    }
+  }
+
+  private boolean keepsLosses() {
+    return leader.policies().topology().map().hasFormat(3);
+  }
+
+  /** Lets the job run again at once, and gives it the attempt back. */
+  private void spare(JobRef job, int attempt, int losses) {
+    long now = leader.clock.wallMillis();
+    proposals.setStatus(
+        job.with(
+            job.statusOrInitial().next(State.WAITING, attempt - 1, now, 0).withLosses(losses)));
   }
 
   void flush() {
@@ -218,13 +249,11 @@ public final class Settlement {
               outcome.action() == Outcome.Action.FAIL_PERMANENTLY);
       case EXTEND -> {
         long endsAt = now + 1 + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
-        proposals.setStatus(
-            job.with(new Status(State.LEASED, attempt, endsAt, lease.leaseId(), status.error())));
+        proposals.setStatus(job.with(status.next(State.LEASED, attempt, endsAt, lease.leaseId())));
       }
       case RELEASE -> {
         if (recorded) {
-          proposals.setStatus(
-              job.with(new Status(State.WAITING, attempt - 1, now, 0, status.error())));
+          proposals.setStatus(job.with(status.next(State.WAITING, attempt - 1, now, 0)));
         }
       }
       case EXPIRE -> {
@@ -232,7 +261,11 @@ public final class Settlement {
         if (recorded && status.atMillis() > now + EXPIRY_SLACK_MILLIS) {
           return false;
         }
-        fail(job, attempt, 0, "the lease expired", Outcome.BY_POLICY, false);
+        if (source.sharedLoss() && status.losses() < SHARED_LOSSES_MAX && keepsLosses()) {
+          spare(job, attempt, status.losses() + 1);
+        } else {
+          fail(job, attempt, 0, EXPIRED, Outcome.BY_POLICY, false);
+        }
       }
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");
     }
@@ -268,8 +301,10 @@ public final class Settlement {
       wait = retryMillis.get(attempt - 1);
       wait += leader.random.nextLong(wait / 4 + 1);
     }
+    // A job whose worker lived to report its failure is no longer suspected of crashing workers.
+    int losses = leaseId == 0 ? job.statusOrInitial().losses() : 0;
+    long dueAt = wait == 0 ? now : now + wait + 1;
     proposals.setStatus(
-        job.with(
-            new Status(State.WAITING, attempt, wait == 0 ? now : now + wait + 1, leaseId, kept)));
+        job.with(new Status(State.WAITING, attempt, dueAt, leaseId, kept).withLosses(losses)));
   }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import io.netty.buffer.ByteBufUtil;
+import io.tidewater.protocol.wire.Extension;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +9,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param atMillis when it is due, its lease ends, it died, or its ID is forgotten
  * @param leaseId the lease that is open or that reported the last failure; else 0
+ * @param sharedLosses how often its lease was lost along with others, which costs no attempt, since
+ *     a worker last reported on it; null for never
  */
-public record Status(State state, int attempts, long atMillis, long leaseId, String error) {
+public record Status(
+    State state,
+    int attempts,
+    long atMillis,
+    long leaseId,
+    String error,
+    @Extension(50) @Nullable Integer sharedLosses) {
   /** {@code REMEMBERED} is an empty stand-in that holds a finished job's ID. */
   public enum State {
     WAITING,
     LEASED,
     DEAD,
     REMEMBERED
+  }
+
+  public Status(State state, int attempts, long atMillis, long leaseId, String error) {
+    this(state, attempts, atMillis, leaseId, error, null);
+  }
+
+  public int losses() {
+    return sharedLosses == null ? 0 : sharedLosses;
+  }
+
+  public Status withLosses(int losses) {
+    return new Status(state, attempts, atMillis, leaseId, error, losses == 0 ? null : losses);
+  }
+
+  /** Keeps what its earlier runs have shown: the error and the losses. */
+  public Status next(State nextState, int nextAttempts, long nextAtMillis, long nextLeaseId) {
+    return new Status(nextState, nextAttempts, nextAtMillis, nextLeaseId, error, sharedLosses);
   }
 
   public static Status dueAt(long atMillis) {

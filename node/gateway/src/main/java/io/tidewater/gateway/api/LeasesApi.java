@@ -50,6 +50,7 @@ final class LeasesApi {
         types,
         (int) Math.min(max, JOBS_MAX),
         Math.min(waitMillis, WAIT_MILLIS_MAX),
-        leaseMillis);
+        leaseMillis,
+        false);
   }
 }

@@ -30,7 +30,12 @@ public record Cluster(Tidewater client, @Nullable Token token) {
 
   /** {@code leaseMillis} is 0 for the policy's. */
   public record Poll(
-      String queue, List<String> types, int max, long waitMillis, long leaseMillis) {}
+      String queue,
+      List<String> types,
+      int max,
+      long waitMillis,
+      long leaseMillis,
+      boolean chargesEachExpiry) {}
 
   public AsyncAdmin admin() {
     return client.admin().async();
@@ -41,7 +46,13 @@ public record Cluster(Tidewater client, @Nullable Token token) {
     CompletableFuture<List<Delivery>> jobs =
         client
             .leases()
-            .lease(poll.queue, poll.types, poll.max, poll.waitMillis, poll.leaseMillis)
+            .lease(
+                poll.queue,
+                poll.types,
+                poll.max,
+                poll.waitMillis,
+                poll.leaseMillis,
+                poll.chargesEachExpiry)
             .jobs();
     CompletableFuture<List<Delivery>> answer =
         jobs.exceptionallyCompose(failure ->

@@ -39,7 +39,9 @@ final class Receiving {
                   * input.number(
                       "WaitTimeSeconds", 0, QueueSettings.WAIT_SECONDS_MAX, settings.waitSeconds());
           return poll(
-              call, new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis), settings);
+              call,
+              new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis, true),
+              settings);
         })
         .thenApply(jobs ->
             SqsReplies.ok(
@@ -79,7 +81,12 @@ final class Receiving {
                 : poll(
                     call,
                     new Cluster.Poll(
-                        poll.queue(), poll.types(), poll.max(), leftMillis, poll.leaseMillis()),
+                        poll.queue(),
+                        poll.types(),
+                        poll.max(),
+                        leftMillis,
+                        poll.leaseMillis(),
+                        true),
                     settings);
           });
         });

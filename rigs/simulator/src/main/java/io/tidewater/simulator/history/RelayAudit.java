@@ -12,8 +12,10 @@ import io.tidewater.server.node.RouteMessage;
 import io.tidewater.simulator.history.JobStory.Run;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -44,6 +46,7 @@ public final class RelayAudit {
   private record PassedOn(ShardRequest.Settle settle, long at) {}
 
   private final Map<Trip, PassedOn> trips = new HashMap<>();
+  private final Set<LeaseToken> sharedLosses = new HashSet<>();
   private final History history;
   private final Terms terms;
   private final StaleAudit stale;
@@ -67,6 +70,9 @@ public final class RelayAudit {
         Reported known = reports.get(name);
         if (known == null || !known.outcome.lease().equals(report.outcome().lease())) {
           reports.put(name, new Reported(report.outcome(), history.now()));
+        }
+        if (report.sharedLoss()) {
+          sharedLosses.add(report.outcome().lease());
         }
         asked(report.outcome());
       }
@@ -154,7 +160,10 @@ public final class RelayAudit {
     long latest = history.now() + history.clockToleranceNanos();
     switch (outcome.action()) {
       case COMPLETE, FAIL_PERMANENTLY -> Check.COMPLETED_STAYS_COMPLETED.require(false, evidence);
-      case EXPIRE -> Check.ATTEMPTS_EXACT.require(attempts >= outcome.lease().attempt(), evidence);
+      case EXPIRE -> {
+        int spared = sharedLosses.contains(outcome.lease()) ? 1 : 0;
+        Check.ATTEMPTS_EXACT.require(attempts >= outcome.lease().attempt() - spared, evidence);
+      }
       case FAIL -> {
         Check.ATTEMPTS_EXACT.require(attempts >= outcome.lease().attempt(), evidence);
         Check.NOTHING_EARLY.require(latest >= retryDueAt(story, outcome), evidence);

@@ -1,0 +1,171 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out which job crashes its worker. Jobs that were lost together cost no attempt, and one
+ * that this keeps happening to runs alone: in a poll of its own, or on a worker that was emptied.
+ */
+final class Quarantine {
+  /** A worker is kept from other jobs for this long to empty, and as long again for the run. */
+  private static final long HOLD = 5 * Nanos.SECOND;
+
+  /** A job that took longer than the hold to crash its worker gets a longer one next time. */
+  private static final int HOLD_GROWTH = 4;
+
+  /** One worker in this many may be set aside, so that the rest of the queue keeps moving. */
+  private static final int WORKERS_PER_WARD = 4;
+
+  interface Starter {
+    Lease start(BufferedJob job, Claim claim, Taker taker, long now);
+  }
+
+  /** A worker that is set aside for one of a type's suspects. */
+  private static final class Ward {
+    final Claim claim;
+    final Taker taker;
+    long until;
+    @Nullable Lease lease;
+
+    Ward(Claim claim, Taker taker, long until) {
+      this.claim = claim;
+      this.taker = taker;
+      this.until = until;
+    }
+  }
+
+  private final Agenda agenda;
+  private final Starter starter;
+  private final SequencedSet<JobType> waiting = new LinkedHashSet<>();
+  private final List<Ward> wards = new ArrayList<>();
+
+  Quarantine(Agenda agenda, Starter starter) {
+    this.agenda = agenda;
+    this.starter = starter;
+  }
+
+  /**
+   * Whether a lease that is expiring now went down with other jobs, any of which may be to blame.
+   */
+  static boolean isSharedLoss(Lease lease, long now) {
+    Taker taker = lease.taker;
+    if (taker.pool.key.polled()) {
+      // One connection may carry the polls of many workers, so only a batch is known to be one's.
+      taker.lostBatch |= taker.busy > 1;
+      return taker.lostBatch && !taker.chargesEachExpiry;
+    }
+    Worker worker = taker.worker;
+    if (!taker.ended && now - lease.startedAt >= lease.type.policy.maxRunMillis() * Nanos.MILLI) {
+      return false;
+    }
+    if (worker.leases > 1) {
+      worker.lostBatchAt = now;
+    }
+    return worker.lostBatchAt >= lease.startedAt;
+  }
+
+  void note(JobType type) {
+    if (type.firstSuspect() != null) {
+      waiting.add(type);
+    }
+  }
+
+  /** Precedes the scheduler, so that other jobs get a turn between two suspects. */
+  void release(long now) {
+    wards.removeIf(ward -> {
+      Lease lease = ward.lease;
+      boolean over =
+          lease == null
+              ? ward.claim.type.firstSuspect() == null
+              : !lease.running || now >= ward.until;
+      if (over || ward.taker.ended) {
+        setAside(ward.taker.worker, false);
+      }
+      return !ward.taker.worker.setAside;
+    });
+  }
+
+  void admit(long now) {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    for (JobType type : List.copyOf(waiting)) {
+      for (Claim claim : type.claims) {
+        if (claim.pool.key.polled()) {
+          fillPolls(claim, now);
+        } else {
+          openWard(claim, now);
+        }
+      }
+    }
+    wards.forEach(ward -> startIfEmpty(ward, now));
+    waiting.removeIf(type -> type.firstSuspect() == null);
+  }
+
+  private void fillPolls(Claim claim, long now) {
+    for (BufferedJob job = next(claim, now); job != null; job = next(claim, now)) {
+      Taker poll = claim.pool.takers.stream().filter(any -> any.busy == 0).findFirst().orElse(null);
+      if (poll == null) {
+        return;
+      }
+      poll.slots = 1;
+      starter.start(job, claim, poll, now);
+    }
+  }
+
+  private void openWard(Claim claim, long now) {
+    BufferedJob job = next(claim, now);
+    int open = 0;
+    for (Ward ward : wards) {
+      if (ward.claim == claim && ward.lease == null) {
+        return;
+      }
+      open += ward.claim.pool == claim.pool ? 1 : 0;
+    }
+    if (job == null || open * WORKERS_PER_WARD >= claim.pool.takers.size()) {
+      return;
+    }
+    Taker emptiest = null;
+    for (Taker taker : claim.pool.takers) {
+      if (taker.worker.takesJobs() && (emptiest == null || taker.busy < emptiest.busy)) {
+        emptiest = taker;
+      }
+    }
+    if (emptiest != null) {
+      wards.add(new Ward(claim, emptiest, now + holdFor(job)));
+      setAside(emptiest.worker, true);
+      waiting.addLast(claim.type);
+    }
+  }
+
+  /** Jobs that outlast the hold stay as company, and then a loss is still not charged. */
+  private void startIfEmpty(Ward ward, long now) {
+    BufferedJob job = ward.lease == null ? next(ward.claim, now) : null;
+    Taker taker = ward.taker;
+    boolean empty = taker.busy == 0 && taker.worker.leases == 0;
+    if (job != null && (empty || (now >= ward.until && taker.busy < taker.slots))) {
+      ward.until = now + holdFor(job);
+      ward.lease = starter.start(job, ward.claim, taker, now);
+    }
+  }
+
+  private static @Nullable BufferedJob next(Claim claim, long now) {
+    JobType type = claim.type;
+    return type.throttle.allows(type.running, now) ? type.firstSuspect() : null;
+  }
+
+  private static long holdFor(BufferedJob job) {
+    int repeats = job.relayed.sharedLosses() - Relayed.LOSSES_TO_RUN_ALONE;
+    return (long) (HOLD * StrictMath.pow(HOLD_GROWTH, repeats));
+  }
+
+  private void setAside(Worker worker, boolean aside) {
+    worker.setAside = aside;
+    worker.takers.values().forEach(agenda::refresh);
+  }
+}

@@ -1,0 +1,30 @@
+# Jobs that crash their workers
+
+An expired lease cost an attempt. A job that kills its process, by a native crash or by running out of memory, therefore charged every
+job that shared the worker. They fell due together, were delivered together and died together, until all were dead letters.
+
+The options were weighed on paper, and only the last was built.
+
+| Option | Against it |
+|---|---|
+| Never charge an expired lease | The culprit would crash workers for ever, which breaks promise 2 |
+| Keep the suspects in the dispatcher's memory | A failover forgets them, so a job could stay uncharged for ever |
+| Let the worker run a suspect alone | Only the Java client would, and HTTP pollers crash too |
+| Run every job of a lost batch alone | Most workers die of a deploy or a lost machine. One with 64 jobs of an hour each would cost 64 worker-hours |
+| Count shared losses in the job's status, and run it alone from the second | The culprit kills two batches before it is found, at no cost in attempts |
+
+The dispatcher says in its report whether the lease had company, since only it knows. The shard keeps the count, as an extension
+of the status that costs no byte while it is zero. A cluster below format 3 cannot store it, and charges as before.
+
+A worker is emptied for a suspect, and held for it, only for a while. Otherwise one long job on a lone worker would stop the queue. The hold
+grows fourfold with each further shared loss, so a job that takes an hour to crash is caught alone by its eighth.
+
+SQS is exempt. Its receive count and its redrive policy are defined by receives, and a batch that times out counts for each message.
+
+## What it cannot see
+
+- A process that runs several polls at once looks like several workers. A job that is the only one open in its poll is charged.
+- A worker that takes jobs from two dispatchers is emptied only of one's jobs. A job that is its only one from the other is charged.
+
+`WorkerCrashTest` has one culprit among twenty jobs with no retries, for subscriptions and polls, with and without the loss of the
+dispatcher after each crash.
