@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A job to enqueue. Each method returns a changed copy, so one can serve as a template. */
 public final class JobRequest {
@@ -33,15 +34,13 @@ public final class JobRequest {
 
   /** The payload is the text in UTF-8. */
   public static JobRequest of(String type, String payload) {
+    require(Limits.checkUnicode("payload", payload));
     return of(type, payload.getBytes(StandardCharsets.UTF_8));
   }
 
   /** While a job with this ID is unfinished, enqueuing it again makes no second one. */
   public JobRequest id(String id) {
-    String problem = Limits.checkId(id);
-    if (problem != null) {
-      throw new TidewaterException.NotDone(Failure.INVALID, problem);
-    }
+    require(Limits.checkId(id));
     return with(id, job.queue(), job.delayMillis(), job.dueAtMillis(), job.headers());
   }
 
@@ -70,6 +69,12 @@ public final class JobRequest {
   /** The form that {@link Tidewater#submit} takes. */
   public NewJob toNewJob() {
     return job;
+  }
+
+  private static void require(@Nullable String problem) {
+    if (problem != null) {
+      throw new TidewaterException.NotDone(Failure.INVALID, problem);
+    }
   }
 
   private JobRequest with(

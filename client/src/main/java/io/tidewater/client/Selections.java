@@ -37,8 +37,8 @@ public final class Selections {
     return new ShardRequest.Selection(
         selection.queue(),
         selection.type(),
-        from.toEpochMilli(),
-        until.toEpochMilli(),
+        Math.max(selection.fromMillis(), from.toEpochMilli()),
+        Math.min(selection.toMillis(), until.toEpochMilli()),
         selection.keys());
   }
 }

@@ -1,7 +1,9 @@
 package io.tidewater.protocol;
 
 import io.netty.buffer.ByteBufUtil;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The stated limits on a job. Each check returns what is wrong, naming the field, or null. */
@@ -14,6 +16,14 @@ public final class Limits {
   public static final int ERROR_CHARS_MAX = 2_000;
   public static final long DELAY_MILLIS_MAX = 10 * 366 * 86_400_000L;
   public static final long LEASE_MILLIS_MAX = 12 * 3_600_000L;
+
+  private static final long CENTURY_START_SECONDS = 946_684_800L;
+  private static final long CENTURY_END_SECONDS = 4_102_444_800L;
+  private static final List<String> TIME_UNITS =
+      List.of("seconds", "milliseconds", "microseconds", "nanoseconds");
+
+  /** A star that does not stand between two letters or digits. */
+  private static final Pattern WILDCARD = Pattern.compile("(?<![\\p{L}\\d])\\*|\\*(?![\\p{L}\\d])");
 
   private Limits() {}
 
@@ -29,6 +39,52 @@ public final class Limits {
     return value < min || value > max
         ? field + " must be from " + min + " to " + max + ", got " + value
         : null;
+  }
+
+  /**
+   * For a name that selects types or queues. One that looks like a pattern would match nothing, and
+   * nobody would notice.
+   */
+  public static @Nullable String checkExactName(String field, String name) {
+    String problem = checkName(field, name);
+    return problem == null && name.indexOf('*') >= 0 && WILDCARD.matcher(name).find()
+        ? field + " must be an exact name, as there are no patterns, but is " + name
+        : problem;
+  }
+
+  /** Catches a time of this century that is counted in another unit than milliseconds. */
+  public static @Nullable String checkTime(String field, long millis) {
+    long perSecond = 1;
+    for (String unit : TIME_UNITS) {
+      long seconds = millis / perSecond;
+      if (perSecond != 1_000 && seconds >= CENTURY_START_SECONDS && seconds < CENTURY_END_SECONDS) {
+        return field + " must be in milliseconds since 1970, but " + millis + " looks like " + unit;
+      }
+      perSecond *= 1_000;
+    }
+    return checkRange(field, millis, 0, Long.MAX_VALUE);
+  }
+
+  /** Encoding turns half a surrogate pair into '?', which would change the text unnoticed. */
+  public static @Nullable String checkUnicode(String field, String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && Character.charCount(text.codePointAt(i++)) == 1) {
+        return field + " must be valid Unicode, but has half a surrogate pair";
+      }
+    }
+    return null;
+  }
+
+  /** The same, for names and their values. */
+  public static @Nullable String checkUnicode(String field, Map<String, String> entries) {
+    for (Map.Entry<String, String> entry : entries.entrySet()) {
+      String problem = checkUnicode(field, entry.getKey() + " " + entry.getValue());
+      if (problem != null) {
+        return problem;
+      }
+    }
+    return null;
   }
 
   public static @Nullable String check(NewJob job) {
@@ -52,6 +108,9 @@ public final class Limits {
           + job.plainBytes();
     }
     problem = checkRange("delay_ms", job.delayMillis(), 0, DELAY_MILLIS_MAX);
+    if (problem == null && job.dueAtMillis() != 0) {
+      problem = checkTime("due_at_ms", job.dueAtMillis());
+    }
     if (problem != null) {
       return problem;
     }
@@ -77,7 +136,7 @@ public final class Limits {
     }
     return headers.size() > HEADERS_MAX || bytes > HEADER_BYTES_MAX
         ? "headers must be at most " + HEADERS_MAX + " and " + HEADER_BYTES_MAX + " bytes in all"
-        : null;
+        : checkUnicode("headers", headers);
   }
 
   private static @Nullable String checkText(String field, String text, int bytesMax) {
@@ -85,12 +144,6 @@ public final class Limits {
     if (bytes < 1 || bytes > bytesMax) {
       return field + " must be 1 to " + bytesMax + " bytes of UTF-8, got " + bytes;
     }
-    // Encoding turns half a surrogate pair into '?', which would make two names one.
-    for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
-      if (Character.getType(text.codePointAt(i)) == Character.SURROGATE) {
-        return field + " must be valid Unicode, but has half a surrogate pair";
-      }
-    }
-    return null;
+    return checkUnicode(field, text);
   }
 }

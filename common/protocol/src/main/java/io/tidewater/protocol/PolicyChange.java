@@ -3,6 +3,7 @@ package io.tidewater.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A merge into a policy: the fields in {@code clear} are unset, then those of {@code set} set. */
@@ -46,8 +47,11 @@ public record PolicyChange(Policy set, List<Field> clear) {
     boolean wholeQueue = name.type().equals(TypeName.ANY);
     List<Long> retries = Objects.requireNonNullElse(set.retryMillis(), List.of());
     List<@Nullable String> problems = new ArrayList<>();
-    problems.add(Limits.checkName("queue", name.queue()));
-    problems.add(wholeQueue ? null : Limits.checkName("type", name.type()));
+    // A policy that an earlier version took under a pattern can still be read and deleted.
+    BiFunction<String, String, @Nullable String> checkName =
+        set.equals(Policy.EMPTY) ? Limits::checkName : Limits::checkExactName;
+    problems.add(checkName.apply("queue", name.queue()));
+    problems.add(wholeQueue ? null : checkName.apply("type", name.type()));
     problems.add(checkRange("the length of retry_ms", retries.size(), 0, RETRIES_MAX));
     for (long wait : retries.subList(0, Math.min(retries.size(), RETRIES_MAX))) {
       problems.add(checkRange("each of retry_ms", wait, 0, Limits.DELAY_MILLIS_MAX));
@@ -65,6 +69,7 @@ public record PolicyChange(Policy set, List<Field> clear) {
     if (set.labels() != null) {
       int chars = set.labels().toString().length();
       problems.add(checkRange("the length of the labels", chars, 0, LABEL_CHARS_MAX));
+      problems.add(Limits.checkUnicode("labels", set.labels()));
     }
     problems.removeIf(Objects::isNull);
     return problems.isEmpty() ? null : problems.get(0);

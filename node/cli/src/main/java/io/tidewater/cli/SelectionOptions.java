@@ -49,6 +49,10 @@ final class SelectionOptions {
   }
 
   ShardRequest.Selection toSelection() {
+    if (since.isAfter(until)) {
+      throw new UserError(
+          "--since must be before --until, but they are " + since + " and " + until);
+    }
     return new ShardRequest.Selection(
         nameOrAll("--queue", queue),
         nameOrAll("--type", type),

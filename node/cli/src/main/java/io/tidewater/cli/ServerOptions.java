@@ -3,16 +3,11 @@ package io.tidewater.cli;
 import io.tidewater.server.MemoryPlan;
 import io.tidewater.server.ServerConfig;
 import io.tidewater.transport.Addresses;
-import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -84,21 +79,21 @@ final class ServerOptions {
 
   @Option(
       names = "--memory",
-      converter = Units.Bytes.class,
+      converter = Units.Room.class,
       paramLabel = "SIZE",
       description = "For the whole process (default: half the machine's, from 480MB to 4GB).")
   private long memoryBytes;
 
   @Option(
       names = "--dispatch-memory",
-      converter = Units.Bytes.class,
+      converter = Units.Room.class,
       paramLabel = "SIZE",
       description = "The part of it for jobs on their way to workers (default: about a twelfth).")
   private long dispatchBytes;
 
   @Option(
       names = "--disk-quota",
-      converter = Units.Bytes.class,
+      converter = Units.Room.class,
       paramLabel = "SIZE",
       description = "For the data directory (default: four fifths of its file system).")
   private long quotaBytes;
@@ -132,24 +127,13 @@ final class ServerOptions {
       description = "Lines of `name = value`, with the names of these flags. Flags win.")
   void readConfig(Path file) {
     var command = Objects.requireNonNull(spec);
-    Properties lines = new Properties();
-    try (Reader text = Files.newBufferedReader(file)) {
-      lines.load(text);
-    } catch (IOException e) {
-      throw new CommandLine.ParameterException(
-          command.commandLine(), "cannot read " + file + ": " + e);
-    }
-    Map<String, String> settings = new HashMap<>();
-    for (String written : lines.stringPropertyNames()) {
-      String flag = "--" + written.replace("\uFEFF", "").replace('_', '-');
-      if (flag.equals("--") || flag.startsWith("--#")) {
-        continue; // A byte order mark hid a blank line or a comment.
-      }
-      if (command.findOption(flag) == null || flag.equals("--config")) {
-        throw new CommandLine.ParameterException(
-            command.commandLine(), file + " has an unknown setting: " + written);
-      }
-      settings.put(flag, lines.getProperty(written).strip());
+    Map<String, String> settings;
+    try {
+      settings =
+          ConfigFile.read(
+              file, flag -> command.findOption(flag) != null && !flag.equals("--config"));
+    } catch (UserError e) {
+      throw new CommandLine.ParameterException(command.commandLine(), e.getMessage(), e);
     }
     command.defaultValueProvider(
         setting -> settings.get(((CommandLine.Model.OptionSpec) setting).longestName()));

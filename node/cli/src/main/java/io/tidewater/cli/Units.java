@@ -30,6 +30,18 @@ public final class Units {
     }
   }
 
+  /** For a bound, where zero would be taken for the default, or hoped to mean none. */
+  static final class Room implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      long bytes = bytes(text);
+      if (bytes == 0) {
+        throw new TypeConversionException("it must be more than 0; leave it out for the default");
+      }
+      return bytes;
+    }
+  }
+
   /** K, KB and KiB are all 1024 bytes, as they are to the JVM. */
   public static long bytes(String text) {
     Matcher size = SIZE.matcher(text.strip().toLowerCase(Locale.ROOT));

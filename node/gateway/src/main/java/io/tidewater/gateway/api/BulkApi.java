@@ -106,8 +106,8 @@ enum BulkApi {
         case "type" -> type = in.name();
         case "keys" -> keys = in.list(KEYS_MAX, BulkApi::readKey);
         case "all" -> all = in.bool();
-        case "from_ms" -> fromMillis = in.integer(0, Long.MAX_VALUE);
-        case "to_ms" -> toMillis = in.integer(0, Long.MAX_VALUE);
+        case "from_ms" -> fromMillis = in.time();
+        case "to_ms" -> toMillis = in.time();
         case "dry_run" -> dryRun = in.bool();
         case "rate_per_s" -> rate = in.positiveNumber();
         case "run_ms" -> runMillis = in.integer(1, Long.MAX_VALUE);

@@ -3,6 +3,7 @@ package io.tidewater.gateway.api;
 import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Request;
+import io.tidewater.protocol.Limits;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,13 @@ public record Call(
       // Refused below, like a number out of range.
     }
     throw HttpError.invalid(name + " must be a number from " + min + " to " + max);
+  }
+
+  /** Milliseconds since 1970. */
+  long time(String name, long ifAbsent) {
+    long millis = number(name, 0, Long.MAX_VALUE, ifAbsent);
+    require(Limits.checkTime(name, millis));
+    return millis;
   }
 
   boolean flag(String name) {

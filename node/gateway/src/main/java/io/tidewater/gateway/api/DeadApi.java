@@ -20,8 +20,8 @@ final class DeadApi {
         new Selection(
             call.text("queue"),
             call.text("type"),
-            call.number("from_ms", 0, Long.MAX_VALUE, 0),
-            call.number("to_ms", 0, Long.MAX_VALUE, Long.MAX_VALUE),
+            call.time("from_ms", 0),
+            call.time("to_ms", Long.MAX_VALUE),
             List.of());
     return call.cluster()
         .admin()

@@ -174,11 +174,14 @@ public final class JsonInput {
   /** A queue's or type's name. */
   public String name() {
     String name = string();
-    String problem = Limits.checkName(path(), name);
+    require(Limits.checkName(path(), name));
+    return name;
+  }
+
+  private static void require(@Nullable String problem) {
     if (problem != null) {
       throw new BadJsonException(problem);
     }
-    return name;
   }
 
   /** A string as UTF-8, or null if it has half a surrogate pair and so has no such form. */
@@ -219,6 +222,13 @@ public final class JsonInput {
       throw invalid("must be from " + min + " to " + max + ", got " + value);
     }
     return value;
+  }
+
+  /** Milliseconds since 1970. */
+  public long time() {
+    long millis = integer();
+    require(Limits.checkTime(path(), millis));
+    return millis;
   }
 
   public double positiveNumber() {
