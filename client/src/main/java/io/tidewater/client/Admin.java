@@ -30,14 +30,27 @@ public final class Admin {
     return async;
   }
 
-  /** The unfinished job with this ID, or else its latest dead one. */
+  /** Looks in every queue, and fails as {@code ambiguous} if several have a job with this ID. */
   public Optional<JobView> lookUp(String id) {
-    return engine.await(() -> async.lookUp(id));
+    return lookUp(null, id);
   }
 
-  /** Removes and returns the unfinished job with this ID. A handler that has it runs on. */
+  /** The queue's unfinished job with this ID, or else its latest dead one. Null is any queue. */
+  public Optional<JobView> lookUp(@Nullable String queue, String id) {
+    return engine.await(() -> async.lookUp(queue, id));
+  }
+
+  /** Fails as {@code ambiguous}, and removes nothing, if several queues have such a job. */
   public Optional<JobView> cancel(String id) {
-    return engine.await(() -> async.cancel(id));
+    return cancel(null, id);
+  }
+
+  /**
+   * Removes and returns the queue's unfinished job with this ID, which is then free. A handler that
+   * has it runs on. Null is any queue.
+   */
+  public Optional<JobView> cancel(@Nullable String queue, String id) {
+    return engine.await(() -> async.cancel(queue, id));
   }
 
   /** A page of dead letters. Pass null at first, then each page's cursor until that is null. */

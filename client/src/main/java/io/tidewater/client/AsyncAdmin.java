@@ -35,13 +35,23 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Optional<JobView>> lookUp(String id) {
+    return lookUp(null, id);
+  }
+
+  public CompletableFuture<Optional<JobView>> lookUp(@Nullable String queue, String id) {
     Objects.requireNonNull(id, "id");
-    return engine.call(core -> core.lookUp(id).thenApply(job -> job.map(Compression::expand)));
+    return engine.call(
+        core -> core.lookUp(queue, id).thenApply(job -> job.map(Compression::expand)));
   }
 
   public CompletableFuture<Optional<JobView>> cancel(String id) {
+    return cancel(null, id);
+  }
+
+  public CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
     Objects.requireNonNull(id, "id");
-    return engine.call(core -> core.cancel(id).thenApply(job -> job.map(Compression::expand)));
+    return engine.call(
+        core -> core.cancel(queue, id).thenApply(job -> job.map(Compression::expand)));
   }
 
   public CompletableFuture<Sweep.Page> listDead(

@@ -130,13 +130,14 @@ public final class ClientCore {
     return timedOutcomes.report(outcome);
   }
 
-  public CompletableFuture<Optional<JobView>> lookUp(String id) {
-    return shardCalls.lookUp(id);
+  /** With no queue, it fails as {@code ambiguous} if several have the ID. */
+  public CompletableFuture<Optional<JobView>> lookUp(@Nullable String queue, String id) {
+    return shardCalls.lookUp(queue, id, true);
   }
 
   /** Gives the job that was removed, or nothing if no unfinished job has the ID. */
-  public CompletableFuture<Optional<JobView>> cancel(String id) {
-    return shardCalls.cancel(id);
+  public CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
+    return shardCalls.cancel(queue, id);
   }
 
   /** Takes one step, of at most {@code limit} jobs. The first has no cursor. */

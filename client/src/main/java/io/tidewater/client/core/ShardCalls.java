@@ -10,6 +10,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Look-ups, cancellations and steps of sweeps, each a request of its own to a shard's leader. */
 final class ShardCalls extends Courier<ShardCalls.Pending> {
@@ -46,11 +47,18 @@ final class ShardCalls extends Courier<ShardCalls.Pending> {
     return start(new Pending(hash, question, true));
   }
 
-  CompletableFuture<Optional<JobView>> lookUp(String id) {
+  /** With no queue, it looks in all that the caller may see. */
+  CompletableFuture<Optional<JobView>> lookUp(@Nullable String queue, String id, boolean withDead) {
     String problem = Limits.checkId(id);
+    if (problem == null && queue != null) {
+      problem = Limits.checkName("queue", queue);
+    }
+    List<String> queues = queue == null ? List.of() : List.of(queue);
     return problem != null
         ? CompletableFuture.failedFuture(new Failure(Failure.INVALID, problem, false))
-        : ask(JobKey.hashOf(id), (request, shard) -> new ShardRequest.Lookup(request, shard, id))
+        : ask(
+                JobKey.hashOf(id),
+                (request, shard) -> new ShardRequest.Lookup(request, shard, queues, id, withDead))
             .thenApply(ShardCalls::firstJob);
   }
 
@@ -58,28 +66,27 @@ final class ShardCalls extends Courier<ShardCalls.Pending> {
    * A blind repeat could remove a later job of the same ID, or deny that the first try worked. So
    * each try follows a look-up that finds the same job.
    */
-  CompletableFuture<Optional<JobView>> cancel(String id) {
-    return lookUp(id)
+  CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
+    return lookUp(queue, id, false)
         .thenCompose(found ->
             found
-                .filter(ShardCalls::isUnfinished)
-                .map(job -> cancel(id, job.key()))
+                .map(job -> cancel(job.job().queue(), id, job.key()))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
   }
 
-  private CompletableFuture<Optional<JobView>> cancel(String id, JobKey key) {
-    Question question = (request, shard) -> new ShardRequest.Cancel(request, shard, id);
+  private CompletableFuture<Optional<JobView>> cancel(String queue, String id, JobKey key) {
+    Question question = (request, shard) -> new ShardRequest.Cancel(request, shard, queue, id);
     return start(new Pending(key.hash(), question, false))
         .thenApply(ShardCalls::firstJob)
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           return failure == null || !failure.mayBeDone()
               ? CompletableFuture.failedFuture(thrown)
-              : lookUp(id)
+              : lookUp(queue, id, false)
                   .exceptionally(unanswered -> Optional.empty())
                   .thenCompose(found ->
-                      found.filter(job -> job.key().equals(key) && isUnfinished(job)).isPresent()
-                          ? cancel(id, key)
+                      found.filter(job -> job.key().equals(key)).isPresent()
+                          ? cancel(queue, id, key)
                           : CompletableFuture.failedFuture(failure));
         });
   }
@@ -127,9 +134,5 @@ final class ShardCalls extends Courier<ShardCalls.Pending> {
 
   private static Optional<JobView> firstJob(ShardReply.Page page) {
     return page.jobs().stream().findFirst();
-  }
-
-  private static boolean isUnfinished(JobView job) {
-    return job.state() != JobView.State.DEAD && job.state() != JobView.State.REMEMBERED;
   }
 }

@@ -74,7 +74,7 @@ final class AdministrationTest {
 
   @Test
   void aLostCancelIsRepeatedOnlyForTheSameJob() {
-    CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel("a");
+    CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel(null, "a");
     found(cluster.expect(ShardRequest.Lookup.class, 10), 1);
     cluster.expect(ShardRequest.Cancel.class, 10).link().breakOff();
     found(cluster.expect(ShardRequest.Lookup.class, 100), 1);
@@ -89,7 +89,7 @@ final class AdministrationTest {
     cluster.format = 2;
     cluster.publish(3, Map.of());
     cluster.core.limitLeaders(1);
-    CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel("a");
+    CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel(null, "a");
     found(cluster.expect(ShardRequest.Lookup.class, 10), 1);
     Arrival<ShardRequest.Cancel> first = cluster.expect(ShardRequest.Cancel.class, 10);
     first.answer(new Refusal.Redirect(first.message().requestId(), first.node(), 0));

@@ -84,7 +84,8 @@ public final class LogTier implements Component {
             sizes.fileBytes(),
             quota,
             new FilterBudget(memoryBytes / 2),
-            new Scribe(platform.disk(), consensus.walReader(), sizes.fileBytes()));
+            new Scribe(platform.disk(), consensus.walReader(), sizes.fileBytes()),
+            () -> policies.topology().map().hasFormat(3));
     context = new Replica.Context(platform, sizes, quota, () -> policies, relays);
     unopened = storage.recover();
   }

@@ -16,6 +16,7 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
@@ -46,6 +47,7 @@ final class LogCluster {
   private Topology topology = new Topology(ClusterMap.NONE);
   private Map<TypeName, Policy> policies = Map.of();
   private int preferredLeader = 1;
+  private int format = 3;
   private long serials;
 
   LogCluster(long seed, long quotaBytes) {
@@ -86,7 +88,7 @@ final class LogCluster {
             new ClusterMap(
                 1,
                 topology.map().version() + 1,
-                1,
+                format,
                 nodes.size(),
                 List.of(),
                 nodes,
@@ -163,11 +165,19 @@ final class LogCluster {
   }
 
   EnqueueResult.Status enqueue(String id, long serial) {
+    return enqueue("q", id, serial);
+  }
+
+  EnqueueResult.Status enqueueIn(String queue, String id) {
+    return enqueue(queue, id, ++serials);
+  }
+
+  private EnqueueResult.Status enqueue(String queue, String id, long serial) {
     int hash = id.hashCode();
     NewJob job =
         new NewJob(
             id,
-            "q",
+            queue,
             id.startsWith("rare") ? "rare" : "type" + Math.floorMod(hash, 7),
             hash % 5 == 0 ? 3_600_000 : 0,
             0,
@@ -200,11 +210,30 @@ final class LogCluster {
   }
 
   List<JobView> lookUp(String id) {
-    return ((ShardReply.Page) ask(id, shard -> new ShardRequest.Lookup(1, shard, id))).jobs();
+    return ((ShardReply.Page) lookUpIn(List.of(), id)).jobs();
+  }
+
+  Reply lookUpIn(List<String> queues, String id) {
+    return ask(id, shard -> new ShardRequest.Lookup(1, shard, queues, id, true));
   }
 
   void cancel(String id) {
-    ask(id, shard -> new ShardRequest.Cancel(1, shard, id));
+    cancelIn("q", id);
+  }
+
+  void cancelIn(String queue, String id) {
+    ask(id, shard -> new ShardRequest.Cancel(1, shard, queue, id));
+  }
+
+  void complete(String id) {
+    JobKey key = lookUp(id).getFirst().key();
+    var done = new Outcome(new LeaseToken(key, 1, 1, 1), Outcome.Action.COMPLETE, "", 0);
+    ask(id, shard -> new ShardRequest.Settle(1, shard, false, List.of(done)));
+  }
+
+  void setFormat(int version) {
+    format = version;
+    publish(topology.map().shards(), List.of());
   }
 
   /** Reports, as their dispatcher and all at once, that these jobs' first attempts have failed. */
@@ -284,7 +313,9 @@ final class LogCluster {
         world.runUntil(() -> !replies.isEmpty(), 1_000);
         link.close();
       }
-      if (!replies.isEmpty() && replies.getFirst() instanceof ShardReply reply) {
+      if (!replies.isEmpty()
+          && replies.getFirst() instanceof Reply reply
+          && !(reply instanceof Refusal.Redirect)) {
         return reply;
       }
       finishSplit();

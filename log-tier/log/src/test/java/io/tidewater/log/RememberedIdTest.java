@@ -8,18 +8,29 @@ import org.junit.jupiter.api.Test;
 
 class RememberedIdTest {
   @Test
+  void cancellingFreesAnIdThatCompletingWouldHold() {
+    LogCluster cluster = new LogCluster(1, 8_000_000);
+    cluster.rememberRareIdsFor(60_000);
+    cluster.enqueue("rare");
+    cluster.cancel("rare");
+    assertThat(cluster.enqueue("rare")).isEqualTo(SAVED);
+    cluster.complete("rare");
+    assertThat(cluster.enqueue("rare")).isEqualTo(DUPLICATE);
+  }
+
+  @Test
   void anIdThatWasFreedIsNotHeldAgainWhenTheClockGoesBack() {
     LogCluster cluster = new LogCluster(1, 8_000_000);
     cluster.rememberRareIdsFor(60_000);
     assertThat(cluster.enqueue("rare")).isEqualTo(SAVED);
-    cluster.cancel("rare");
+    cluster.complete("rare");
     assertThat(cluster.enqueue("rare")).isEqualTo(DUPLICATE);
     cluster.rememberRareIdsFor(0);
 
     cluster.host(1).jumpWallClock(120_000);
     assertThat(cluster.enqueue("rare")).isEqualTo(SAVED);
     cluster.host(1).jumpWallClock(-120_000);
-    cluster.cancel("rare");
+    cluster.complete("rare");
 
     assertThat(cluster.enqueue("rare")).isEqualTo(SAVED);
   }

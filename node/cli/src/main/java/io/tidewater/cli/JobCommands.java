@@ -7,7 +7,9 @@ import io.tidewater.protocol.JobView;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -16,6 +18,17 @@ import picocli.CommandLine.Parameters;
     header = "Look up or cancel a job by its ID.",
     subcommands = {JobCommands.Show.class, JobCommands.Cancel.class})
 final class JobCommands {
+  static final class Target {
+    @Parameters(paramLabel = "ID")
+    private String id = "";
+
+    @Option(
+        names = "--queue",
+        paramLabel = "QUEUE",
+        description = "Needed if several queues have this ID.")
+    private @Nullable String queue;
+  }
+
   @Command(
       name = "show",
       aliases = "get",
@@ -23,8 +36,7 @@ final class JobCommands {
   static final class Show extends ClientCommand {
     private static final int PAYLOAD_CHARS = 200;
 
-    @Parameters(paramLabel = "ID")
-    private String id = "";
+    @Mixin private Target target = new Target();
 
     @Option(names = "--payload", description = "Write just the payload's bytes.")
     private boolean payloadOnly;
@@ -34,9 +46,10 @@ final class JobCommands {
       JobView view =
           client
               .admin()
-              .lookUp(id)
+              .lookUp(target.queue, target.id)
               .orElseThrow(() ->
-                  new UserError("no unfinished or dead job has the ID " + Output.printable(id)));
+                  new UserError(
+                      "no unfinished or dead job has the ID " + Output.printable(target.id)));
       if (payloadOnly) {
         System.out.write(view.job().payload());
         return !System.out.checkError();
@@ -83,18 +96,17 @@ final class JobCommands {
       header = "Remove the unfinished job with this ID.",
       description = "A worker that has it already runs on.")
   static final class Cancel extends ClientCommand {
-    @Parameters(paramLabel = "ID")
-    private String id = "";
+    @Mixin private Target target = new Target();
 
     @Override
     boolean run(Tidewater client) {
       JobView view =
           client
               .admin()
-              .cancel(id)
-              .orElseThrow(
-                  () -> new UserError("no unfinished job has the ID " + Output.printable(id)));
-      output.print(JobForms.ofCancelled(view), "Cancelled " + Output.printable(id) + ".");
+              .cancel(target.queue, target.id)
+              .orElseThrow(() ->
+                  new UserError("no unfinished job has the ID " + Output.printable(target.id)));
+      output.print(JobForms.ofCancelled(view), "Cancelled " + Output.printable(target.id) + ".");
       return true;
     }
   }

@@ -111,7 +111,7 @@ class OverloadTest {
     deaf.opened.join().setReading(false);
     int shard = shardOf("large");
     for (int request = 1; request <= 5_000; request++) {
-      deaf.connection.send(new ShardRequest.Lookup(request, shard, "large"));
+      deaf.connection.send(new ShardRequest.Lookup(request, shard, List.of(), "large", true));
     }
     do {
       assertThat(client.admin().lookUp("large")).isPresent();

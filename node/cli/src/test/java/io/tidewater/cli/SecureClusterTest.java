@@ -102,6 +102,12 @@ class SecureClusterTest {
       assertThat(own.admin().lookUp("p1")).isEmpty();
       assertThat(own.admin().cancel("p1")).isEmpty();
       assertThat(own.admin().cancel("m2")).isPresent();
+      assertThatThrownBy(() -> own.admin().cancel("pay", "p1"))
+          .hasMessageContaining("no admin right");
+
+      own.enqueue(JobRequest.of("t", "").queue("mail").id("p1"));
+      assertThatThrownBy(() -> root.admin().cancel("p1")).hasMessageEndingWith(": mail, pay");
+      assertThat(own.admin().cancel("p1").orElseThrow().job().queue()).isEqualTo("mail");
 
       LeaseToken foreign = lease(root, "pay");
       assertThatThrownBy(() -> complete(own, foreign)).hasMessageContaining("no work right");

@@ -81,6 +81,19 @@ class HttpControlsTest {
   }
 
   @Test
+  void anIdOfSeveralQueuesNeedsItsQueue() throws Exception {
+    String path = "/v1/jobs/" + queue;
+    for (String each : List.of(queue + "-a", queue + "-b")) {
+      api.post("/v1/jobs", "{'jobs':[{'id':%s,'queue':%s,'type':'t'}]}", queue, each).ok();
+    }
+    assertThat(api.get(path).error(409)).contains(queue + "-a, " + queue + "-b");
+    api.call("DELETE", path, "").error(409);
+    api.call("DELETE", path + "?queue=" + queue + "-a", "").ok();
+    api.get(path + "?queue=" + queue + "-a").error(404);
+    assertThat(api.get(path).ok().get("queue").asString()).isEqualTo(queue + "-b");
+  }
+
+  @Test
   void deadLettersArePagedRedrivenAndDeleted() {
     api.bury(queue, "t", 25);
     List<JsonNode> dead = new ArrayList<>();

@@ -54,13 +54,17 @@ public sealed interface ShardRequest extends Request {
 
   /**
    * Answered by {@link ShardReply.Page}: the unfinished job with this ID, else its latest dead one.
+   * It is rejected as {@code ambiguous} if several of the queues have such a job.
+   *
+   * @param queues where to look; empty for everywhere
    */
   @Tag(14)
-  record Lookup(long requestId, int shard, String id) implements ShardRequest {}
+  record Lookup(long requestId, int shard, List<String> queues, String id, boolean withDead)
+      implements ShardRequest {}
 
   /** Answered by {@link ShardReply.Page} with the unfinished job that was removed, if any. */
   @Tag(15)
-  record Cancel(long requestId, int shard, String id) implements ShardRequest {}
+  record Cancel(long requestId, int shard, String queue, String id) implements ShardRequest {}
 
   /**
    * One bounded step of an operation on many jobs, answered by {@link ShardReply.Page}. The caller

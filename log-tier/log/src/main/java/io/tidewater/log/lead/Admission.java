@@ -5,11 +5,11 @@ import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.ScopedId;
 import io.tidewater.log.store.Status.State;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Job;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.TypeName;
@@ -17,9 +17,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +47,7 @@ final class Admission {
       EnqueueResult.failed(
           Status.INVALID, "id belongs to a job whose only copy is damaged; cancel that job first");
 
-  private record Waiting(Call call, Enqueue request, long[] hashes, long sinceMillis) {}
+  private record Waiting(Call call, Enqueue request, List<ScopedId> ids, long sinceMillis) {}
 
   private final ShardLeader leader;
   private final Proposals proposals;
@@ -67,9 +65,9 @@ final class Admission {
   }
 
   void receive(Call call, Enqueue request) {
-    long[] hashes = new long[request.jobs().size()];
-    Arrays.setAll(hashes, i -> JobKey.hashOf(request.jobs().get(i).id()));
-    waiting.add(new Waiting(call, request, hashes, leader.clock.monotonicMillis()));
+    List<ScopedId> ids = new ArrayList<>(request.jobs().size());
+    request.jobs().forEach(job -> ids.add(ScopedId.of(job.queue(), job.id())));
+    waiting.add(new Waiting(call, request, ids, leader.clock.monotonicMillis()));
   }
 
   /** Requests that must wait stay here, and the server then stops reading their sockets. */
@@ -104,21 +102,19 @@ final class Admission {
   private void lookUpNextBatch(boolean hasRoom) {
     List<Waiting> batch = new ArrayList<>();
 
-    LongArrayList hashes = new LongArrayList();
+    List<ScopedId> ids = new ArrayList<>();
     for (long bytes = 0;
-        !waiting.isEmpty() && bytes < batchBytes && hashes.size() < JOBS_PER_LOOKUP; ) {
+        !waiting.isEmpty() && bytes < batchBytes && ids.size() < JOBS_PER_LOOKUP; ) {
       Waiting next = waiting.remove();
       batch.add(next);
-      for (int i = 0; i < next.hashes().length; i++) {
-        NewJob job = next.request().jobs().get(i);
-
-        hashes.addLong(next.hashes()[i]);
+      ids.addAll(next.ids());
+      for (NewJob job : next.request().jobs()) {
         bytes += job.payload().length;
       }
     }
     lookups++;
     leader.reads.findIds(
-        hashes.toLongArray(),
+        ids,
         jobsWithId -> {
           lookups--;
           batch.forEach(request -> decide(request, jobsWithId, hasRoom));
@@ -127,14 +123,14 @@ final class Admission {
   }
 
   private void decide(Waiting next, IdMatches jobsWithId, boolean hasRoom) {
-    for (long hash : next.hashes()) {
-      if (!proposals.owns(hash)) {
+    for (ScopedId id : next.ids()) {
+      if (!proposals.owns(id.hash())) {
         next.call().redirect();
         return;
       }
     }
-    List<EnqueueResult> results = new ArrayList<>(next.hashes().length);
-    for (int i = 0; i < next.hashes().length; i++) {
+    List<EnqueueResult> results = new ArrayList<>(next.ids().size());
+    for (int i = 0; i < next.ids().size(); i++) {
       results.add(decide(next, i, jobsWithId, hasRoom));
     }
     proposals.afterCommit(
@@ -156,10 +152,11 @@ final class Admission {
     if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return OVERTAKEN;
     }
-    List<JobRef> sameId = jobsWithId.of(job.id(), next.hashes()[i]);
-    TypeName existing = holderOfId(job.id(), sameId);
-    List<JobRef> damaged = jobsWithId.damagedWith(next.hashes()[i]);
-    boolean inDoubt = !damaged.isEmpty() && holderOfId(job.id(), damaged) != null;
+    ScopedId id = next.ids().get(i);
+    List<JobRef> sameId = jobsWithId.of(id);
+    TypeName existing = holderOfId(id, sameId);
+    List<JobRef> damaged = jobsWithId.damagedWith(id);
+    boolean inDoubt = !damaged.isEmpty() && holderOfId(id, damaged) != null;
     long floor = Math.max(0, request.floor());
     if (existing != null || inDoubt || !hasRoom || !queueQuotas.tryAdmit(job)) {
       // The fence keeps a delayed copy of an earlier request from making a job later.
@@ -194,8 +191,8 @@ final class Admission {
   }
 
   /** The job that keeps this ID from being used again, if there is one. */
-  private @Nullable TypeName holderOfId(String id, List<JobRef> applied) {
-    Job added = proposals.addedWithId(id);
+  private @Nullable TypeName holderOfId(ScopedId id, List<JobRef> applied) {
+    Job added = proposals.addedWithId(id.queue(), id.id());
     if (added != null) {
       return new TypeName(added.queue(), added.type());
     }

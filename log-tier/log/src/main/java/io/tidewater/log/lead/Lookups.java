@@ -1,16 +1,22 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.ScopedId;
 import io.tidewater.log.store.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up and cancels jobs by ID. */
@@ -18,37 +24,95 @@ final class Lookups {
   private static final String DAMAGED =
       "damaged: the only copy of its payload and headers cannot be read, so it can only be removed";
 
+  private static final int QUEUES_NAMED_MAX = 100;
+
   private final ShardLeader leader;
 
   Lookups(ShardLeader leader) {
     this.leader = leader;
   }
 
-  void lookUp(Call call, String id, boolean cancel) {
+  void lookUp(Call call, ShardRequest.Lookup request) {
+    find(
+        call,
+        request.id(),
+        request.queues(),
+        jobs -> {
+          List<JobRef> shown =
+              jobs.stream()
+                  .filter(job ->
+                      job.isUnfinished()
+                          || (request.withDead() && job.state() == Status.State.DEAD))
+                  .toList();
+          List<String> queues = shown.stream().map(job -> job.name().queue()).distinct().toList();
+          if (queues.size() > 1) {
+            Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));
+            leader.proposals.afterCommit(() -> call.reply(ambiguous));
+          } else {
+            replyWithJobs(call, holderAmong(shown), request.id(), new byte[0]);
+          }
+        });
+  }
+
+  /** A cancelled job never ran to its end, so nothing may remember its ID. */
+  void cancel(Call call, ShardRequest.Cancel request) {
+    find(
+        call,
+        request.id(),
+        List.of(request.queue()),
+        jobs -> {
+          List<JobRef> found = holderAmong(jobs.stream().filter(JobRef::isUnfinished).toList());
+          for (JobRef cancelled : found) {
+            leader.counters.of(cancelled.name()).removed++;
+            leader.proposals.finish(cancelled.sequence());
+            jobs.stream()
+                .filter(job -> job.state() == Status.State.REMEMBERED)
+                .forEach(standIn -> leader.proposals.finish(standIn.sequence()));
+          }
+          replyWithJobs(call, found, request.id(), new byte[0]);
+        });
+  }
+
+  /** Gives the jobs with an ID in these queues, or with none in any, unless it redirects. */
+  private void find(Call call, String id, List<String> queues, Consumer<List<JobRef>> done) {
     long hash = JobKey.hashOf(id);
-    leader.reads.findIds(
-        new long[] {hash},
-        jobsWithId -> {
-          List<JobRef> damaged = jobsWithId.damagedWith(hash);
+    List<ScopedId> ids = queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList();
+    Consumer<IdMatches> decide =
+        matches -> {
+          List<JobRef> jobs = new ArrayList<>();
+          List<JobRef> damaged = new ArrayList<>();
+          if (ids.isEmpty()) {
+            jobs.addAll(matches.inEveryQueue(id, hash));
+            damaged.addAll(matches.damagedWith(hash));
+          }
+          for (ScopedId scoped : ids) {
+            jobs.addAll(matches.of(scoped));
+            damaged.addAll(matches.damagedWith(scoped));
+          }
           if (!leader.proposals.owns(hash) || !(damaged.isEmpty() || leader.isOnlyCopy())) {
             call.redirect();
-            return;
+          } else {
+            jobs.addAll(damaged);
+            done.accept(
+                jobs.stream().map(leader.proposals::current).filter(Objects::nonNull).toList());
           }
-          List<JobRef> found =
-              Stream.concat(jobsWithId.of(id, hash).stream(), damaged.stream())
-                  .map(leader.proposals::current)
-                  .filter(Objects::nonNull)
-                  .filter(
-                      job -> job.isUnfinished() || (!cancel && job.state() == Status.State.DEAD))
-                  .max(JobRef.UNFINISHED_THEN_LATEST)
-                  .stream()
-                  .toList();
-          if (cancel && !found.isEmpty()) {
-            leader.counters.of(found.getFirst().name()).removed++;
-            leader.finish(found.getFirst(), id);
-          }
-          replyWithJobs(call, found, id, new byte[0]);
-        });
+        };
+    if (ids.isEmpty()) {
+      leader.reads.findIdInEveryQueue(id, decide);
+    } else {
+      leader.reads.findIds(ids, decide);
+    }
+  }
+
+  private static List<JobRef> holderAmong(List<JobRef> jobs) {
+    return jobs.stream().max(JobRef.UNFINISHED_THEN_LATEST).stream().toList();
+  }
+
+  private static String nameAll(List<String> queues) {
+    int unnamed = queues.size() - QUEUES_NAMED_MAX;
+    return "several queues have a job with this ID, so name its queue: "
+        + queues.stream().sorted().limit(QUEUES_NAMED_MAX).collect(Collectors.joining(", "))
+        + (unnamed > 0 ? " and " + unnamed + " more" : "");
   }
 
   /**

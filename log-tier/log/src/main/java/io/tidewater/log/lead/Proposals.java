@@ -29,6 +29,8 @@ public final class Proposals {
   /** While an entry is in flight the next one gathers, but for no longer than this. */
   private static final long GATHER_NANOS_MAX = 2_000_000;
 
+  private record Name(String queue, String id) {}
+
   private static final class Proposal {
     final List<Job> jobs = new ArrayList<>();
     final List<JobRef> statuses = new ArrayList<>();
@@ -49,7 +51,7 @@ public final class Proposals {
   private final EntryBuilder builder = new EntryBuilder();
   private final ArrayDeque<Proposal> unsent = new ArrayDeque<>();
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
-  private final Map<String, Job> addedById = new HashMap<>();
+  private final Map<Name, Job> addedById = new HashMap<>();
   private final Long2ObjectHashMap<JobRef> changed = new Long2ObjectHashMap<>();
   private final LongHashSet finishing = new LongHashSet();
   private final SenderMarks marks;
@@ -76,7 +78,7 @@ public final class Proposals {
   long add(Job job) {
     sealIfFull();
     open().jobs.add(job);
-    addedById.put(job.id(), job);
+    addedById.put(new Name(job.queue(), job.id()), job);
     builder.add(nextSequence, job);
     return nextSequence++;
   }
@@ -156,8 +158,8 @@ public final class Proposals {
     return finishing.contains(sequence) || changed.containsKey(sequence);
   }
 
-  @Nullable Job addedWithId(String id) {
-    return addedById.get(id);
+  @Nullable Job addedWithId(String queue, String id) {
+    return addedById.get(new Name(queue, id));
   }
 
   SenderMarks marks() {
@@ -221,7 +223,7 @@ public final class Proposals {
     if (proposal.index != index) {
       throw new IllegalStateException("applied entry " + index + " in place of " + proposal.index);
     }
-    proposal.jobs.forEach(job -> addedById.remove(job.id(), job));
+    proposal.jobs.forEach(job -> addedById.remove(new Name(job.queue(), job.id()), job));
     for (JobRef job : proposal.statuses) {
       errorChars -= job.statusOrInitial().error().length();
       changed.remove((Object) job.sequence(), job);

@@ -156,8 +156,8 @@ public final class ShardLeader {
     switch (request) {
       case ShardRequest.Enqueue enqueue -> admission.receive(call, enqueue);
       case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
-      case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup.id(), false);
-      case ShardRequest.Cancel cancel -> lookups.lookUp(call, cancel.id(), true);
+      case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup);
+      case ShardRequest.Cancel cancel -> lookups.cancel(call, cancel);
       case ShardRequest.Sweep sweep -> sweeps.step(call, sweep);
     }
   }
@@ -262,10 +262,10 @@ public final class ShardLeader {
     proposals.proposeImport(records, changes, committed);
   }
 
-  /** Completes or cancels a job, and remembers its ID if its policy says so. */
+  /** Completes a job, and remembers its ID if its policy says so. */
   void finish(JobRef job, String id) {
     long rememberMillis = policies().rememberMillis(job.name());
-    if (rememberMillis > 0 && proposals.addedWithId(id) == null) {
+    if (rememberMillis > 0 && proposals.addedWithId(job.name().queue(), id) == null) {
       proposals.finishAndRemember(job, id, clock.wallMillis() + rememberMillis);
     } else {
       proposals.finish(job.sequence());

@@ -5,6 +5,7 @@ import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.ScopedId;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.Sieve;
 import io.tidewater.log.store.Sieve.Listed;
@@ -205,21 +206,21 @@ final class Sweeps {
     }
     List<Job> jobs =
         chosen.stream().map(job -> Objects.requireNonNull(loaded.get(job.sequence()))).toList();
+    List<ScopedId> ids = jobs.stream().map(job -> ScopedId.of(job.queue(), job.id())).toList();
     leader.reads.findIds(
-        chosen.stream().mapToLong(JobRef::hash).toArray(),
+        ids,
         jobsWithId -> {
           if (!endsAt(request.lastHash())
               || (!leader.isOnlyCopy()
-                  && chosen.stream()
-                      .anyMatch(job -> !jobsWithId.damagedWith(job.hash()).isEmpty()))) {
+                  && ids.stream().anyMatch(id -> !jobsWithId.damagedWith(id).isEmpty()))) {
             call.redirect();
             return;
           }
-          Set<String> redriven = new HashSet<>();
+          Set<ScopedId> redriven = new HashSet<>();
           for (int i = 0; i < jobs.size(); i++) {
             Job job = jobs.get(i);
-            if (canRedrive(chosen.get(i), job.id(), jobsWithId)
-                && redriven.add(job.id())
+            if (canRedrive(chosen.get(i), ids.get(i), jobsWithId)
+                && redriven.add(ids.get(i))
                 && !request.dryRun()) {
               proposals.add(job.enqueuedAt(leader.clock.wallMillis()));
               proposals.finish(chosen.get(i).sequence());
@@ -229,14 +230,14 @@ final class Sweeps {
         });
   }
 
-  private boolean canRedrive(JobRef dead, String id, IdMatches withId) {
+  private boolean canRedrive(JobRef dead, ScopedId id, IdMatches withId) {
     List<JobRef> current =
-        Stream.concat(withId.of(id, dead.hash()).stream(), withId.damagedWith(dead.hash()).stream())
+        Stream.concat(withId.of(id).stream(), withId.damagedWith(id).stream())
             .map(proposals::current)
             .filter(Objects::nonNull)
             .toList();
     return proposals.owns(dead.hash())
-        && proposals.addedWithId(id) == null
+        && proposals.addedWithId(id.queue(), id.id()) == null
         && current.stream().noneMatch(JobRef::isUnfinished)
         && current.stream().anyMatch(job -> job.sequence() == dead.sequence());
   }

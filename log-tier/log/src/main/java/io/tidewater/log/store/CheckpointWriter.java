@@ -36,7 +36,7 @@ final class CheckpointWriter {
 
   private final Map<TypeName, Integer> newLanes = new HashMap<>();
   private final Int2ObjectHashMap<RunningTally> tallyChanges = new Int2ObjectHashMap<>();
-  private final List<byte[]> spilledIds = new ArrayList<>();
+  private final List<IdEntries.Listed> spilledIds = new ArrayList<>();
   private List<Rows.Slot> spilledSlots = List.of();
   private long nextFile;
   private int nextLane;
@@ -194,7 +194,7 @@ final class CheckpointWriter {
       HotJob job = jobs.get(i);
       JobRef ref = job.ref();
       file.add(ref.sequence());
-      spilledIds.add(job.id());
+      spilledIds.add(new IdEntries.Listed(ref.name().queue(), job.id()));
       if (ref.status() != null) {
         file.setState(ref.sequence(), ref.state(), job.statusIndex());
       }

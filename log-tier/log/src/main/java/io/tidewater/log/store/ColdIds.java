@@ -22,6 +22,9 @@ final class ColdIds {
     private final List<IdTable> emptied;
     private final @Nullable IdMerge merge;
     private final long spilledId = nextId++;
+    private final boolean byQueue =
+        store.storage.mayWriteNewest().getAsBoolean()
+            || (!tables.isEmpty() && tables.getLast().isByQueue());
     private @Nullable IdTable spilled;
 
     private Step(List<IdTable> emptied, @Nullable IdMerge merge) {
@@ -34,7 +37,7 @@ final class ColdIds {
     }
 
     /** Blocks. The slots and IDs are those of the jobs that the checkpoint spills. */
-    void write(List<Rows.Slot> slots, List<byte[]> ids, List<Index.Change> changes)
+    void write(List<Rows.Slot> slots, List<IdEntries.Listed> ids, List<Index.Change> changes)
         throws IOException {
       IdRows rows = store.index.ids;
       deleted.forEach(table -> rows.delete(table, changes));
@@ -42,7 +45,7 @@ final class ColdIds {
       if (merge != null) {
         merge.writeSlice(rows, changes);
       }
-      spilled = slots.isEmpty() ? null : rows.putTable(spilledId, slots, ids, changes);
+      spilled = slots.isEmpty() ? null : rows.putTable(spilledId, slots, ids, byQueue, changes);
     }
 
     /**
@@ -152,6 +155,7 @@ final class ColdIds {
         total += live[from];
         largest = Math.max(largest, live[from]);
         if (total > ENTRIES_MAX
+            || tables.get(from).isByQueue() != tables.get(to).isByQueue()
             || tables.get(to).last() - tables.get(from).first() >= IdTable.SPAN_MAX) {
           break;
         }

@@ -119,7 +119,8 @@ final class FormatOne {
     store.index.ids.putTable(
         slots.getFirst().sequence(),
         slots,
-        Collections.nCopies(slots.size(), new byte[0]),
+        Collections.nCopies(slots.size(), new IdEntries.Listed("", new byte[0])),
+        false,
         changes);
     index.write(changes);
     tables.publish();

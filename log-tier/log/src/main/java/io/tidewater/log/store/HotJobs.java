@@ -13,7 +13,9 @@ import io.tidewater.protocol.TypeName;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
@@ -82,7 +84,7 @@ final class HotJobs {
       setStatus(sequence, Status.dueAt(head.dueAtMillis()), 0);
     }
     if (byHash != null) {
-      byHash.add(hash, sequence);
+      byHash.add(ScopedId.keyOf(head.queue(), hash), sequence);
     }
   }
 
@@ -106,7 +108,7 @@ final class HotJobs {
     }
     HotPage page = pages.get(at);
     if (byHash != null) {
-      byHash.remove(page.get(row, HASH), sequence);
+      byHash.remove(idKeyAt(page, row), sequence);
     }
     clear(page, row);
     if (page.live == 0 && page.isFull()) {
@@ -118,7 +120,7 @@ final class HotJobs {
   /** Like {@link #remove}, for one of a spill's many jobs. {@link #dropEmptyPages} follows them. */
   void removeSpilled(HotPage page, int row) {
     if (byHash != null) {
-      byHash.removeLater(page.get(row, HASH), page.get(row, SEQUENCE));
+      byHash.removeLater(idKeyAt(page, row), page.get(row, SEQUENCE));
     }
     clear(page, row);
   }
@@ -237,21 +239,34 @@ final class HotJobs {
     HashChains chains =
         indexed ? new HashChains(pages.stream().mapToInt(page -> page.live).sum()) : null;
     if (chains != null) {
-      forEachRow((page, row) -> chains.add(page.get(row, HASH), page.get(row, SEQUENCE)));
+      forEachRow((page, row) -> chains.add(idKeyAt(page, row), page.get(row, SEQUENCE)));
     }
     byHash = chains;
   }
 
-  List<JobRef> withId(String id, long hash) {
-    long[] sequences = byHash == null ? HashChains.NONE : byHash.get(hash);
+  private long idKeyAt(HotPage page, int row) {
+    return ScopedId.keyOf(nameAt(page, row).queue(), page.get(row, HASH));
+  }
+
+  /** The caller may keep and change the set. */
+  Set<String> queues() {
+    Set<String> queues = new LinkedHashSet<>();
+    lanes.forEach((name, _) -> queues.add(name.queue()));
+    return queues;
+  }
+
+  List<JobRef> withId(ScopedId id) {
+    long[] sequences =
+        byHash == null ? HashChains.NONE : byHash.get(ScopedId.keyOf(id.queue(), id.hash()));
     if (sequences.length == 0) {
       return List.of();
     }
-    byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
+    byte[] idBytes = id.id().getBytes(StandardCharsets.UTF_8);
     return Arrays.stream(sequences)
         .filter(this::contains)
         .mapToObj(this::get)
-        .filter(job -> Arrays.equals(job.id(), idBytes))
+        .filter(
+            job -> Arrays.equals(job.id(), idBytes) && job.ref().name().queue().equals(id.queue()))
         .map(HotJob::ref)
         .toList();
   }

@@ -31,23 +31,27 @@ final class IdEntries {
     bytes = ByteBuffer.wrap(entries, 0, length);
   }
 
-  /** Of slots and their jobs' IDs, which are empty where they are not known. */
-  static IdEntries of(IdTable table, List<Rows.Slot> slots, List<byte[]> ids) {
+  /** A job that is to be listed. Its {@code id} is empty where it is not known. */
+  record Listed(String queue, byte[] id) {}
+
+  static IdEntries of(IdTable table, List<Rows.Slot> slots, List<Listed> ids) {
     int bytesMax = 0;
-    for (byte[] id : ids) {
-      bytesMax += REST_AT + VARINT_BYTES_MAX + Math.min(id.length, ID_BYTES_MAX);
+    for (Listed job : ids) {
+      bytesMax += REST_AT + VARINT_BYTES_MAX + Math.min(job.id().length, ID_BYTES_MAX);
     }
 
     ByteBuf out = Unpooled.wrappedBuffer(new byte[bytesMax]).clear();
     for (int i = 0; i < slots.size(); i++) {
       Rows.Slot slot = slots.get(i);
       int restAt = out.writerIndex() + REST_AT;
-      out.writeLong(table.headOf(IdTable.keyOf(slot.hash()), slot.sequence())).writeByte(0);
+      Listed job = ids.get(i);
+      out.writeLong(table.headOf(table.keyOf(job.queue(), slot.hash()), slot.sequence()))
+          .writeByte(0);
       Varints.write(out, slot.lane());
       Varints.write(out, slot.length());
       Varints.write(out, slot.enqueuedAtMillis());
-      if (ids.get(i).length <= ID_BYTES_MAX) {
-        out.writeBytes(ids.get(i));
+      if (job.id().length <= ID_BYTES_MAX) {
+        out.writeBytes(job.id());
       }
       out.setByte(restAt - 1, out.writerIndex() - restAt);
     }

@@ -2,20 +2,37 @@ package io.tidewater.log.store;
 
 import io.tidewater.log.store.IdRows.Guide;
 import io.tidewater.platform.Background.Pool;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's filters, which answer most look-ups of an absent ID from memory. */
 final class IdFilters {
-  /** Some hashes that a table may have. */
-  record Probe(IdTable table, int @Nullable [] directory, LongArrayList hashes) {}
+  /** A key that a table may have, and the hash of the ID that it stands for. */
+  record Probe(IdTable table, int @Nullable [] directory, long key, long hash) {}
+
+  /** A table, which may have every key until its guide is loaded. Any thread may use it. */
+  record Filtered(IdTable table, @Nullable Guide guide) {
+    void addProbes(Collection<ScopedId> ids, List<Probe> probes) {
+      LongHashSet keys = null;
+      for (ScopedId id : ids) {
+        long key = table.keyOf(id.queue(), id.hash());
+        if (guide == null || guide.filter().mayContain(table.fingerprintOf(key))) {
+          keys = keys != null ? keys : new LongHashSet();
+          if (keys.add(key)) {
+            probes.add(new Probe(table, guide == null ? null : guide.directory(), key, id.hash()));
+          }
+        }
+      }
+    }
+  }
 
   private final ShardStore store;
   private final Long2ObjectHashMap<Guide> byTable = new Long2ObjectHashMap<>();
+  private List<Filtered> filtered = List.of();
   private long entries;
   private boolean loading;
   private boolean wanted;
@@ -24,23 +41,8 @@ final class IdFilters {
     this.store = store;
   }
 
-  /** A table may have every hash, until its filter is loaded. */
-  List<Probe> probesFor(long[] hashes) {
-    List<Probe> probes = new ArrayList<>();
-    for (IdTable table : store.ids.tables()) {
-      Guide guide = byTable.get(table.id());
-      LongArrayList maybe = null;
-      for (long hash : hashes) {
-        if (guide == null || guide.filter().mayContain(table.fingerprintOf(IdTable.keyOf(hash)))) {
-          maybe = maybe != null ? maybe : new LongArrayList();
-          maybe.addLong(hash);
-        }
-      }
-      if (maybe != null) {
-        probes.add(new Probe(table, guide == null ? null : guide.directory(), maybe));
-      }
-    }
-    return probes;
+  List<Filtered> tables() {
+    return filtered;
   }
 
   void want(boolean leading) {
@@ -56,6 +58,10 @@ final class IdFilters {
     entries = entriesNow;
     byTable.keySet().retainAll(tables.stream().map(IdTable::id).toList());
 
+    filtered =
+        store.ids.tables().stream()
+            .map(table -> new Filtered(table, byTable.get(table.id())))
+            .toList();
     if (!loading) {
       tables.stream()
           .filter(this::needsFilter)

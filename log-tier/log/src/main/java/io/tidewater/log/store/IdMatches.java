@@ -1,17 +1,21 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.IdFilters.Filtered;
 import io.tidewater.log.store.IdFilters.Probe;
 import io.tidewater.log.store.RecordReader.Extent;
 import io.tidewater.platform.Background.Pool;
+import io.tidewater.protocol.JobKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -30,43 +34,69 @@ public final class IdMatches {
     this.store = store;
   }
 
-  static void find(ShardStore store, long[] hashes, Consumer<IdMatches> done) {
+  static void find(ShardStore store, List<ScopedId> ids, Consumer<IdMatches> done) {
     IdMatches matches = new IdMatches(store);
-    List<Probe> probes = store.ids.filters.probesFor(hashes);
-
+    List<Probe> probes = probesFor(store.ids.filters.tables(), ids);
     if (probes.isEmpty()) {
       done.accept(matches);
     } else {
-      store.gate.run(
-          Pool.LOOKUP,
-          () -> matches.read(probes),
-          damaged -> {
-            store.damaged.addAll(damaged);
-            done.accept(matches);
-          });
+      matches.read(Pool.LOOKUP, () -> probes, done);
     }
+  }
+
+  /** Tries each queue that has jobs here, in the background, where it holds up no enqueue. */
+  static void findInEveryQueue(ShardStore store, String id, Consumer<IdMatches> done) {
+    IdMatches matches = new IdMatches(store);
+    List<Filtered> tables = store.ids.filters.tables();
+    if (tables.isEmpty()) {
+      done.accept(matches);
+      return;
+    }
+    // Hot jobs count too, since a table lists them shortly before their lanes turn cold.
+    Set<String> queues = store.hot.queues();
+    List<Rows.Lane> lanes = store.cold.lanes();
+    matches.read(
+        Pool.PROMPT_READ,
+        () -> {
+          long hash = JobKey.hashOf(id);
+          lanes.forEach(lane -> queues.add(lane.name().queue()));
+          return probesFor(
+              tables, queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList());
+        },
+        done);
+  }
+
+  private static List<Probe> probesFor(List<Filtered> tables, List<ScopedId> ids) {
+    List<Probe> probes = new ArrayList<>();
+    tables.forEach(table -> table.addProbes(ids, probes));
+    return probes;
+  }
+
+  private void read(Pool pool, Supplier<List<Probe>> probes, Consumer<IdMatches> done) {
+    store.gate.run(
+        pool,
+        () -> read(probes.get()),
+        unreadable -> {
+          store.damaged.addAll(unreadable);
+          done.accept(this);
+        });
   }
 
   /** Blocks. Returns the numbers of the records that are damaged. */
   private List<Long> read(List<Probe> probes) throws IOException {
     LongArrayList withoutId = new LongArrayList();
     for (Probe probe : probes) {
-      long[] hashes = probe.hashes().toLongArray();
-      Arrays.sort(hashes);
-      for (int i = 0; i < hashes.length; i++) {
-        if (i == 0 || hashes[i] != hashes[i - 1]) {
-          readBucket(probe, hashes[i], withoutId);
-        }
-      }
+      readBucket(probe, withoutId);
     }
     return withoutId.isEmpty()
         ? List.of()
         : readRecords(withoutId.longStream().sorted().distinct().toArray());
   }
 
-  private void readBucket(Probe probe, long hash, LongArrayList withoutId) throws IOException {
+  private void readBucket(Probe probe, LongArrayList withoutId) throws IOException {
     IdTable table = probe.table();
-    long key = IdTable.keyOf(hash);
+    long key = probe.key();
+    long hash = probe.hash();
     for (IdEntries run :
         store.index.ids.read(table, probe.directory(), table.bucketOf(key), table.bucketOf(key))) {
       for (int entry = 0; entry < run.end(); entry = run.after(entry)) {
@@ -115,8 +145,21 @@ public final class IdMatches {
   }
 
   /** IDs are compared whole. */
-  public List<JobRef> of(String id, long hash) {
-    List<JobRef> hot = store.hot.withId(id, hash);
+  public List<JobRef> of(ScopedId id) {
+    return withCold(store.hot.withId(id), id.id(), id.hash(), id.queue()::equals);
+  }
+
+  /** Like {@link #of}, after a search in every queue. */
+  public List<JobRef> inEveryQueue(String id, long hash) {
+    List<JobRef> hot = new ArrayList<>();
+    store
+        .hot
+        .queues()
+        .forEach(queue -> hot.addAll(store.hot.withId(new ScopedId(queue, id, hash))));
+    return withCold(hot, id, hash, _ -> true);
+  }
+
+  private List<JobRef> withCold(List<JobRef> hot, String id, long hash, Predicate<String> queues) {
     List<Match> matches = coldByHash.get(hash);
     if (matches == null) {
       return hot;
@@ -125,12 +168,20 @@ public final class IdMatches {
     List<JobRef> jobs = new ArrayList<>(matches.size() + hot.size());
     for (Match match : matches) {
       JobRef job = match.id().equals(id) ? store.cold.current(match.row()) : null;
-      if (job != null) {
+      if (job != null && queues.test(job.name().queue())) {
         jobs.add(job);
       }
     }
     jobs.addAll(hot);
     return jobs;
+  }
+
+  /** Those of {@link #damagedWith(long)} that are in the ID's queue. */
+  public List<JobRef> damagedWith(ScopedId id) {
+    List<JobRef> jobs = damagedWith(id.hash());
+    return jobs.isEmpty()
+        ? jobs
+        : jobs.stream().filter(job -> job.name().queue().equals(id.queue())).toList();
   }
 
   /**

@@ -31,7 +31,8 @@ final class IdMerge {
             inputs.getFirst().first(),
             inputs.getLast().last(),
             live.getLongCardinality(),
-            sliceBits);
+            sliceBits,
+            inputs.getFirst().isByQueue());
   }
 
   boolean isAtLastSlice() {

@@ -96,9 +96,15 @@ final class IdRows {
   }
 
   /** Makes a table of slots, which ascend by sequence number, and of their jobs' IDs. */
-  IdTable putTable(long id, List<Rows.Slot> slots, List<byte[]> ids, List<Index.Change> changes) {
+  IdTable putTable(
+      long id,
+      List<Rows.Slot> slots,
+      List<IdEntries.Listed> ids,
+      boolean byQueue,
+      List<Index.Change> changes) {
     IdTable table =
-        IdTable.of(id, slots.getFirst().sequence(), slots.getLast().sequence(), slots.size(), 0);
+        IdTable.of(
+            id, slots.getFirst().sequence(), slots.getLast().sequence(), slots.size(), 0, byQueue);
     changes.add(putSlice(table, 0, List.of(IdEntries.of(table, slots, ids))));
     changes.add(put(table));
     return table;

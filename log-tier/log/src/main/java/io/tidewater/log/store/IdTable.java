@@ -1,5 +1,8 @@
 package io.tidewater.log.store;
 
+import io.tidewater.protocol.wire.Extension;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the cold jobs of a range of sequence numbers by ID. It is written once, and lists finished
  * jobs too until a merge replaces it. An entry's head is one long: as much of the hash as fits, and
@@ -7,9 +10,17 @@ package io.tidewater.log.store;
  * its slice, which is one blob of the index.
  *
  * @param inUse false while the table is being written, and once it has been replaced
+ * @param byQueue set where a key stands for queue and ID, and not for the ID alone
  */
 record IdTable(
-    long id, long first, long last, long entries, int sliceBits, int bucketBits, boolean inUse) {
+    long id,
+    long first,
+    long last,
+    long entries,
+    int sliceBits,
+    int bucketBits,
+    boolean inUse,
+    @Extension(30) @Nullable Boolean byQueue) {
   static final long SPAN_MAX = Integer.MAX_VALUE;
 
   /** A look-up reads a whole bucket, and a leader keeps four bytes in memory for each. */
@@ -18,9 +29,10 @@ record IdTable(
   /** Small tables are many, so their filters get twice the bits, at little cost. */
   private static final long SMALL_TABLE_ENTRIES = 1 << 18;
 
-  static IdTable of(long id, long first, long last, long entries, int sliceBits) {
+  static IdTable of(long id, long first, long last, long entries, int sliceBits, boolean byQueue) {
     int bucketBits = Math.max(sliceBits, bitsOf((entries - 1) / ENTRIES_PER_BUCKET_MAX));
-    return new IdTable(id, first, last, entries, sliceBits, bucketBits, true);
+    return new IdTable(
+        id, first, last, entries, sliceBits, bucketBits, true, byQueue ? true : null);
   }
 
   static int bitsOf(long value) {
@@ -33,7 +45,15 @@ record IdTable(
   }
 
   IdTable outOfUse() {
-    return new IdTable(id, first, last, entries, sliceBits, bucketBits, false);
+    return new IdTable(id, first, last, entries, sliceBits, bucketBits, false, byQueue);
+  }
+
+  boolean isByQueue() {
+    return byQueue != null;
+  }
+
+  long keyOf(String queue, long hash) {
+    return isByQueue() ? ScopedId.keyOf(queue, hash) : keyOf(hash);
   }
 
   /** The part of a key, or of a head of a narrower table, that this table keeps. */

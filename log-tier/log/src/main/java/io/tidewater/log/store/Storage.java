@@ -8,11 +8,13 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a node's shard stores share.
  *
  * @param fileBytesMax the size of a full spill file
+ * @param mayWriteNewest whether the cluster has given up going back to the last release
  */
 public record Storage(
     Platform platform,
@@ -20,7 +22,8 @@ public record Storage(
     int fileBytesMax,
     Space space,
     FilterBudget filterBudget,
-    Scribe scribe) {
+    Scribe scribe,
+    BooleanSupplier mayWriteNewest) {
   static final String SPILL_FOLDER = "spill";
 
   /** The node's disk, as checkpoints need to know it. */

@@ -100,9 +100,12 @@ public final class StoreReads {
     }
   }
 
-  /** Looks for the jobs whose IDs have these hashes. */
-  public void findIds(long[] hashes, Consumer<IdMatches> done) {
-    IdMatches.find(store, hashes, done);
+  public void findIds(List<ScopedId> ids, Consumer<IdMatches> done) {
+    IdMatches.find(store, ids, done);
+  }
+
+  public void findIdInEveryQueue(String id, Consumer<IdMatches> done) {
+    IdMatches.findInEveryQueue(store, id, done);
   }
 
   /** A type's jobs that are not resident: those with no status, and those with one by due time. */

@@ -32,7 +32,7 @@ class PackingTest {
   @CsvSource({"0, 0, 100", "3, 0, 100", "3, 1, 500", "2, 3, 40000"})
   void aStoredFilterHasEveryIdAndFewOthers(int sliceBits, int folds, int othersMax)
       throws IOException {
-    IdTable table = IdTable.of(1, 0, IdTable.SPAN_MAX - 1, 100_000, sliceBits);
+    IdTable table = IdTable.of(1, 0, IdTable.SPAN_MAX - 1, 100_000, sliceBits, false);
     long[] hashes = new SplittableRandom(1).longs(200_000, 0, Long.MAX_VALUE).toArray();
     Index index = Indexes.empty();
     IdRows rows = new IdRows(index, new Keys(1));
@@ -43,7 +43,7 @@ class PackingTest {
           slots.add(new Rows.Slot(i, hashes[i], 1, 0, 100, 0, true));
         }
       }
-      List<byte[]> ids = Collections.nCopies(slots.size(), new byte[0]);
+      var ids = Collections.nCopies(slots.size(), new IdEntries.Listed("q", new byte[0]));
       index.write(List.of(rows.putSlice(table, slice, List.of(IdEntries.of(table, slots, ids)))));
     }
 

@@ -33,7 +33,7 @@ final class JobsApi {
   static CompletableFuture<Response> get(Call call) {
     return call.cluster()
         .admin()
-        .lookUp(idOf(call))
+        .lookUp(queueOf(call), idOf(call))
         .thenApply(found ->
             found.orElseThrow(() -> HttpError.notFound("no unfinished or dead job has this ID")))
         .thenApply(view -> Response.json(JobForms.of(view)));
@@ -42,7 +42,7 @@ final class JobsApi {
   static CompletableFuture<Response> cancel(Call call) {
     return call.cluster()
         .admin()
-        .cancel(idOf(call))
+        .cancel(queueOf(call), idOf(call))
         .thenApply(
             found -> found.orElseThrow(() -> HttpError.notFound("no unfinished job has this ID")))
         .thenApply(view -> Response.json(JobForms.ofCancelled(view)));
@@ -52,6 +52,11 @@ final class JobsApi {
     return item.problem() == null
         ? null
         : new Receipt(item.job().id(), Receipt.Status.NOT_SAVED, "", "", "invalid", item.problem());
+  }
+
+  /** Null for any queue. */
+  private static @Nullable String queueOf(Call call) {
+    return call.text("queue").isEmpty() ? null : call.text("queue");
   }
 
   private static String idOf(Call call) {

@@ -62,6 +62,7 @@ public final class Failures {
               : HttpError.invalid(message);
       case "unauthorized", "unauthenticated" -> new HttpError(401, "unauthenticated", message);
       case "forbidden" -> new HttpError(403, code, message);
+      case "ambiguous" -> new HttpError(409, code, message);
       case "quota_exhausted" -> new HttpError(507, code, message);
       default -> new HttpError(503, code, message);
     };

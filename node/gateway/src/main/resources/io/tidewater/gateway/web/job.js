@@ -31,13 +31,13 @@ export function showJob(job) {
   if (job.state === 'dead') {
     offer('Redrive', () => redriveOne(job));
   } else {
-    offer('Cancel job', async () => confirm(`Cancel ${id}? It will not run.`) && (await call('DELETE', pathOf(id))) && `Cancelled ${id}`);
+    offer('Cancel job', async () => confirm(`Cancel ${id}? It will not run.`) && (await call('DELETE', pathOf(id, job.queue))) && `Cancelled ${id}`);
   }
 }
 
-const pathOf = (id) => `jobs/${encodeURIComponent(id)}`;
+const pathOf = (id, queue) => `jobs/${encodeURIComponent(id)}?queue=${encodeURIComponent(queue)}`;
 
 $('#lookup').onsubmit = (event) => {
   event.preventDefault();
-  call('GET', pathOf(event.target.job.value)).then(showJob, ({ message }) => show(message));
+  call('GET', pathOf(event.target.job.value, event.target.queue.value)).then(showJob, ({ message }) => show(message));
 };

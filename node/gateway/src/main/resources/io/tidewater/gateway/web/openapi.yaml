@@ -32,6 +32,7 @@ paths:
   /v1/jobs/{id}:
     parameters:
       - {name: id, in: path, required: true, schema: {type: string}}
+      - {name: queue, in: query, description: Needed if several queues have this ID. Without it that is a 409 which names them, schema: {type: string}}
     get:
       operationId: getJob
       summary: The unfinished job with this ID, else the latest dead one

@@ -66,11 +66,7 @@ final class ClientLink implements Link {
     this.guard =
         pass == null
             ? null
-            : new Guard(
-                pass,
-                this,
-                (link, message) -> desk.strand.side().receive(link, message),
-                desk.strand.loop());
+            : new Guard(pass, this, (link, message) -> desk.strand.side().receive(link, message));
   }
 
   /** About the heap that an enqueue takes until it is answered; zero for any other message. */

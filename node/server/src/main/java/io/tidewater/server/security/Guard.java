@@ -1,7 +1,6 @@
 package io.tidewater.server.security;
 
 import io.tidewater.protocol.EnqueueResult;
-import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
@@ -18,7 +17,6 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -46,17 +44,11 @@ public final class Guard implements Link {
   private final LeaseSeals seals;
   private final Link client;
   private final BiConsumer<Link, Message> node;
-  private final Executor later;
 
   /** By request: how to put the answers for its forbidden items back among the others. */
   private final Long2ObjectHashMap<UnaryOperator<Reply>> mends = new Long2ObjectHashMap<>();
 
-  /** Cancellations that wait for a look-up to tell their job's queue. */
-  private final Long2ObjectHashMap<ShardRequest.Cancel> cancels = new Long2ObjectHashMap<>();
-
-  /** {@code later} runs a task on this thread, once the node has returned from its present call. */
-  public Guard(Pass pass, Link client, BiConsumer<Link, Message> node, Executor later) {
-    this.later = later;
+  public Guard(Pass pass, Link client, BiConsumer<Link, Message> node) {
     this.token = pass.token;
     this.seals = pass.seals;
     this.client = client;
@@ -92,10 +84,14 @@ public final class Guard implements Link {
   }
 
   private void pass(Message message) {
-    if (message instanceof ShardRequest.Cancel cancel
+    if (message instanceof ShardRequest.Lookup lookup
+        && lookup.queues().isEmpty()
         && !token.allows(Right.ADMIN, Token.EVERY_QUEUE)) {
-      cancels.put(cancel.requestId(), cancel);
-      node.accept(this, new ShardRequest.Lookup(cancel.requestId(), cancel.shard(), cancel.id()));
+      List<String> own = token.queuesOf(Right.ADMIN).stream().sorted().toList();
+      node.accept(
+          this,
+          new ShardRequest.Lookup(
+              lookup.requestId(), lookup.shard(), own, lookup.id(), lookup.withDead()));
     } else if (message instanceof WorkerRequest.Subscribe s) {
       List<LeaseToken> busy = s.busy().stream().filter(this::owns).map(l -> l.withSeal(0)).toList();
       node.accept(
@@ -180,20 +176,7 @@ public final class Guard implements Link {
 
   @Override
   public void send(Message message) {
-    Message visible = screen(message);
-    ShardRequest.Cancel cancel =
-        message instanceof Reply reply ? cancels.remove(reply.requestId()) : null;
-    if (cancel == null || !(visible instanceof ShardReply.Page found)) {
-      client.send(visible);
-    } else if (found.jobs().stream().anyMatch(Guard::isUnfinished)) {
-      later.execute(() -> node.accept(this, cancel));
-    } else {
-      client.send(new ShardReply.Page(cancel.requestId(), 0, List.of(), new byte[0]));
-    }
-  }
-
-  private static boolean isUnfinished(JobView job) {
-    return job.state() != JobView.State.DEAD && job.state() != JobView.State.REMEMBERED;
+    client.send(screen(message));
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Which right a request needs, for those requests that are allowed or refused as a whole. */
@@ -26,8 +27,15 @@ final class Rules {
           null;
       case WorkerRequest.Subscribe subscribe -> need(token, Right.WORK, subscribe.queue());
       case WorkerRequest.Poll poll -> need(token, Right.WORK, poll.queue());
-      case ShardRequest.Lookup _, ShardRequest.Cancel _ ->
-          token.queuesOf(Right.ADMIN).isEmpty() ? token + " has no admin right" : null;
+      case ShardRequest.Lookup lookup ->
+          token.queuesOf(Right.ADMIN).isEmpty()
+              ? token + " has no admin right"
+              : lookup.queues().stream()
+                  .map(queue -> need(token, Right.ADMIN, queue))
+                  .filter(Objects::nonNull)
+                  .findFirst()
+                  .orElse(null);
+      case ShardRequest.Cancel cancel -> need(token, Right.ADMIN, cancel.queue());
       case ShardRequest.Sweep sweep -> {
         String queue = sweep.selection().queue();
         yield need(token, Right.ADMIN, queue.isEmpty() ? Token.EVERY_QUEUE : queue);

@@ -1,6 +1,5 @@
 package io.tidewater.server.security;
 
-import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
@@ -19,9 +18,6 @@ final class Screen {
       case WorkerReply.Deliveries deliveries ->
           new WorkerReply.Deliveries(
               reply.requestId(), deliveries.jobs().stream().map(d -> sealed(seals, d)).toList());
-      case ShardReply.Enqueued enqueued ->
-          new ShardReply.Enqueued(
-              reply.requestId(), enqueued.results().stream().map(r -> result(token, r)).toList());
       case ShardReply.Page page -> page(token, page);
       case ControlReply.Stats stats -> stats(token, stats);
       default -> reply;
@@ -34,14 +30,6 @@ final class Screen {
         delivery.job(),
         delivery.leaseMillis(),
         delivery.maxRunMillis());
-  }
-
-  /** IDs are shared by all queues, so the clash cannot be hidden, but its queue and type can. */
-  private static EnqueueResult result(Token token, EnqueueResult result) {
-    return result.status() == EnqueueResult.Status.DUPLICATE
-            && !token.allowsAnything(result.queue())
-        ? EnqueueResult.duplicateOf("", "")
-        : result;
   }
 
   private static ShardReply.Page page(Token token, ShardReply.Page page) {

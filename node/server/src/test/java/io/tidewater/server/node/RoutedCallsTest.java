@@ -72,7 +72,7 @@ class RoutedCallsTest {
     replies.clear();
     Link next = cluster.host(entrance).connect(replies::add);
     next.send(new Routing.PassOn());
-    next.send(new ShardRequest.Lookup(1, shard.id(), "other"));
+    next.send(new ShardRequest.Lookup(1, shard.id(), List.of(), "other", true));
     cluster.world.runFor(50);
 
     cluster
@@ -84,7 +84,7 @@ class RoutedCallsTest {
   }
 
   private Message cancel() {
-    link.send(new ShardRequest.Cancel(1, shard.id(), "job"));
+    link.send(new ShardRequest.Cancel(1, shard.id(), SmallCluster.QUEUE, "job"));
     cluster.world.await("a reply", () -> !replies.isEmpty(), 1_000);
     return replies.getFirst();
   }

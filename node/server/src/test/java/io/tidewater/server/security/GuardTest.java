@@ -19,7 +19,6 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
-import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Cancel;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
@@ -53,7 +52,7 @@ class GuardTest {
       Map<Right, Set<String>> grants = new EnumMap<>(Right.class);
       Stream.of(rights).forEach(right -> grants.put(right, Set.of(queue)));
       var pass = new Guard.Pass(new Token("t", "s", grants), new LeaseSeals(SECRET));
-      guard = new Guard(pass, this, (_, message) -> passed.add(message), Runnable::run);
+      guard = new Guard(pass, this, (_, message) -> passed.add(message));
     }
 
     LeaseToken lease(String queue) {
@@ -104,13 +103,13 @@ class GuardTest {
     assertThat(passed.serials()).containsExactly(2);
 
     client.guard.send(
-        new ShardReply.Enqueued(1, List.of(EnqueueResult.duplicateOf("pay", "refund"))));
+        new ShardReply.Enqueued(1, List.of(EnqueueResult.duplicateOf("mail", "send"))));
     assertThat(((ShardReply.Enqueued) client.heard.getFirst()).results())
         .containsExactly(
             EnqueueResult.failed(
                 EnqueueResult.Status.INVALID,
                 "forbidden: token t has no produce right on queue pay"),
-            EnqueueResult.duplicateOf("", ""));
+            EnqueueResult.duplicateOf("mail", "send"));
   }
 
   @Test
@@ -145,16 +144,19 @@ class GuardTest {
   @Test
   void aJobOfAnotherQueueCanBeNeitherSeenNorCancelled() {
     Client client = new Client("mail", Right.ADMIN);
-    for (Request request : List.of(new Lookup(1, 1, "id"), new Cancel(1, 1, "id"))) {
-      client.guard.receive(request);
-      client.guard.send(found("pay"));
-      assertThat(((ShardReply.Page) client.heard.getLast()).jobs()).isEmpty();
-    }
-    assertThat(client.passed).hasOnlyElementsOfType(Lookup.class);
+    client.guard.receive(new Lookup(1, 1, List.of("mail", "pay"), "id", true));
+    client.guard.receive(new Cancel(2, 1, "pay", "id"));
+    assertThat(client.passed).isEmpty();
+    assertThat(client.heard).hasSize(2).hasOnlyElementsOfType(Refusal.Rejected.class);
 
-    client.guard.receive(new Cancel(1, 1, "id"));
-    client.guard.send(found("mail"));
-    assertThat(client.passed.getLast()).isEqualTo(new Cancel(1, 1, "id"));
+    client.guard.receive(new Lookup(3, 1, List.of(), "id", true));
+    client.guard.receive(new Cancel(4, 1, "mail", "id"));
+    assertThat(client.passed)
+        .containsExactly(
+            new Lookup(3, 1, List.of("mail"), "id", true), new Cancel(4, 1, "mail", "id"));
+
+    client.guard.send(found("pay"));
+    assertThat(((ShardReply.Page) client.heard.getLast()).jobs()).isEmpty();
   }
 
   @Test

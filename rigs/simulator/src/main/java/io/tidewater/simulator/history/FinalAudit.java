@@ -13,13 +13,16 @@ public final class FinalAudit {
 
   /** {@code deadKeys} is the cluster's full list of dead letters. */
   public static void check(History history, Set<JobKey> deadKeys) {
-    Map<String, List<Submission>> byId = new LinkedHashMap<>();
+    Map<List<String>, List<Submission>> byId = new LinkedHashMap<>();
     for (Submission submission : history.submissions()) {
       checkAccountedFor(history, submission, deadKeys);
-      byId.computeIfAbsent(submission.job.id(), _ -> new ArrayList<>()).add(submission);
+      if (!submission.job.id().isEmpty()) {
+        byId.computeIfAbsent(
+                List.of(submission.job.queue(), submission.job.id()), _ -> new ArrayList<>())
+            .add(submission);
+      }
     }
-    byId.remove("");
-    byId.forEach((id, submissions) -> IdAudit.check(history, id, submissions));
+    byId.values().forEach(submissions -> IdAudit.check(history, submissions));
   }
 
   private static void checkAccountedFor(

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -29,13 +30,24 @@ public final class History {
   private static final long REMOVAL_REACH_NANOS = 5_000 * MILLI;
 
   /** A shard's answer about an ID, which must have been true at some moment of its handling. */
-  record Sighting(long from, long to, @Nullable TypeName name, @Nullable JobKey key) {}
+  record Sighting(
+      long from, long to, @Nullable String queue, @Nullable TypeName name, @Nullable JobKey key) {
+    /** With no queue the answer was about all, so it shows the ID free in all but its holder's. */
+    @Nullable Sighting in(String audited) {
+      if (queue != null && !queue.equals(audited)) {
+        return null;
+      }
+      return name == null || name.queue().equals(audited)
+          ? this
+          : new Sighting(from, to, audited, null, null);
+    }
+  }
 
   private final World world;
   private final List<Submission> submissions = new ArrayList<>();
   private final Map<JobKey, JobStory> stories = new HashMap<>();
   private final Map<String, List<Sighting>> sightings = new HashMap<>();
-  private final Map<String, TreeSet<Long>> cancels = new HashMap<>();
+  private final Map<List<String>, TreeSet<Long>> cancels = new HashMap<>();
   private final TreeSet<Long> purges = new TreeSet<>();
   private long retryNowAt = NEVER;
   private long skewNanos;
@@ -161,12 +173,27 @@ public final class History {
     sightings.computeIfAbsent(id, _ -> new ArrayList<>()).add(sighting);
   }
 
-  List<Sighting> sightingsOf(String id) {
-    return sightings.getOrDefault(id, List.of());
+  List<Sighting> sightingsOf(String queue, String id) {
+    return sightings.getOrDefault(id, List.of()).stream()
+        .map(sighting -> sighting.in(queue))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
-  void cancelHeard(String id) {
-    cancels.computeIfAbsent(id, _ -> new TreeSet<>()).add(now());
+  /** A look-up was refused because several queues have the ID. */
+  void ambiguous(String id) {
+    long queues =
+        submissions.stream()
+            .filter(each -> each.job.id().equals(id))
+            .map(each -> each.job.queue())
+            .distinct()
+            .count();
+    world.count("ambiguous look-up");
+    Check.DEDUP_LINEARIZABLE.require(queues > 1, () -> "only one queue ever had the ID " + id);
+  }
+
+  void cancelHeard(String queue, String id) {
+    cancels.computeIfAbsent(List.of(queue, id), _ -> new TreeSet<>()).add(now());
   }
 
   void purgeHeard() {
@@ -185,7 +212,7 @@ public final class History {
   /** When a cancel or purge that could have removed this job was first heard. */
   long removableAt(Submission submission) {
     long from = submission.calledAt - REMOVAL_REACH_NANOS;
-    TreeSet<Long> ofId = cancels.get(submission.job.id());
+    TreeSet<Long> ofId = cancels.get(List.of(submission.job.queue(), submission.job.id()));
     Long cancel = ofId == null ? null : ofId.ceiling(from);
     Long purge = submission.kind == Kind.SCRAP ? purges.ceiling(from) : null;
     return Math.min(cancel == null ? NEVER : cancel, purge == null ? NEVER : purge);

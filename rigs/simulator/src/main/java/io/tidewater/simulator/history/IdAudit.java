@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the record of one ID into operations, and requires an order for them. */
+/** Turns the record of one ID in one queue into operations, and requires an order for them. */
 final class IdAudit {
   private record Holder(TypeName name, @Nullable JobKey key) {}
 
@@ -21,17 +21,19 @@ final class IdAudit {
     this.history = history;
   }
 
-  static void check(History history, String id, List<Submission> submissions) {
+  static void check(History history, List<Submission> submissions) {
+    String queue = submissions.getFirst().job.queue();
+    String id = submissions.getFirst().job.id();
     IdAudit audit = new IdAudit(history);
     submissions.forEach(audit::addJobsOf);
     // A look-up does not show an ID that is only remembered.
     boolean remembered = submissions.getFirst().kind == Kind.REMEMBERED;
-    history.sightingsOf(id).stream()
+    history.sightingsOf(queue, id).stream()
         .filter(sighting -> sighting.name() != null || !remembered)
         .forEach(audit::addSighting);
     Check.DEDUP_LINEARIZABLE.require(
         Linearizability.holds(audit.operations),
-        () -> "no order fits the history of ID " + id + ": " + audit.operations);
+        () -> "no order fits the history of ID " + id + " in " + queue + ": " + audit.operations);
   }
 
   private void addJobsOf(Submission submission) {
@@ -58,6 +60,7 @@ final class IdAudit {
     long freeBy = History.NEVER;
     if (story != null) {
       long completable = story.completableAt;
+      freeBy = story.cancelledBy;
       if (submission.kind != Kind.REMEMBERED) {
         freeBy = story.finishedBy;
       } else if (completable != History.NEVER) {

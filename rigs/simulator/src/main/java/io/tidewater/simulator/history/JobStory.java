@@ -48,6 +48,9 @@ final class JobStory {
   /** When it was first confirmed as completed, cancelled or dead. */
   long finishedBy = History.NEVER;
 
+  /** When its cancellation was first confirmed, which frees even a remembered ID. */
+  long cancelledBy = History.NEVER;
+
   long redrivableAt = History.NEVER;
   boolean deletable;
 

@@ -8,6 +8,7 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.Routing;
@@ -57,7 +58,7 @@ public final class Witness {
         settle.outcomes().forEach(relays::asked);
       }
       case ShardRequest.Enqueue enqueue -> enqueue.jobs().forEach(history::named);
-      case ShardRequest.Cancel cancel -> history.cancelHeard(cancel.id());
+      case ShardRequest.Cancel cancel -> history.cancelHeard(cancel.queue(), cancel.id());
       case ShardRequest.Sweep sweep when !sweep.dryRun() -> sweepHeard(sweep);
       default -> {}
     }
@@ -78,6 +79,8 @@ public final class Witness {
       case WorkerReply.Settled settled ->
           settled(heard, settled.results(), passedOn.contains(client));
       case ShardReply.Page page -> paged(heard, page.jobs());
+      case Refusal.Rejected _ when heard.request instanceof ShardRequest.Lookup lookup ->
+          history.ambiguous(lookup.id());
       default -> {}
     }
   }
@@ -111,12 +114,18 @@ public final class Witness {
         submission.savedAt = Math.min(submission.savedAt, history.now());
       } else if (result.status() == EnqueueResult.Status.DUPLICATE) {
         TypeName name = new TypeName(result.queue(), result.type());
+        NewJob job = jobs.get(i);
+        Check.DEDUP_LINEARIZABLE.require(
+            name.queue().equals(job.queue()),
+            () -> job.id() + " of " + job.queue() + " is a duplicate of " + name);
         history.sighted(
-            jobs.get(i).id(), new History.Sighting(heard.at, history.now(), name, null));
+            jobs.get(i).id(),
+            new History.Sighting(heard.at, history.now(), jobs.get(i).queue(), name, null));
       } else if (result.status() == EnqueueResult.Status.QUOTA_EXHAUSTED) {
         // A repeat is accepted even at quota, so a refusal says that the ID was free.
         history.sighted(
-            jobs.get(i).id(), new History.Sighting(heard.at, history.now(), null, null));
+            jobs.get(i).id(),
+            new History.Sighting(heard.at, history.now(), jobs.get(i).queue(), null, null));
       }
     }
   }
@@ -160,6 +169,7 @@ public final class Witness {
       holder = view;
       JobStory story = history.seen(view.key(), view.job());
       if (heard.request instanceof ShardRequest.Cancel) {
+        story.cancelledBy = Math.min(story.cancelledBy, history.now());
         story.finishedBy = Math.min(story.finishedBy, history.now());
       }
     }
@@ -167,7 +177,8 @@ public final class Witness {
       TypeName name =
           holder == null ? null : new TypeName(holder.job().queue(), holder.job().type());
       JobKey key = holder == null ? null : holder.key();
-      history.sighted(lookup.id(), new History.Sighting(heard.at, history.now(), name, key));
+      String queue = lookup.queues().isEmpty() ? null : lookup.queues().getFirst();
+      history.sighted(lookup.id(), new History.Sighting(heard.at, history.now(), queue, name, key));
     }
   }
 }

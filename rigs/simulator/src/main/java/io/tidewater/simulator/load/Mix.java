@@ -26,13 +26,16 @@ final class Mix {
   /** Keeps the search for an ID's order small. */
   private static final int USES_PER_ID_MAX = 8;
 
-  private static final class Name {
+  /** An ID, and the queue that it was first used in. */
+  static final class Name {
     final String id;
-    final Kind kind;
-    int uses = 1;
+    final String queue;
+    private final Kind kind;
+    private int uses = 1;
 
-    Name(String id, Kind kind) {
+    private Name(String id, String queue, Kind kind) {
       this.id = id;
+      this.queue = queue;
       this.kind = kind;
     }
   }
@@ -63,10 +66,11 @@ final class Mix {
     if (kind == Kind.BEACON) {
       return beacon();
     }
-    String id = name != null ? name.id : world.chance(0.2) ? "" : newName(kind);
+    String queue = name != null && world.chance(0.6) ? name.queue : queueFor(kind);
+    String id = name != null ? name.id : world.chance(0.2) ? "" : newName(queue, kind);
     long delayMillis = world.chance(0.1) ? world.random().nextLong(1, 5_000) : 0;
     int payloadBytes = world.random().nextInt(scenario.payloadBytesMax());
-    return history.submit(id, queueFor(kind), kind, delayMillis, payloadBytes);
+    return history.submit(id, queue, kind, delayMillis, payloadBytes);
   }
 
   List<String> minorQueues() {
@@ -78,9 +82,9 @@ final class Mix {
   }
 
   /** An ID that was used lately, or at any time. */
-  @Nullable String usedId(Predicate<Kind> suitable) {
+  @Nullable Name usedId(Predicate<Kind> suitable) {
     Name name = pick();
-    return name != null && suitable.test(name.kind) ? name.id : null;
+    return name != null && suitable.test(name.kind) ? name : null;
   }
 
   private String queueFor(Kind kind) {
@@ -104,8 +108,8 @@ final class Mix {
     return reach == 0 ? null : names.get(names.size() - 1 - world.random().nextInt(reach));
   }
 
-  private String newName(Kind kind) {
-    names.add(new Name((world.chance(0.15) ? LONG_PREFIX : "job-") + names.size(), kind));
+  private String newName(String queue, Kind kind) {
+    names.add(new Name((world.chance(0.15) ? LONG_PREFIX : "job-") + names.size(), queue, kind));
     return names.getLast().id;
   }
 

@@ -116,21 +116,25 @@ final class Operator {
 
   /** A poison job is never cancelled, so every job that a redrive makes is seen. */
   private void cancel() {
-    String id = mix.usedId(kind -> kind != Kind.POISON);
-    if (id == null) {
+    Mix.Name name = mix.usedId(kind -> kind != Kind.POISON);
+    if (name == null) {
       pause();
     } else {
-      client.when(client.core().cancel(id), _ -> pause());
+      client.when(client.core().cancel(queueOrAny(name), name.id), _ -> pause());
     }
   }
 
   private void lookUp() {
-    String id = mix.usedId(_ -> true);
-    if (id == null) {
+    Mix.Name name = mix.usedId(_ -> true);
+    if (name == null) {
       pause();
     } else {
-      client.when(client.core().lookUp(id), _ -> pause());
+      client.when(client.core().lookUp(queueOrAny(name), name.id), _ -> pause());
     }
+  }
+
+  private @Nullable String queueOrAny(Mix.Name name) {
+    return world.chance(0.5) ? name.queue : null;
   }
 
   private void pause() {
