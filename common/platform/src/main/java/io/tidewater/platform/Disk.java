@@ -31,6 +31,12 @@ public interface Disk {
   /** Makes the folder's creations, renames and deletions durable. */
   void syncFolder(String folder) throws IOException;
 
+  /**
+   * Makes every file and name durable, the index's too. After a crash the page cache shows what the
+   * last process never synced, and a power cut would take that from under whatever was built on it.
+   */
+  void syncAll() throws IOException;
+
   /** What the file system can still take. */
   long usableBytes() throws IOException;
 }

@@ -31,5 +31,22 @@ public interface DiskFile extends ReadableFile {
   /** Makes earlier writes durable. After a failure nothing is known of them. */
   void sync() throws IOException;
 
+  /**
+   * Makes part of the file durable as it now reads, even if an earlier process failed to sync it. A
+   * file system that has no room for an overwrite gets only a sync.
+   */
+  default void rewrite(long from, long to) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(to - from, 0, 1 << 20));
+    try {
+      for (long at = from; at < to; at += buffer.capacity()) {
+        read(at, buffer.clear().limit((int) Math.min(buffer.capacity(), to - at)));
+        write(at, buffer.flip());
+      }
+    } catch (DiskFullException _) {
+      // A full disk must not keep the node from starting.
+    }
+    sync();
+  }
+
   long size() throws IOException;
 }

@@ -54,7 +54,7 @@ final class Recovery {
       for (SegmentFile file : unusedFiles) {
         lookForLostSegment(file, load(file, buffer));
       }
-      secureLastBatch(buffer);
+      secureLastBatch();
     } catch (MalformedException e) {
       throw new IOException("the write-ahead log holds a record that cannot be read", e);
     }
@@ -182,14 +182,12 @@ final class Recovery {
    * The last life may have left its last batch in the page cache alone. If its sync failed, the
    * kernel takes those pages for clean, and only writing them again gets them to the disk.
    */
-  private void secureLastBatch(ByteBuffer buffer) throws IOException {
+  private void secureLastBatch() throws IOException {
     if (last == null) {
       return;
     }
     SegmentFile file = segments.getLast().file();
     int offset = Segment.offsetOf(last.position());
-    file.read(offset, buffer.clear().limit(BatchHeader.padded(last.recordBytes())));
-    file.write(offset, buffer.flip());
-    file.sync();
+    file.rewrite(offset, Segment.offsetOf(last.end()));
   }
 }

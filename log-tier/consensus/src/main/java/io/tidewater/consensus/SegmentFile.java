@@ -76,6 +76,10 @@ final class SegmentFile {
     }
   }
 
+  void rewrite(long from, long to) throws IOException {
+    opened().rewrite(from, to);
+  }
+
   void delete() throws IOException {
     DiskFile opened = file;
     file = null;

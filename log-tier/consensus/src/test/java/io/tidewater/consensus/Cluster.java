@@ -46,6 +46,7 @@ final class Cluster {
 
     Node(Platform platform) throws IOException {
       this.platform = platform;
+      platform.disk().syncAll();
       consensus = new Consensus(platform, walBytes);
       for (int group : consensus.groupsOnDisk()) {
         open(group, false);

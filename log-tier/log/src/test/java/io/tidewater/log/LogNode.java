@@ -30,6 +30,7 @@ final class LogNode implements Program {
   @Nullable ShardLeader leader;
 
   LogNode(Platform bare, long quotaBytes) throws IOException {
+    bare.disk().syncAll();
     ballast = new Ballast(bare);
     Platform platform = ballast.platform();
     consensus = new Consensus(platform, LogTier.walBytesFor(quotaBytes));

@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import io.tidewater.control.CannotServeException;
 import io.tidewater.server.Server;
 import io.tidewater.server.ServerConfig;
+import io.tidewater.server.storage.DataDirectory;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,6 +48,7 @@ final class ServerCommand implements Callable<Integer> {
       return 0;
     }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+    DataDirectory.keepNewFilesPrivate();
     WarmUp.startIfAffordable();
     Server server;
     try {

@@ -59,6 +59,7 @@ final class TestNode implements Program, Tiers {
     this.cluster = cluster;
     disk = machine.disk();
     String address = TestCluster.addressOf(machine.self());
+    machine.disk().syncAll();
     AddressBook book = AddressBook.open(machine.disk(), id, address, seeds, machine.random());
     this.id = book.self();
     Platform platform =

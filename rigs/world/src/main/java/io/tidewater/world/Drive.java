@@ -122,7 +122,7 @@ public final class Drive implements Disk {
     punches = false;
   }
 
-  /** The next sync of a file fails, and tears the writes that it should have kept. */
+  /** The next sync of a file fails. Its writes stay readable, and a power cut tears them. */
   public void failNextSync() {
     failNextSync = true;
   }
@@ -135,6 +135,7 @@ public final class Drive implements Disk {
   /** Calls off a failed sync or an armed crash that has not struck yet. */
   public void disarm() {
     failNextSync = false;
+    index.disarm();
     disarmCrash();
   }
 
@@ -210,6 +211,15 @@ public final class Drive implements Disk {
   }
 
   @Override
+  public void syncAll() {
+    beforeChange();
+    files.values().forEach(Inode::sync);
+    unsyncedNames.forEach(change -> change.applyTo(syncedNames));
+    unsyncedNames.clear();
+    index.sync();
+  }
+
+  @Override
   public long usableBytes() {
     return Math.max(0, capacityBytes - usedBytes());
   }
@@ -260,7 +270,12 @@ public final class Drive implements Disk {
     unsyncedNames.clear();
     files.clear();
     files.putAll(syncedNames);
-    files.values().forEach(file -> file.loseUnsynced(world));
+    files.values().forEach(file -> file.losePower(world));
+    if (index.hasUnsyncedWrite() && world.chance(0.7)) {
+      world.count("unsynced index write lost");
+      index.loseUnsynced();
+    }
+    index.sync();
   }
 
   static boolean isInjected(@Nullable Throwable failure) {
@@ -338,7 +353,7 @@ public final class Drive implements Disk {
       beforeChange();
       if (failNextSync) {
         failNextSync = false;
-        file.loseUnsynced(world);
+        file.failSync(world);
         throw new SyncFailedException(name);
       }
       file.sync();

@@ -231,6 +231,7 @@ public final class Host<P extends Program> {
       Network network = world.network().endOf(id);
       RandomGenerator random = world.random().split();
       try {
+        drive.index().open();
         program =
             starter.start(new Platform(id, this, random, network, pools, drive, drive.index()));
       } catch (IOException e) {

@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** A file's bytes, and how to undo the writes that are not yet synced. */
 final class Inode {
@@ -17,6 +19,10 @@ final class Inode {
   private record Unsynced(int position, byte[] before) {}
 
   private final List<Unsynced> unsynced = new ArrayList<>();
+
+  /** By sector, what the disk holds where a failed sync left something else in the page cache. */
+  private final Map<Integer, byte[]> stranded = new TreeMap<>();
+
   private byte[] bytes = new byte[0];
   private final BitSet holes = new BitSet();
   private int size;
@@ -78,12 +84,46 @@ final class Inode {
   }
 
   void sync() {
+    for (Unsynced write : stranded.isEmpty() ? List.<Unsynced>of() : unsynced) {
+      int last = (write.position + write.before.length - 1) / SECTOR_BYTES;
+      stranded.keySet().removeIf(at -> at >= write.position / SECTOR_BYTES && at <= last);
+    }
     unsynced.clear();
     syncedSize = size;
   }
 
+  /**
+   * As on Linux, the writes stay readable and count as clean. So a later sync passes over them, and
+   * only writing them again gets them to the disk.
+   */
+  void failSync(World world) {
+    byte[] cached = bytes.clone();
+    int cachedSize = size;
+    tear(world);
+    for (int at = 0; at < cachedSize; at += SECTOR_BYTES) {
+      int end = Math.min(cachedSize, at + SECTOR_BYTES);
+      if (!Arrays.equals(bytes, at, end, cached, at, end)) {
+        stranded.putIfAbsent(at / SECTOR_BYTES, Arrays.copyOfRange(bytes, at, end));
+      }
+    }
+    bytes = cached;
+    size = cachedSize;
+    syncedSize = size;
+  }
+
+  void losePower(World world) {
+    tear(world);
+    stranded.forEach((sector, onDisk) -> {
+      int at = sector * SECTOR_BYTES;
+      if (at < size) {
+        System.arraycopy(onDisk, 0, bytes, at, Math.min(onDisk.length, size - at));
+      }
+    });
+    stranded.clear();
+  }
+
   /** Keeps all, none, or any sectors of the unsynced writes. A sector is never half written. */
-  void loseUnsynced(World world) {
+  private void tear(World world) {
     if (unsynced.isEmpty()) {
       return;
     }
@@ -107,7 +147,8 @@ final class Inode {
       size = world.chance(dropChance) ? syncedSize : world.random().nextInt(syncedSize, size + 1);
       Arrays.fill(bytes, size, bytes.length, (byte) 0);
     }
-    sync();
+    unsynced.clear();
+    syncedSize = size;
   }
 
   void flipBit(int position, int bit) {

@@ -2,12 +2,14 @@ package io.tidewater.world;
 
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
+import io.tidewater.platform.WriteChain;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,20 @@ public final class MemoryIndex implements Index {
   private final Drive drive;
 
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  /**
+   * What a power cut would put back, as a crash fell between a write and its sync. Like RocksDB,
+   * the index goes on in a new log, so later writes do not make that one durable.
+   */
+  private final NavigableMap<byte[], Optional<byte[]>> unsynced =
+      new TreeMap<>(Arrays::compareUnsigned);
+
+  private @Nullable WriteChain chain;
+  private boolean crashesBeforeSync;
+
+  /** The dying process's other writes queue behind the one that it never synced. */
+  private Drive.@Nullable Crash diedWriting;
+
   private long bytes;
   private long formatOneIdBytes;
   private boolean damaged;
@@ -44,6 +60,8 @@ public final class MemoryIndex implements Index {
   public void clear() {
     formatOneIdBytes = 0;
     rows.clear();
+    unsynced.clear();
+    chain = null;
     bytes = 0;
     damaged = false;
     keyWithDamagedEnd = null;
@@ -61,8 +79,41 @@ public final class MemoryIndex implements Index {
     formatOneIdBytes = 0;
   }
 
+  /** Leaves out the rows of the {@link WriteChain}. */
   public int rowCount() {
-    return rows.size();
+    return rows.headMap(WriteChain.firstKey()).size();
+  }
+
+  /** The process dies in its next write, before the sync. */
+  public void crashBeforeNextSync() {
+    crashesBeforeSync = true;
+  }
+
+  public boolean hasUnsyncedWrite() {
+    return !unsynced.isEmpty();
+  }
+
+  void disarm() {
+    crashesBeforeSync = false;
+  }
+
+  /** A process starts. */
+  void open() throws IOException {
+    diedWriting = null;
+    chain = damaged ? null : WriteChain.verify(this);
+  }
+
+  void sync() {
+    unsynced.clear();
+  }
+
+  void loseUnsynced() {
+    unsynced.forEach((key, before) -> {
+      forget(key, rows.remove(key));
+      before.ifPresent(value -> put(key, value));
+    });
+    unsynced.clear();
+    chain = null;
   }
 
   public long sizeBytes() {
@@ -73,6 +124,9 @@ public final class MemoryIndex implements Index {
   public void write(List<Change> changes) throws IOException {
     checkIntact();
     drive.beforeChange();
+    if (diedWriting != null) {
+      throw diedWriting;
+    }
     // A log-structured store needs room even to delete.
     long neededBytes = 0;
     for (Change change : changes) {
@@ -84,6 +138,41 @@ public final class MemoryIndex implements Index {
           };
     }
     drive.reserve(neededBytes, "the index");
+    chain = chain != null ? chain : WriteChain.verify(this);
+    chain.write(changes, this::writeLinked);
+  }
+
+  private void writeLinked(List<Change> changes) {
+    try {
+      if (crashesBeforeSync) {
+        crashesBeforeSync = false;
+        throw new Drive.Crash(false);
+      }
+      drive.beforeChange();
+    } catch (Drive.Crash crash) {
+      for (Change change : changes) {
+        for (byte[] key : keysOf(change, rows)) {
+          unsynced.putIfAbsent(key.clone(), Optional.ofNullable(rows.get(key)));
+        }
+      }
+      apply(changes);
+      diedWriting = crash;
+      throw crash;
+    }
+    changes.forEach(change -> keysOf(change, unsynced).forEach(unsynced::remove));
+    apply(changes);
+  }
+
+  private static List<byte[]> keysOf(Change change, NavigableMap<byte[], ?> among) {
+    return switch (change) {
+      case Put put -> List.of(put.key());
+      case PutBlob put -> List.of(put.key());
+      case Delete delete -> List.of(delete.key());
+      case DeleteRange(byte[] from, byte[] to) -> List.copyOf(range(among, from, to).keySet());
+    };
+  }
+
+  private void apply(List<Change> changes) {
     for (Change change : changes) {
       switch (change) {
         case Put(byte[] key, byte[] value) -> put(key, value);
@@ -93,7 +182,7 @@ public final class MemoryIndex implements Index {
         }
         case Delete(byte[] key) -> forget(key, rows.remove(key));
         case DeleteRange(byte[] from, byte[] to) -> {
-          Map<byte[], byte[]> range = range(from, to);
+          Map<byte[], byte[]> range = range(rows, from, to);
           range.forEach(this::forget);
           range.clear();
         }
@@ -170,8 +259,9 @@ public final class MemoryIndex implements Index {
     bytes = tables.bytes;
   }
 
-  private Map<byte[], byte[]> range(byte[] from, byte[] toExclusive) {
-    return rows.subMap(from, Arrays.compareUnsigned(from, toExclusive) > 0 ? from : toExclusive);
+  private static <V> Map<byte[], V> range(
+      NavigableMap<byte[], V> map, byte[] from, byte[] toExclusive) {
+    return map.subMap(from, Arrays.compareUnsigned(from, toExclusive) > 0 ? from : toExclusive);
   }
 
   private void forget(byte[] key, byte @Nullable [] value) {

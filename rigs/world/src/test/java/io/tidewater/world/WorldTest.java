@@ -1,10 +1,13 @@
 package io.tidewater.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Background.Pool;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.Index;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +117,48 @@ class WorldTest {
       outcomes.add("" + (char) read.get(0) + (char) read.get(1023));
     }
     assertThat(outcomes).containsExactlyInAnyOrder("aa", "ab", "ba", "bb");
+  }
+
+  @Test
+  void aWriteWhoseSyncFailedStaysReadableUntilThePowerGoes() throws IOException {
+    Set<Byte> afterASecondSync = new HashSet<>();
+    for (int seed = 0; seed < 40; seed++) {
+      Host<Recorder> host = started(new World(seed), 1);
+      DiskFile file = host.drive().open("wal/1");
+      host.drive().syncFolder("wal");
+      file.write(0, ByteBuffer.wrap("a".repeat(1024).getBytes(StandardCharsets.UTF_8)));
+      host.drive().failNextSync();
+      assertThatThrownBy(file::sync).isInstanceOf(Drive.SyncFailedException.class);
+
+      file.rewrite(0, 512);
+      host.powerLoss();
+
+      ByteBuffer read = ByteBuffer.allocate(1024);
+      file.read(0, read);
+      assertThat(read.get(0)).isEqualTo((byte) 'a');
+      afterASecondSync.add(read.get(512));
+    }
+    assertThat(afterASecondSync).containsExactlyInAnyOrder((byte) 'a', (byte) 0);
+  }
+
+  @Test
+  void anIndexWriteThatWasNeverSyncedLeavesAHoleThatTheIndexNotices() throws IOException {
+    Host<Recorder> host = started(new World(1), 1);
+    MemoryIndex index = host.drive().index();
+    IntFunction<List<Index.Change>> put =
+        key -> List.of(new Index.Put(new byte[] {(byte) key}, new byte[1]));
+    index.write(put.apply(1));
+    index.crashBeforeNextSync();
+    assertThatThrownBy(() -> index.write(put.apply(2))).isInstanceOf(Drive.Crash.class);
+    index.open();
+    index.write(put.apply(3));
+    assertThat(index.rowCount()).isEqualTo(3);
+
+    index.loseUnsynced();
+
+    assertThat(index.get(new byte[] {2})).isNull();
+    assertThat(index.get(new byte[] {3})).isNotNull();
+    assertThatThrownBy(index::open).isInstanceOf(DamagedIndexException.class);
   }
 
   @Test

@@ -46,6 +46,11 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
   }
 
   @Override
+  public void syncAll() throws IOException {
+    disk.syncAll();
+  }
+
+  @Override
   public long usableBytes() throws IOException {
     return disk.usableBytes();
   }

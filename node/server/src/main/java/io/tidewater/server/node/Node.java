@@ -104,6 +104,7 @@ public final class Node implements Side {
    */
   public static AddressBook identify(Disk disk, NodeSettings settings, RandomGenerator random)
       throws IOException {
+    disk.syncAll();
     return AddressBook.open(disk, settings.id(), settings.address(), settings.seeds(), random);
   }
 

@@ -1,17 +1,21 @@
 package io.tidewater.server.storage;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.ReadableFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,6 +28,7 @@ public final class DataDirectory implements Disk, Closeable {
   private static final long FREED_AT_ONCE_BYTES_MAX = 16 << 20;
 
   private static final String LOCK = "tidewater.lock";
+  private static final String LOST_AND_FOUND = "lost+found";
   private static final String DAMAGED = "damaged";
   private static final String DISCARDING = "discarding";
   private static final String INDEX = "index";
@@ -50,10 +55,11 @@ public final class DataDirectory implements Disk, Closeable {
     if (Files.exists(path) && !Files.isDirectory(path)) {
       throw new IOException("data directory " + path + " is a file");
     }
-    Path root = Files.createDirectories(path).toRealPath();
+    Folders.create(path.toAbsolutePath());
+    Path root = path.toRealPath();
     List<String> names = namesIn(root);
     boolean ours = names.contains(LOCK) || Files.exists(root.resolve("control/identity"));
-    if (!ours && !Set.of("lost+found").containsAll(names)) {
+    if (!ours && !Set.of(LOST_AND_FOUND).containsAll(names)) {
       throw new IOException(
           "data directory "
               + root
@@ -71,15 +77,21 @@ public final class DataDirectory implements Disk, Closeable {
         lock.close();
         throw locked(root);
       }
-      Folders.sync(root);
-      Folders.sync(Objects.requireNonNullElse(root.getParent(), root));
       DataDirectory directory = new DataDirectory(root, lock);
+      for (Path each : directory.everything()) {
+        Folders.makePrivate(each);
+      }
       directory.finishDiscarding();
       return directory;
     } catch (IOException e) {
       OPEN_HERE.remove(root);
       throw e;
     }
+  }
+
+  /** RocksDB takes its files' modes from the process. Only a process of the node's own calls it. */
+  public static void keepNewFilesPrivate() {
+    Libc.umask(0077);
   }
 
   private static IOException locked(Path root) {
@@ -116,6 +128,7 @@ public final class DataDirectory implements Disk, Closeable {
         Files.move(root.resolve(folder), discarding.resolve(folder));
       }
     }
+    Folders.sync(discarding);
     Folders.sync(root);
     Folders.create(root.resolve(DAMAGED));
     Files.move(discarding, root.resolve(DAMAGED).resolve("at-" + System.currentTimeMillis()));
@@ -189,6 +202,41 @@ public final class DataDirectory implements Disk, Closeable {
     if (Files.isDirectory(root.resolve(folder))) {
       Folders.sync(root.resolve(folder));
     }
+  }
+
+  @Override
+  public void syncAll() throws IOException {
+    Folders.syncNameOf(root);
+    try {
+      // Side by side, the syncs of thousands of clean files share the device's flushes.
+      everything().parallelStream()
+          .filter(path -> !path.endsWith(LOCK))
+          .forEach(path -> {
+            try {
+              Folders.sync(path);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** The directory and all in it. Links are not followed, as they may lead to others' files. */
+  private List<Path> everything() throws IOException {
+    List<Path> paths = new ArrayList<>(List.of(root));
+    for (String name : namesIn(root)) {
+      if (!name.equals(LOST_AND_FOUND)) {
+        try (Stream<Path> tree = Files.walk(root.resolve(name))) {
+          tree.filter(path ->
+                  Files.isDirectory(path, NOFOLLOW_LINKS)
+                      || Files.isRegularFile(path, NOFOLLOW_LINKS))
+              .forEach(paths::add);
+        }
+      }
+    }
+    return paths;
   }
 
   @Override

@@ -26,6 +26,7 @@ final class Libc {
   /** Linked at the first call, so never on another system. */
   private static final class Calls {
     static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
+    static final MethodHandle UMASK = link("umask", JAVA_INT, JAVA_INT);
     static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
     static final MethodHandle PREAD =
         link("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
@@ -67,6 +68,12 @@ final class Libc {
 
   static long lseek(int descriptor, long position, int whence) {
     return call(() -> (long) Calls.LSEEK.invokeExact(descriptor, position, whence));
+  }
+
+  static void umask(int mask) {
+    if (Linux.IS_HERE) {
+      call(() -> (int) Calls.UMASK.invokeExact(mask));
+    }
   }
 
   static void close(int descriptor) {

@@ -1,11 +1,14 @@
 package io.tidewater.server.storage;
 
 import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
+import io.tidewater.platform.WriteChain;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +55,7 @@ public final class RocksIndex implements Index, Closeable {
 
   private final AtomicBoolean writtenSinceTidy = new AtomicBoolean();
   private @Nullable RocksStore store;
+  private @Nullable WriteChain chain;
   private volatile boolean ranOutOfRoom;
   private int tidiesSinceFailure;
 
@@ -86,6 +90,7 @@ public final class RocksIndex implements Index, Closeable {
 
   /** With no room it opens only for reading. Returns the sequence number that it found. */
   private long open() throws IOException {
+    rewriteLogs();
     try {
       requireRoom(OPENING_BYTES);
       store = openStore(false);
@@ -101,8 +106,23 @@ public final class RocksIndex implements Index, Closeable {
     if (sequence < mark.read()) {
       throw new DamagedIndexException("the index in " + folder + " has lost durable writes");
     }
+    chain = WriteChain.verify(this);
     mark.write(sequence);
     return sequence;
+  }
+
+  /**
+   * RocksDB replays its logs, goes on in a new one, and never syncs the old. If their last sync
+   * failed, the kernel takes their pages for clean, and only writing them again makes them durable.
+   */
+  private void rewriteLogs() throws IOException {
+    try (DirectoryStream<Path> logs = Files.newDirectoryStream(folder, "*.log")) {
+      for (Path log : logs) {
+        try (DiskFile file = new ChannelFile(log)) {
+          file.rewrite(0, file.size());
+        }
+      }
+    }
   }
 
   private RocksStore openStore(boolean readOnly) throws IOException {
@@ -117,10 +137,18 @@ public final class RocksIndex implements Index, Closeable {
   public void write(List<Change> changes) throws IOException {
     prepareToWrite(changes);
     List<Change> toRows = blobs.prepare(changes);
-    call(open -> {
-      open.write(toRows);
-      mark.write(open.sequence());
-    });
+    call(open ->
+        Objects.requireNonNull(chain)
+            .write(
+                toRows,
+                linked -> {
+                  try {
+                    open.write(linked);
+                  } catch (RocksDBException e) {
+                    throw explain(e);
+                  }
+                  mark.write(open.sequence());
+                }));
     blobs.deleteFiles(changes);
     writtenSinceTidy.set(true);
   }

@@ -1,6 +1,7 @@
 package io.tidewater.server.storage;
 
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,7 +10,7 @@ import java.nio.file.Path;
 /**
  * A lower bound on how much of the index was durable. RocksDB takes damage in its own log for a
  * torn tail and silently drops what follows; comparing with this mark tells the two apart. It is
- * written only after the fact, so it needs no sync.
+ * synced before anything builds on the writes that it counts.
  */
 final class WriteMark implements Closeable {
   private final DiskFile file;
@@ -26,7 +27,13 @@ final class WriteMark implements Closeable {
   }
 
   void write(long sequence) throws IOException {
-    file.write(0, ByteBuffer.allocate(2 * Long.BYTES).putLong(sequence).putLong(~sequence).flip());
+    try {
+      file.write(
+          0, ByteBuffer.allocate(2 * Long.BYTES).putLong(sequence).putLong(~sequence).flip());
+      file.sync();
+    } catch (DiskFullException _) {
+      // The old mark is still a lower bound, and the write that this one follows has succeeded.
+    }
   }
 
   @Override

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -98,6 +100,43 @@ class DataDirectoryTest {
         assertThat(read.position()).isZero();
       }
       disk.closeFiles();
+    }
+  }
+
+  @Test
+  void whatAnEarlierProcessLeftIsSyncedWithItsNames(@TempDir Path scratch) throws IOException {
+    try (DataDirectory disk = DataDirectory.lock(folder)) {
+      disk.open("control/map").close();
+      disk.open("index/blobs/0a").close();
+
+      assertThat(Syncs.during(scratch, disk::syncAll))
+          .containsAll(
+              Stream.of(
+                      "..", "", "control", "control/map", "index", "index/blobs", "index/blobs/0a")
+                  .map(name -> folder.resolve(name).normalize())
+                  .toList());
+    }
+  }
+
+  @Test
+  void oldAndNewFilesArePrivate() throws IOException {
+    Files.createDirectories(folder.resolve("control"));
+    Files.writeString(folder.resolve("control/identity"), "");
+    for (String name : List.of("", "control", "control/identity")) {
+      Files.setPosixFilePermissions(
+          folder.resolve(name), PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
+    try (DataDirectory disk = DataDirectory.lock(folder)) {
+      disk.open("spill/1-1").close();
+    }
+
+    try (Stream<Path> paths = Files.walk(folder)) {
+      assertThat(paths)
+          .hasSize(6)
+          .allSatisfy(path ->
+              assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                  .endsWith("------"));
     }
   }
 

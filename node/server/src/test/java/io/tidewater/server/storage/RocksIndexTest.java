@@ -3,6 +3,7 @@ package io.tidewater.server.storage;
 import static org.assertj.core.api.Assertions.*;
 
 import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.Index.Change;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -156,6 +158,41 @@ class RocksIndexTest {
     }
     flipBit(".log", 0.5);
     assertThatThrownBy(this::open).isInstanceOf(DamagedIndexException.class);
+  }
+
+  /** The state that a power cut leaves, if the second log was synced and the first one not. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLostWriteBeforeALaterOneIsNoticed(int keptWrites) throws IOException {
+    long keptBytes;
+    try (RocksIndex index = open()) {
+      for (int i = 0; i < keptWrites; i++) {
+        index.write(puts(i, i + 1));
+      }
+      keptBytes = Files.size(largest(".log"));
+      index.write(puts(100, 200));
+    }
+    Path firstLog = largest(".log");
+    try (RocksIndex index = open()) {
+      index.write(puts(200, 201));
+    }
+    try (DiskFile log = new ChannelFile(firstLog)) {
+      log.truncate(keptBytes);
+    }
+
+    assertThatThrownBy(this::open).isInstanceOf(DamagedIndexException.class);
+  }
+
+  @Test
+  void itsOldLogIsWrittenAndSyncedAgainBeforeItOpens(@TempDir Path scratch) throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(puts(0, 100));
+    }
+    Path log = largest(".log");
+    Files.setLastModifiedTime(log, FileTime.fromMillis(0));
+
+    assertThat(Syncs.during(scratch, () -> open().close())).contains(log);
+    assertThat(Files.getLastModifiedTime(log).toMillis()).isPositive();
   }
 
   @Test

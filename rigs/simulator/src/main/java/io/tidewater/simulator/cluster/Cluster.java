@@ -3,6 +3,7 @@ package io.tidewater.simulator.cluster;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Signal;
 import io.tidewater.control.CannotServeException;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
@@ -233,6 +234,10 @@ public final class Cluster {
     }
     if (host.drive().index().isDamaged()) {
       replaceDisk(host);
+    } else {
+      Check.POWER_CUT_DAMAGES_NOTHING.require(
+          !(reason.getCause() instanceof DamagedIndexException),
+          () -> "n" + host.id() + " stopped: " + reason);
     }
     world.afterMillis(world.random().nextLong(10, 1_000), () -> restart(host));
   }

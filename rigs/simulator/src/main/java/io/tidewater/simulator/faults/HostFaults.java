@@ -26,6 +26,7 @@ final class HostFaults {
         new Fault("node killed", () -> kill(stage.anyNode())),
         new Fault("node killed in a disk task", this::killInDiskTask),
         new Fault("power cut to every node", this::blackout),
+        new Fault("power cut after a restart", this::cutPowerAfterRestart),
         new Fault("graceful restart", () -> stopGracefully(stage.anyNode())),
         new Fault("node paused", () -> stage.pauseFor(stage.anyMillis(), stage.anyNode())),
         new Fault("slow disk", this::slowDisk),
@@ -43,6 +44,24 @@ final class HostFaults {
 
   private void killInDiskTask() {
     stage.anyNode().crashAtDiskOperation(world.random().nextInt(1, 30), world.chance(0.7));
+  }
+
+  /** The second life finds, in the page cache alone, what the first did not live to sync. */
+  private void cutPowerAfterRestart() {
+    Host<WatchedNode> host = stage.anyNode();
+    switch (world.random().nextInt(3)) {
+      case 0 -> host.drive().index().crashBeforeNextSync();
+      case 1 -> host.drive().failNextSync();
+      default -> host.crashAtDiskOperation(world.random().nextInt(1, 30), false);
+    }
+    Runnable cut =
+        () -> {
+          host.powerLoss();
+          stage.restartAfter(stage.anyMillis(), host);
+        };
+    stage.thenOnce(
+        () -> !host.isUp(),
+        () -> stage.thenOnce(host::isUp, () -> stage.thenAfter(stage.anyMillis(), cut)));
   }
 
   private void blackout() {
