@@ -4,7 +4,7 @@ package io.tidewater.client;
 @FunctionalInterface
 public interface Handler {
   /**
-   * The thread is interrupted if the policy's {@code max_run_ms} passes.
+   * The thread is interrupted if the policy's {@code max_run_ms} passes, or the worker's grace.
    *
    * @throws JobFailure to choose how the job is retried
    */

@@ -4,6 +4,7 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Thrown by a handler to say what should become of its job. Any other exception fails the attempt
@@ -26,8 +27,7 @@ public final class JobFailure extends RuntimeException {
 
   /** Fails the attempt. If any is left, the next comes after this wait, not the policy's. */
   public static JobFailure retryIn(Duration wait, String error) {
-    long millis = Math.max(0, Math.min(wait.toMillis(), Limits.DELAY_MILLIS_MAX));
-    return new JobFailure(Outcome.Action.FAIL, error, millis);
+    return new JobFailure(Outcome.Action.FAIL, error, millisOf(wait));
   }
 
   /** Makes the job a dead letter now. */
@@ -40,8 +40,21 @@ public final class JobFailure extends RuntimeException {
     return new JobFailure(Outcome.Action.RELEASE, "", Outcome.BY_POLICY);
   }
 
+  /** Gives the job back to wait this long, without using up an attempt. */
+  public static JobFailure snooze(Duration wait) {
+    return new JobFailure(Outcome.Action.RELEASE, "", millisOf(wait));
+  }
+
+  private static long millisOf(Duration wait) {
+    return Math.max(0, Math.min(TimeUnit.MILLISECONDS.convert(wait), Limits.DELAY_MILLIS_MAX));
+  }
+
   Outcome.Action action() {
     return action;
+  }
+
+  boolean isRelease() {
+    return action == Outcome.Action.RELEASE;
   }
 
   long retryInMillis() {

@@ -138,7 +138,6 @@ public final class Leases {
     for (Outcome outcome : copy) {
       Objects.requireNonNull(outcome.lease().key(), "lease");
       Objects.requireNonNull(outcome.action(), "action");
-      Objects.requireNonNull(outcome.error(), "error");
       String problem = Limits.check(outcome);
       if (problem != null) {
         return CompletableFuture.failedFuture(

@@ -1,15 +1,17 @@
 package io.tidewater.client;
 
 import io.tidewater.client.core.Demand;
+import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Lease;
 import io.tidewater.client.core.Subscription;
 import io.tidewater.protocol.Outcome;
-import java.io.PrintWriter;
-import java.io.StringWriter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ import org.slf4j.LoggerFactory;
 /** Runs a worker's handlers for the jobs that its subscription starts. */
 final class Runs implements Subscription.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  /** Keeps a job that no thread would take from coming straight back. */
+  private static final Duration NO_THREAD_SNOOZE = Duration.ofSeconds(1);
 
   /** A handler of either kind. */
   sealed interface Action {}
@@ -31,21 +36,32 @@ final class Runs implements Subscription.Listener {
   private final Function<String, @Nullable Action> actions;
   private final Executor executor;
   private final Worker.@Nullable Listener listener;
-  private final Map<Lease, Thread> threads = new ConcurrentHashMap<>();
+  private final int stuckMax;
+  private final Map<Lease, Run> runs = new HashMap<>();
+
+  /** Those that were given up on, and still hold their threads. */
+  private final Set<Run> stuck = new HashSet<>();
+
   private @Nullable Subscription subscription;
 
+  /**
+   * Every method but this is for the core's thread.
+   *
+   * @param stuckMax the worker stops once so many handlers are stuck
+   */
   Runs(
       Engine engine,
       Function<String, @Nullable Action> actions,
       Executor executor,
+      int stuckMax,
       Worker.@Nullable Listener listener) {
     this.engine = engine;
     this.actions = actions;
     this.executor = executor;
+    this.stuckMax = stuckMax;
     this.listener = listener;
   }
 
-  /** Only on the core's thread, as is {@link #subscription}. */
   Subscription subscribe(Demand demand) {
     subscription = engine.core().subscribe(demand, this);
     return subscription;
@@ -55,31 +71,59 @@ final class Runs implements Subscription.Listener {
     return Objects.requireNonNull(subscription);
   }
 
-  void interruptAll() {
-    threads.keySet().forEach(this::interrupt);
+  /** Tells every handler to stop, at no cost to its job. */
+  void cutShort() {
+    runs.values().forEach(run -> run.cut(Run.Cut.SHUTDOWN));
+  }
+
+  /** Gives back the jobs of the handlers that took no notice of {@link #cutShort}. */
+  void giveUp() {
+    List.copyOf(runs.keySet()).forEach(this::writeOff);
   }
 
   @Override
   public void start(Lease lease) {
-    LeasedJob job = new LeasedJob(lease);
-    Action action = actions.apply(job.type());
-    try {
-      if (action instanceof Async async) {
-        job.expand();
-        async.handler.handle(job).whenComplete((value, thrown) -> finish(lease, thrown));
-      } else if (action instanceof Blocking blocking) {
-        executor.execute(() -> finish(lease, run(blocking.handler, job, lease)));
-      } else {
-        finish(lease, JobFailure.release());
+    Run run = new Run(new LeasedJob(lease));
+    runs.put(lease, run);
+    Action action = actions.apply(run.job.type());
+    if (action instanceof Async async) {
+      try {
+        run.begin(async.handler).whenComplete((value, thrown) -> ended(lease, run, thrown));
+      } catch (Throwable thrown) {
+        ended(lease, run, thrown);
       }
-    } catch (Throwable thrown) {
-      finish(lease, thrown);
+    } else if (action instanceof Blocking blocking) {
+      try {
+        executor.execute(() -> ended(lease, run, run.call(blocking.handler)));
+      } catch (Throwable refusal) {
+        LOG.warn("No thread would run {}, so it goes back", run.job, refusal);
+        ended(lease, run, JobFailure.snooze(NO_THREAD_SNOOZE));
+      }
+    } else {
+      ended(lease, run, JobFailure.release());
     }
   }
 
   @Override
   public void overran(Lease lease) {
-    interrupt(lease);
+    Run run = runs.get(lease);
+    if (run != null) {
+      LOG.warn("{} has run longer than max_run_ms, and is being stopped", run.job);
+      run.cut(Run.Cut.OVERRAN);
+    }
+  }
+
+  @Override
+  public void stuck(Lease lease) {
+    writeOff(lease);
+    if (stuck.size() >= stuckMax) {
+      subscription()
+          .stop(
+              new Failure(
+                  Failure.STUCK,
+                  stuck.size() + " handlers are stuck, and only a restart frees their threads",
+                  false));
+    }
   }
 
   @Override
@@ -93,57 +137,39 @@ final class Runs implements Subscription.Listener {
       if (listener != null) {
         listener.confirmed(new LeasedJob(lease), outcome.action(), status);
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOG.warn("A worker's listener failed", e);
     }
   }
 
-  private @Nullable Throwable run(Handler handler, LeasedJob job, Lease lease) {
-    threads.put(lease, Thread.currentThread());
-    try {
-      job.expand();
-      handler.handle(job);
-      return null;
-    } catch (Throwable thrown) {
-      return thrown;
-    } finally {
-      threads.remove(lease);
-      // An interrupt meant for this job must not reach the next one on a pooled thread.
-      Thread.interrupted();
-    }
-  }
-
-  /** The map's lock on the entry keeps the thread from moving on to another job meanwhile. */
-  private void interrupt(Lease lease) {
-    threads.computeIfPresent(
-        lease,
-        (key, thread) -> {
-          thread.interrupt();
-          return thread;
-        });
-  }
-
-  private void finish(Lease lease, @Nullable Throwable thrown) {
-    Throwable cause =
-        thrown instanceof CompletionException && thrown.getCause() != null
-            ? thrown.getCause()
-            : thrown;
-    if (cause == null) {
-      engine.run(
-          () -> subscription().finish(lease, Outcome.Action.COMPLETE, "", Outcome.BY_POLICY));
+  /** Settles a job whose handler runs on, and so frees its slot. */
+  private void writeOff(Lease lease) {
+    Run run = runs.remove(lease);
+    if (run == null) {
       return;
     }
-    JobFailure failure =
-        cause instanceof JobFailure chosen ? chosen : JobFailure.retry(describe(cause));
-    String error = String.valueOf(failure.getMessage());
-    engine.run(
-        () -> subscription().finish(lease, failure.action(), error, failure.retryInMillis()));
+    Throwable whereabouts = run.whereabouts();
+    if (run.holdsThread()) {
+      stuck.add(run);
+    }
+    LOG.error("The worker gives up on {}. Stuck threads: {}", run.job, stuck.size(), whereabouts);
+    JobFailure failure = run.failureOf(whereabouts);
+    subscription().writeOff(lease, failure.action(), String.valueOf(failure.getMessage()));
   }
 
-  /** The error is kept with the job rather than logged, since it may quote the payload. */
-  private static String describe(Throwable thrown) {
-    StringWriter text = new StringWriter();
-    thrown.printStackTrace(new PrintWriter(text));
-    return text.toString().strip();
+  /** On whichever thread the handler ended. */
+  private void ended(Lease lease, Run run, @Nullable Throwable thrown) {
+    JobFailure failure = thrown == null ? null : run.failureOf(thrown);
+    engine.run(() -> {
+      if (runs.remove(lease) == null) {
+        stuck.remove(run);
+      }
+      if (failure == null) {
+        subscription().finish(lease, Outcome.Action.COMPLETE, "", Outcome.BY_POLICY);
+      } else {
+        String error = String.valueOf(failure.getMessage());
+        subscription().finish(lease, failure.action(), error, failure.retryInMillis());
+      }
+    });
   }
 }

@@ -135,9 +135,7 @@ public final class Tidewater implements AutoCloseable {
     engine.checkMayBlock();
     try {
       engine.setFrozen(false);
-      List<Worker> running = List.copyOf(workers);
-      running.forEach(Worker::beginStop);
-      running.forEach(Worker::close);
+      Worker.closeAll(List.copyOf(workers));
       flush();
     } finally {
       engine.abort().join();

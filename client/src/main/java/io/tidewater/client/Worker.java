@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,8 +27,11 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
-  /** How long interrupted handlers get to end and to have that reported. */
+  /** How long interrupted handlers get to end, and then how long their outcomes get to arrive. */
   private static final Duration LAST_CHANCE = Duration.ofSeconds(2);
+
+  /** Each stuck handler costs a thread and whatever it holds, so there must be an end to them. */
+  private static final int STUCK_MAX = 64;
 
   /** Hears of outcomes on the client's I/O thread, and so must not block. */
   @FunctionalInterface
@@ -47,11 +49,18 @@ public final class Worker implements AutoCloseable {
   private final Duration grace;
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> graceOver = new CompletableFuture<>();
+  private final CompletableFuture<?> closed;
 
   private Worker(Engine engine, Runs runs, Duration grace) {
     this.engine = engine;
     this.runs = runs;
     this.grace = grace;
+    closed =
+        graceOver
+            .thenCompose(over -> allow(runs::cutShort))
+            .thenCompose(over -> allow(runs::giveUp))
+            .thenRun(() -> engine.run(this::abandon));
   }
 
   /** Completes once a dispatcher knows of this worker, and fails if it is turned away. */
@@ -71,45 +80,60 @@ public final class Worker implements AutoCloseable {
   /**
    * Waits until the worker has stopped.
    *
-   * @throws TidewaterException if the cluster turned it away, or it had to abandon jobs
+   * @throws TidewaterException if the cluster turned it away, too many of its handlers are stuck,
+   *     or it closed before their outcomes were confirmed
    */
   public void join() {
     engine.await(() -> stopped);
   }
 
   /**
-   * Stops, and waits for running jobs. After {@link Builder#grace} their threads are interrupted,
-   * and the leases of any that still run are left to expire.
+   * Stops, and waits for running jobs. After {@link Builder#grace} their handlers are interrupted,
+   * and the jobs go back without using an attempt.
    */
   @Override
   public void close() {
     engine.checkMayBlock();
-    beginStop();
-    if (!awaitStop(grace)) {
-      runs.interruptAll();
-      if (!awaitStop(LAST_CHANCE)) {
-        engine.run(() ->
-            runs.subscription().abandon(Failure.CLOSED, "the worker closed with jobs unconfirmed"));
+    closeAll(List.of(this));
+  }
+
+  /** Their grace runs side by side. An interrupt of the caller ends it early. */
+  static void closeAll(List<Worker> workers) {
+    for (Worker worker : workers) {
+      worker.beginStop();
+      worker.stoppedOrAfter(worker.grace).thenRun(() -> worker.graceOver.complete(null));
+    }
+    for (Worker worker : workers) {
+      try {
+        worker.closed.get();
+      } catch (InterruptedException e) {
+        workers.forEach(each -> each.graceOver.complete(null));
+        worker.closed.join();
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException e) {
+        throw new IllegalStateException(e.getCause());
       }
     }
   }
 
-  void beginStop() {
+  private void beginStop() {
     engine.run(() -> runs.subscription().stop());
   }
 
-  private boolean awaitStop(Duration limit) {
-    try {
-      stopped.get(limit.toMillis(), TimeUnit.MILLISECONDS);
-      return true;
-    } catch (ExecutionException e) {
-      return true;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
-    } catch (TimeoutException e) {
-      return false;
-    }
+  private void abandon() {
+    runs.subscription().abandon(Failure.CLOSED, "the worker closed with jobs unconfirmed");
+  }
+
+  /** Takes a step towards stopping, and gives it time to work. */
+  private CompletableFuture<Boolean> allow(Runnable step) {
+    engine.run(step);
+    return stoppedOrAfter(LAST_CHANCE);
+  }
+
+  private CompletableFuture<Boolean> stoppedOrAfter(Duration limit) {
+    return stopped
+        .handle((value, thrown) -> true)
+        .completeOnTimeout(false, TimeUnit.MILLISECONDS.convert(limit), TimeUnit.MILLISECONDS);
   }
 
   private void start(Demand demand, Set<Worker> registry) {
@@ -139,7 +163,7 @@ public final class Worker implements AutoCloseable {
     private int slots = 16;
     private long leaseMillis;
     private Duration grace = Duration.ofSeconds(30);
-    private Executor executor = HandlerThreads::execute;
+    private @Nullable Executor executor;
     private @Nullable Listener listener;
 
     Builder(Engine engine, String queue, Set<Worker> registry) {
@@ -198,7 +222,7 @@ public final class Worker implements AutoCloseable {
       return this;
     }
 
-    /** Where blocking handlers run. The default is a virtual thread each, from Java 21 on. */
+    /** Where blocking handlers run. The default is a pooled thread each. */
     public Builder executor(Executor threads) {
       executor = threads;
       return this;
@@ -221,9 +245,15 @@ public final class Worker implements AutoCloseable {
         throw new IllegalArgumentException(problem);
       }
       Map<String, Runs.Action> own = Map.copyOf(byType);
+      // The application's executor may have no more threads than there are slots.
+      int stuckMax = executor == null ? Math.max(slots, STUCK_MAX) : slots;
       Runs runs =
           new Runs(
-              engine, type -> own.containsKey(type) ? own.get(type) : other, executor, listener);
+              engine,
+              type -> own.containsKey(type) ? own.get(type) : other,
+              executor == null ? HandlerThreads::execute : executor,
+              stuckMax,
+              listener);
       Worker worker = new Worker(engine, runs, grace);
       worker.start(demand, registry);
       return worker;

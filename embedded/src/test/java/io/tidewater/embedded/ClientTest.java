@@ -36,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -53,25 +52,16 @@ final class ClientTest {
   private final BlockingQueue<String> confirmed = new LinkedBlockingQueue<>();
 
   @Test
-  void aJobArrivesWholeOnAVirtualThreadAndFreesItsId() throws Exception {
+  void aJobArrivesWholeAndFreesItsId() throws Exception {
     byte[] payload = new byte[Limits.PAYLOAD_BYTES_MAX];
     new SplittableRandom(1).nextBytes(payload);
     JobRequest job = JobRequest.of("t", payload).queue(queue).id(queue).header("traceparent", "00");
     assertThat(client.enqueue(job).status()).isEqualTo(Receipt.Status.SAVED);
     assertThat(client.enqueue(job).status()).isEqualTo(Receipt.Status.DUPLICATE);
-    AtomicBoolean virtual = new AtomicBoolean();
-    worker()
-        .on(
-            "t",
-            got -> {
-              virtual.set(Thread.currentThread().isVirtual());
-              ran.add(got);
-            })
-        .start();
+    worker().on("t", ran::add).start();
     LeasedJob got = ran.take();
     assertThat(got.payload()).isEqualTo(payload);
     assertThat(got.headers()).containsEntry("traceparent", "00");
-    assertThat(virtual).isTrue();
     assertThat(confirmed.take()).isEqualTo("COMPLETE OK");
     assertThat(client.enqueue(job).status()).isEqualTo(Receipt.Status.SAVED);
   }

@@ -10,6 +10,8 @@ public final class Lease {
   long renewAtMillis;
   boolean renewing;
   boolean overran;
+  boolean stuck;
+  boolean writtenOff;
   private volatile boolean lost;
 
   Lease(WorkerReply.Delivery delivery, long nowMillis) {

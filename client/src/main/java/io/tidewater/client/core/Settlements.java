@@ -48,7 +48,7 @@ final class Settlements extends Courier<Settlements.Pending> {
 
   /** The result is {@code OK} or {@code STALE}. */
   CompletableFuture<Outcome.Status> report(Outcome outcome) {
-    Pending pending = new Pending(trimmed(outcome));
+    Pending pending = new Pending(outcome);
     ledger.add(pending);
     // A node would reject the whole batch, and with it other callers' outcomes.
     String problem = Limits.check(outcome);
@@ -154,16 +154,6 @@ final class Settlements extends Courier<Settlements.Pending> {
     List<Outcome> outcomes = new ArrayList<>(errands.size());
     errands.forEach(pending -> outcomes.add(pending.outcome));
     return outcomes;
-  }
-
-  private static Outcome trimmed(Outcome outcome) {
-    return outcome.error().length() <= Limits.ERROR_CHARS_MAX
-        ? outcome
-        : new Outcome(
-            outcome.lease(),
-            outcome.action(),
-            outcome.error().substring(0, Limits.ERROR_CHARS_MAX),
-            outcome.millis());
   }
 
   /** An outcome's first try. */

@@ -17,13 +17,19 @@ public final class Subscription implements Part {
   /** Two dispatchers may each fill the slots. What cannot start within this goes back. */
   private static final long EXCESS_MILLIS = 100;
 
+  /** A handler gets this long to end after its longest run, and its outcome as long to arrive. */
+  static final long UNWIND_MILLIS = 1_000;
+
   /** Runs the jobs. It may call the core from its methods. */
   public interface Listener {
     /** A slot is taken until {@link Subscription#finish}. */
     void start(Lease lease);
 
-    /** The policy's longest run is over, and the lease is no longer renewed. */
+    /** The policy's longest run is over. */
     default void overran(Lease lease) {}
+
+    /** The job has not ended since it overran, and its lease is no longer renewed. */
+    default void stuck(Lease lease) {}
 
     /** A dispatcher has no room for this worker, and will be asked again. */
     default void putOff(String reason) {}
@@ -44,6 +50,7 @@ public final class Subscription implements Part {
   private final CompletableFuture<@Nullable Void> stopped = new CompletableFuture<>();
   private int unconfirmed;
   private boolean stopping;
+  private @Nullable Failure stopCause;
   private boolean ended;
 
   Subscription(Cluster cluster, Settlements settlements, Demand demand, Listener listener) {
@@ -71,7 +78,23 @@ public final class Subscription implements Part {
       settle(lease, new Outcome(lease.delivery().lease(), action, error, millis));
       startExcess();
       feeds.slotFreed();
+    } else if (lease.writtenOff && action == Outcome.Action.COMPLETE && !ended) {
+      lease.writtenOff = false;
+      settle(lease, Outcome.of(lease.delivery().lease(), action));
     }
+  }
+
+  /** Like {@link #finish}, for a job that runs on. If it completes after all, that is reported. */
+  public void writeOff(Lease lease, Outcome.Action action, String error) {
+    lease.writtenOff = running.contains(lease);
+    lease.lose();
+    finish(lease, action, error, Outcome.BY_POLICY);
+  }
+
+  /** Like {@link #stop()}, but {@link #stopped} then fails with the cause. */
+  public void stop(Failure cause) {
+    stopCause = cause;
+    stop();
   }
 
   /** Takes no more jobs, gives back those not started, and sees the others through. */
@@ -106,7 +129,7 @@ public final class Subscription implements Part {
   @Override
   public void flush() {
     if (stopping && !ended && running.isEmpty() && unconfirmed == 0 && feeds.haveEnded()) {
-      end(null);
+      end(stopCause);
     }
   }
 
@@ -171,15 +194,18 @@ public final class Subscription implements Part {
   }
 
   private void keepAlive(Lease lease, long now) {
-    if (lease.overran) {
-      return;
-    }
-    if (now >= lease.runEndsAtMillis()) {
+    long stuckAt = lease.runEndsAtMillis() + UNWIND_MILLIS;
+    if (!lease.overran && now >= lease.runEndsAtMillis()) {
       lease.overran = true;
       scheduler.defer(() -> listener.overran(lease));
+    } else if (!lease.stuck && now >= stuckAt) {
+      lease.stuck = true;
+      scheduler.defer(() -> listener.stuck(lease));
+    }
+    if (lease.stuck) {
       return;
     }
-    upkeep.ringBy(lease.runEndsAtMillis());
+    upkeep.ringBy(lease.overran ? stuckAt : lease.runEndsAtMillis());
     if (lease.renewing || lease.isLost()) {
       return;
     }
@@ -188,7 +214,7 @@ public final class Subscription implements Part {
       upkeep.ringBy(lease.renewAtMillis);
       return;
     }
-    long millis = Math.min(lease.lengthMillis(), lease.runEndsAtMillis() - now);
+    long millis = Math.min(lease.lengthMillis(), Math.max(0, stuckAt + UNWIND_MILLIS - now));
     lease.renewing = true;
     lease.renewAtMillis = now + lease.renewalMillis();
     settlements

@@ -1,6 +1,7 @@
 package io.tidewater.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tidewater.client.core.FakeCluster.Arrival;
 import io.tidewater.protocol.Outcome;
@@ -93,7 +94,7 @@ final class SubscriptionTest implements Subscription.Listener {
         settle(renewal, Status.OK);
       }
     }
-    assertThat(leaseEnd - start).isBetween(9_990L, 10_010L);
+    assertThat(leaseEnd - start).isCloseTo(10_000 + 2 * Subscription.UNWIND_MILLIS, within(10L));
     assertThat(overran).isEqualTo(started);
   }
 

@@ -3,11 +3,16 @@ package io.tidewater.protocol;
 /**
  * What became of a lease.
  *
- * @param millis the new lease length for {@code EXTEND}, or the wait that replaces the policy's for
- *     {@code FAIL}; {@link #BY_POLICY} leaves it to the policy
+ * @param error is shortened to {@link Limits#ERROR_CHARS_MAX}
+ * @param millis the new lease length for {@code EXTEND}, the wait that replaces the policy's for
+ *     {@code FAIL}, or a snooze for {@code RELEASE}; {@link #BY_POLICY} leaves it to the policy
  */
 public record Outcome(LeaseToken lease, Action action, String error, long millis) {
   public static final long BY_POLICY = -1;
+
+  public Outcome {
+    error = Excerpt.of(error, Limits.ERROR_CHARS_MAX);
+  }
 
   /** {@code EXPIRE} comes only from a dispatcher. */
   public enum Action {

@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.Excerpt;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
@@ -210,7 +211,7 @@ final class Leases {
     String error = outcome.error();
     int errorBytes = error.length() > ERROR_CHARS_PREPAID ? 2 * error.length() : 0;
     boolean paid = memory.tryTake(Use.LEASES, errorBytes);
-    String kept = paid ? error : error.substring(0, ERROR_CHARS_PREPAID);
+    String kept = paid ? error : Excerpt.of(error, ERROR_CHARS_PREPAID);
     PendingReport report =
         report(lease, new Outcome(lease.token, outcome.action(), kept, outcome.millis()));
     report.extraBytes = paid ? errorBytes : 0;

@@ -1,7 +1,6 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.WorkerReply;
@@ -78,7 +77,7 @@ final class Workers {
             outcomes.size(),
             results -> link.send(new WorkerReply.Settled(report.requestId(), results)));
     for (int i = 0; i < outcomes.size(); i++) {
-      Outcome outcome = withShortError(outcomes.get(i));
+      Outcome outcome = outcomes.get(i);
       if (worker != null && outcome.action() != Outcome.Action.EXTEND) {
         strays.reported(worker, outcome.lease());
       }
@@ -136,13 +135,5 @@ final class Workers {
       takers.awaitDeadline(poll);
       agenda.refresh(poll);
     }
-  }
-
-  private static Outcome withShortError(Outcome outcome) {
-    if (outcome.error().length() <= Limits.ERROR_CHARS_MAX) {
-      return outcome;
-    }
-    String error = outcome.error().substring(0, Limits.ERROR_CHARS_MAX);
-    return new Outcome(outcome.lease(), outcome.action(), error, outcome.millis());
   }
 }

@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
+import io.tidewater.protocol.Excerpt;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.message.ShardRequest;
 import java.time.Instant;
@@ -50,7 +51,6 @@ final class DeadCommands {
           if (output.isJson()) {
             output.print(JobForms.of(dead), "");
           } else {
-            String error = dead.lastError();
             table.add(
                 dead.key(),
                 dead.job().id(),
@@ -58,7 +58,7 @@ final class DeadCommands {
                 dead.job().type(),
                 dead.attempts(),
                 Instant.ofEpochSecond(dead.atMillis() / 1000),
-                error.length() > ERROR_CHARS ? error.substring(0, ERROR_CHARS) + "..." : error);
+                Excerpt.of(dead.lastError(), ERROR_CHARS));
           }
         }
         left -= page.jobs().size();

@@ -1,6 +1,7 @@
 package io.tidewater.cli;
 
 import io.tidewater.client.LeasedJob;
+import io.tidewater.protocol.Limits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -13,7 +14,8 @@ import java.util.Map;
 
 /** One run of a worker's command: the job goes in by standard input and the environment. */
 final class Subprocess {
-  private static final int ERROR_TAIL_BYTES = 1_000;
+  /** Each end has more than an error keeps, so the seam between the two is never seen. */
+  private static final int ERROR_END_BYTES = 4 * Limits.ERROR_CHARS_MAX;
 
   /**
    * What the command wrote last may still be in its pipes, which its own children can hold open.
@@ -22,7 +24,7 @@ final class Subprocess {
 
   private final Process process;
   private final List<Thread> pumps = new ArrayList<>();
-  private volatile byte[] errorTail = {};
+  private volatile byte[] errorEnds = {};
 
   /**
    * @param keepsOutput whether the command shares standard output, or else writes to standard error
@@ -74,10 +76,12 @@ final class Subprocess {
     byte[] buffer = new byte[8 << 10];
     for (int read; (read = process.getErrorStream().read(buffer)) > 0; ) {
       System.err.write(buffer, 0, read);
-      byte[] joined =
-          ByteBuffer.allocate(errorTail.length + read).put(errorTail).put(buffer, 0, read).array();
-      errorTail =
-          Arrays.copyOfRange(joined, Math.max(0, joined.length - ERROR_TAIL_BYTES), joined.length);
+      byte[] all =
+          ByteBuffer.allocate(errorEnds.length + read).put(errorEnds).put(buffer, 0, read).array();
+      if (all.length > 2 * ERROR_END_BYTES) {
+        System.arraycopy(all, all.length - ERROR_END_BYTES, all, ERROR_END_BYTES, ERROR_END_BYTES);
+      }
+      errorEnds = Arrays.copyOf(all, Math.min(all.length, 2 * ERROR_END_BYTES));
     }
   }
 
@@ -97,8 +101,8 @@ final class Subprocess {
     }
   }
 
-  /** The end of what it wrote to standard error. */
-  String lastWords() {
-    return new String(errorTail, StandardCharsets.UTF_8).strip();
+  /** The start and the end of what it wrote to standard error. */
+  String errors() {
+    return new String(errorEnds, StandardCharsets.UTF_8).strip();
   }
 }

@@ -7,12 +7,12 @@ import io.tidewater.client.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "The command is run directly, never by a shell. It gets the payload on standard input, and"
           + " TIDEWATER_JOB_ID, _QUEUE, _TYPE, _KEY and _ATTEMPT in its environment. Exit code 0"
-          + " completes the job. Any other fails it, with the end of its standard error as the error."
+          + " completes the job. Any other fails it, with its standard error as the error."
     })
 final class WorkCommand extends ClientCommand {
   /** The shell's convention for a process that SIGINT or SIGTERM ended. */
@@ -74,6 +74,12 @@ final class WorkCommand extends ClientCommand {
   private List<Integer> permanentCodes = new ArrayList<>();
 
   @Option(
+      names = "--snooze-exit",
+      paramLabel = "CODE=DURATION",
+      description = "This exit code makes the job wait so long, at no cost. May be repeated.")
+  private Map<Integer, Duration> snoozeCodes = new HashMap<>();
+
+  @Option(
       names = "--grace",
       paramLabel = "DURATION",
       description = "How long running jobs get after SIGTERM (default: 30s).")
@@ -90,7 +96,11 @@ final class WorkCommand extends ClientCommand {
     if (count < 1) {
       throw new UserError("--count must be at least 1, got " + count);
     }
-    ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    for (int code : snoozeCodes.keySet()) {
+      if (code == 0 || permanentCodes.contains(code)) {
+        throw new UserError("--snooze-exit: exit code " + code + " has a meaning already");
+      }
+    }
     Worker worker =
         client
             .worker(queue)
@@ -98,7 +108,6 @@ final class WorkCommand extends ClientCommand {
             .types(types)
             .slots((int) Math.min(slots, count))
             .grace(grace)
-            .executor(threads)
             .start();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -135,7 +144,7 @@ final class WorkCommand extends ClientCommand {
     running.incrementAndGet();
     try {
       Subprocess run = new Subprocess(command, job, !output.isJson());
-      settle(job, run.await(), run.lastWords());
+      settle(job, run.await(), run.errors());
     } catch (IOException e) {
       // The fault is this worker's, so it must not use up the attempts of every job in the queue.
       done.obtrudeException(new UserError(String.valueOf(e.getMessage())));
@@ -146,7 +155,7 @@ final class WorkCommand extends ClientCommand {
     }
   }
 
-  private void settle(LeasedJob job, int code, String lastWords) throws InterruptedException {
+  private void settle(LeasedJob job, int code, String errors) throws InterruptedException {
     if (output.isJson()) {
       output.print(
           json ->
@@ -159,6 +168,10 @@ final class WorkCommand extends ClientCommand {
     if (code == 0) {
       return;
     }
+    Duration snooze = snoozeCodes.get(code);
+    if (snooze != null) {
+      throw JobFailure.snooze(snooze);
+    }
     // Ctrl-C reaches the command as well as this process, perhaps a moment sooner.
     if (SIGNALLED.contains(code) && signalled.await(200, TimeUnit.MILLISECONDS)) {
       throw JobFailure.release();
@@ -166,7 +179,7 @@ final class WorkCommand extends ClientCommand {
     output.note(
         "tidewater: job %s, attempt %d: exit code %d"
             .formatted(Output.printable(job.id()), job.attempt(), code));
-    String error = "exit code " + code + (lastWords.isEmpty() ? "" : ": " + lastWords);
+    String error = "exit code " + code + (errors.isEmpty() ? "" : ": " + errors);
     throw permanentCodes.contains(code) ? JobFailure.permanent(error) : JobFailure.retry(error);
   }
 }

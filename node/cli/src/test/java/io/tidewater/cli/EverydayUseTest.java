@@ -87,6 +87,27 @@ class EverydayUseTest {
   }
 
   @Test
+  void aCommandSnoozesItsJobWithAnExitCode() throws Exception {
+    run("enqueue", "-q", "naps", "-t", "t", "--id", "n1", "-p", "x").ok();
+    run("work", "-q", "naps", "--count", "1", "--snooze-exit", "75=1h", "--", "sh", "-c", "exit 75")
+        .ok();
+    var job = run("job", "show", "n1", "--json").json();
+    assertThat(job.get("state").asString()).isEqualTo("delayed");
+    assertThat(job.get("attempts").asInt()).isZero();
+  }
+
+  @Test
+  void aLongErrorOfACommandKeepsBothEnds() throws Exception {
+    run("enqueue", "-q", "wordy", "-t", "t", "-p", "x").ok();
+    String script = "(echo first; seq 10000; echo last) >&2; exit 9";
+    run("work", "-q", "wordy", "--count", "1", "--permanent-exit", "9", "--", "sh", "-c", script)
+        .ok();
+    assertThat(run("dead", "list", "-q", "wordy", "--json").json().get("error").asString())
+        .startsWith("exit code 9: first\n1\n")
+        .endsWith("\n10000\nlast");
+  }
+
+  @Test
   void aCommandThatCannotStartCostsNoAttempt() throws Exception {
     run("enqueue", "-q", "typo", "-t", "t", "--id", "t1", "-p", "x").ok();
     run("work", "-q", "typo", "--", "./no-such-program").failedWith("no-such-program");

@@ -184,12 +184,11 @@ public final class Settlement {
     if (!next.source().refers() || !mayBeOpen(outcome.lease(), job.statusOrInitial())) {
       return false;
     }
-    String error = shortened(outcome.error());
     return leader
         .relay()
         .refer(
             job,
-            new Outcome(outcome.lease(), outcome.action(), error, outcome.millis()),
+            outcome,
             ruling -> {
               if (ruling == Outcome.Status.ELSEWHERE) {
                 settle(outcome, Source.DISOWNED, next.done());
@@ -252,8 +251,9 @@ public final class Settlement {
         proposals.setStatus(job.with(status.next(State.LEASED, attempt, endsAt, lease.leaseId())));
       }
       case RELEASE -> {
-        if (recorded) {
-          proposals.setStatus(job.with(status.next(State.WAITING, attempt - 1, now, 0)));
+        if (recorded || millis > 0) {
+          long dueAt = millis > 0 ? now + millis + 1 : now;
+          proposals.setStatus(job.with(status.next(State.WAITING, attempt - 1, dueAt, 0)));
         }
       }
       case EXPIRE -> {
@@ -275,10 +275,6 @@ public final class Settlement {
     return true;
   }
 
-  private static String shortened(String error) {
-    return error.substring(0, Math.min(error.length(), Limits.ERROR_CHARS_MAX));
-  }
-
   private static boolean isFailure(Outcome.Action action) {
     return action == Outcome.Action.FAIL || action == Outcome.Action.FAIL_PERMANENTLY;
   }
@@ -290,7 +286,7 @@ public final class Settlement {
     // The quota keeps room for every job's status, but not for its error.
     boolean fits =
         error.length() <= NO_ROOM.length() || leader.group.majorityRoom() != Room.EXHAUSTED;
-    String kept = fits ? shortened(error) : NO_ROOM;
+    String kept = fits ? error : NO_ROOM;
     leader.counters.of(job.name()).failed++;
     if (permanent || attempt > retryMillis.size()) {
       proposals.setStatus(job.with(new Status(State.DEAD, attempt, now, leaseId, kept)));

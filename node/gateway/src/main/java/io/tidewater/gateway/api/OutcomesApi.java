@@ -67,7 +67,7 @@ final class OutcomesApi {
       switch (field) {
         case "lease" -> lease = in.string();
         case "action" -> action = in.string();
-        case "error" -> error = shortened(in.string());
+        case "error" -> error = in.string();
         case "retry_in_ms" -> retryMillis = in.integer(0, Limits.DELAY_MILLIS_MAX);
         case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);
         case "permanent" -> permanent = in.bool();
@@ -86,16 +86,12 @@ final class OutcomesApi {
                 new Outcome(
                     token, permanent ? Action.FAIL_PERMANENTLY : Action.FAIL, error, retryMillis);
             case "extend" -> new Outcome(token, Action.EXTEND, "", leaseMillis);
-            case "release" -> Outcome.of(token, Action.RELEASE);
+            case "release" -> new Outcome(token, Action.RELEASE, "", retryMillis);
             default -> null;
           };
       return new Item(outcome, "action must be complete, fail, extend or release");
     } catch (IllegalArgumentException e) {
       return new Item(null, String.valueOf(e.getMessage()));
     }
-  }
-
-  private static String shortened(String error) {
-    return error.substring(0, Math.min(error.length(), Limits.ERROR_CHARS_MAX));
   }
 }

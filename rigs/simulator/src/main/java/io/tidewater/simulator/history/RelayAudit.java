@@ -172,7 +172,7 @@ public final class RelayAudit {
         long endsAt = leaseEnds.getOrDefault(outcome.lease(), 0L);
         Check.LONG_LEASE_SURVIVES.require(latest >= endsAt, evidence);
       }
-      case RELEASE -> {}
+      case RELEASE -> Check.NOTHING_EARLY.require(latest >= retryDueAt(story, outcome), evidence);
     }
   }
 
@@ -180,7 +180,13 @@ public final class RelayAudit {
     int attempt = failure.lease().attempt();
     Run run = story.runOf(failure.lease());
     Kind kind = story.submission.kind;
-    if (run == null || attempt >= kind.attemptsMax() || history.mayRunEarly(story.submission)) {
+    if (run == null || history.mayRunEarly(story.submission)) {
+      return 0;
+    }
+    if (failure.action() == Action.RELEASE) {
+      return failure.millis() > 0 ? run.givenBackAt + failure.millis() * History.MILLI : 0;
+    }
+    if (attempt >= kind.attemptsMax()) {
       return 0;
     }
     long waitMillis =

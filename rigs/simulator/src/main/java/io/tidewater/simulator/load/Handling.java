@@ -20,7 +20,10 @@ record Handling(long millis, Action action, long retryMillis) {
           switch (random.nextInt(8)) {
             case 0, 1 -> byPolicy(quickMillis, Action.FAIL);
             case 2 -> new Handling(quickMillis, Action.FAIL, random.nextLong(1_500));
-            case 3 -> byPolicy(quickMillis, Action.RELEASE);
+            case 3 ->
+                world.chance(0.5)
+                    ? byPolicy(quickMillis, Action.RELEASE)
+                    : new Handling(quickMillis, Action.RELEASE, random.nextLong(1_500));
             case 4 ->
                 byPolicy(random.nextLong(900), world.chance(0.5) ? Action.FAIL : Action.COMPLETE);
             default -> byPolicy(quickMillis, Action.COMPLETE);

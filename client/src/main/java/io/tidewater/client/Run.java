@@ -1,0 +1,131 @@
+package io.tidewater.client;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** One call of a handler, which another thread may cut short. */
+final class Run {
+  /** Why a handler is told to stop. */
+  enum Cut {
+    OVERRAN,
+    SHUTDOWN
+  }
+
+  static final String OVERRAN = "the job ran longer than max_run_ms";
+
+  final LeasedJob job;
+  private @Nullable Thread thread;
+  private @Nullable CompletionStage<?> stage;
+  private @Nullable Cut cut;
+
+  Run(LeasedJob job) {
+    this.job = job;
+  }
+
+  /** Returns what the handler threw, if anything. */
+  @Nullable Throwable call(Handler handler) {
+    try {
+      enter();
+      job.expand();
+      handler.handle(job);
+      return null;
+    } catch (Throwable thrown) {
+      return thrown;
+    } finally {
+      leave();
+    }
+  }
+
+  CompletionStage<?> begin(AsyncHandler handler) throws Exception {
+    job.expand();
+    CompletionStage<?> begun = handler.handle(job);
+    synchronized (this) {
+      stage = begun;
+    }
+    return begun;
+  }
+
+  /** Interrupts the handler's thread, or cancels its stage. The first reason stands. */
+  void cut(Cut reason) {
+    CompletionStage<?> toCancel;
+    synchronized (this) {
+      cut = cut == null ? reason : cut;
+      if (thread != null) {
+        thread.interrupt();
+      }
+      toCancel = stage;
+    }
+    try {
+      if (toCancel instanceof Future<?> future) {
+        future.cancel(true);
+      }
+    } catch (RuntimeException e) {
+      // A stage need not allow that. It is then given up on, as is a thread that takes no notice.
+    }
+  }
+
+  synchronized boolean holdsThread() {
+    return thread != null;
+  }
+
+  /** What becomes of the job, now that its handler has thrown this. */
+  JobFailure failureOf(Throwable thrown) {
+    Throwable cause = unwrap(thrown);
+    Cut reason = reason();
+    JobFailure chosen = cause instanceof JobFailure failure ? failure : null;
+    if (reason == Cut.SHUTDOWN) {
+      // Code that is interrupted throws all manner of things, and none is the job's fault.
+      return chosen != null && chosen.isRelease() ? chosen : JobFailure.release();
+    }
+    if (chosen != null) {
+      return chosen;
+    }
+    return JobFailure.retry((reason == Cut.OVERRAN ? OVERRAN + ": " : "") + describe(cause));
+  }
+
+  /** Stands in for what a handler that will not end has not thrown, and shows where it is. */
+  synchronized Throwable whereabouts() {
+    Throwable here = new IllegalStateException("the handler did not stop when it was told to");
+    here.setStackTrace(thread == null ? new StackTraceElement[0] : thread.getStackTrace());
+    return here;
+  }
+
+  private synchronized @Nullable Cut reason() {
+    return cut;
+  }
+
+  private synchronized void enter() {
+    if (cut != null) {
+      // It was cut short while it waited for a thread.
+      throw JobFailure.release();
+    }
+    thread = Thread.currentThread();
+  }
+
+  private synchronized void leave() {
+    thread = null;
+    // An interrupt meant for this job must not reach the next one on a pooled thread.
+    Thread.interrupted();
+  }
+
+  private static Throwable unwrap(Throwable thrown) {
+    Throwable cause = thrown.getClass() == CompletionException.class ? thrown.getCause() : null;
+    return cause == null ? thrown : cause;
+  }
+
+  /** The error is kept with the job rather than logged, since it may quote the payload. */
+  private static String describe(Throwable thrown) {
+    try {
+      StringWriter text = new StringWriter();
+      thrown.printStackTrace(new PrintWriter(text));
+      String trace = text.toString().strip();
+      return trace.isEmpty() ? thrown.getClass().getName() : trace;
+    } catch (Throwable unprintable) {
+      return thrown.getClass().getName() + ", whose description threw " + unprintable.getClass();
+    }
+  }
+}
