@@ -2,6 +2,7 @@ package io.tidewater.bench.check;
 
 import io.tidewater.bench.log.Records;
 import io.tidewater.bench.log.Table;
+import io.tidewater.bench.plan.Roster;
 import io.tidewater.bench.plan.Ticks;
 import io.tidewater.bench.workload.Condition;
 import io.tidewater.bench.workload.Schedule;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -39,6 +41,9 @@ final class Metrics {
       case BACKLOG -> measured(condition, mostBacklog(condition));
       case DOWNSTREAM_USE -> measured(condition, downstreamUse(condition, from, to));
       case EXTRA_RUNS -> extraRuns(condition, due);
+      case FAILED_RUNS -> failedRuns(condition, due);
+      case SLOT_SHARE -> measured(condition, slotShare(condition, from, to));
+      case START_SHARE -> startShare(condition, from, to);
       case MEMORY_PER_JOB -> memoryPerJob(condition);
     };
   }
@@ -145,6 +150,55 @@ final class Metrics {
             .mapToLong(Map.Entry::getValue)
             .sum();
     return jobs == 0 ? noJobs(condition) : measured(condition, extra / jobs);
+  }
+
+  private Verdict.Measured failedRuns(Condition condition, IntPredicate picked) {
+    long jobs = IntStream.range(0, ledger.sends).parallel().filter(picked).count();
+    Table runs = ledger.records.runs;
+    double failed =
+        runsOf(condition)
+            .filter(row -> runs.get(row, Records.FAILED) == 1)
+            .filter(row -> picked.test(runs.get(row, Records.SEND)))
+            .count();
+    return jobs == 0 ? noJobs(condition) : measured(condition, failed / jobs);
+  }
+
+  private double slotShare(Condition condition, int from, int to) {
+    Table runs = ledger.records.runs;
+    double heldTicks =
+        runsOf(condition)
+            .mapToLong(row ->
+                Math.max(
+                    0,
+                    Math.min(to, runs.get(row, Records.ENDED_AT))
+                        - Math.max(from, runs.get(row, Records.STARTED_AT))))
+            .sum();
+    long slots =
+        ledger.workload.pools().stream().mapToLong(p -> (long) p.workers() * p.slots()).sum();
+    return heldTicks / (to - from) / slots;
+  }
+
+  private Verdict.Measured startShare(Condition condition, int from, int to) {
+    BitSet workers = new BitSet();
+    Roster.of(ledger.workload).stream()
+        .filter(step -> step.pool() == condition.pool())
+        .forEach(step -> workers.set(step.worker()));
+    Table runs = ledger.records.runs;
+    OptionalDouble share =
+        runsOf(condition)
+            .filter(row -> within(runs.get(row, Records.STARTED_AT), from, to))
+            .map(row -> workers.get(runs.get(row, Records.WORKER)) ? 1 : 0)
+            .average();
+    return share.isEmpty() ? noJobs(condition) : measured(condition, share.getAsDouble());
+  }
+
+  /** The rows of the runs of the condition's groups. */
+  private IntStream runsOf(Condition condition) {
+    Table runs = ledger.records.runs;
+    return IntStream.range(0, runs.rows())
+        .parallel()
+        .filter(row -> runs.get(row, Records.SEND) != Records.CORRUPTED)
+        .filter(row -> condition.groups().get(ledger.group(runs.get(row, Records.SEND))));
   }
 
   private Verdict.Measured memoryPerJob(Condition condition) {

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first-come lines that handlers wait in. A line is one number, the time at which it is next
@@ -24,13 +25,24 @@ public final class Downstreams {
   private static final VarHandle FREE_AT = ValueLayout.JAVA_LONG.varHandle();
 
   private final List<Schedule> capacities = new ArrayList<>();
+  private final List<@Nullable Collapsing> collapsing = new ArrayList<>();
   private final MemorySegment lines;
 
   private Downstreams(Workload workload, Part part, MemorySegment lines) {
     this.lines = lines;
     for (int line = 0; line < workload.downstreams().size(); line++) {
-      Schedule whole = workload.downstreams().get(line).capacity();
-      capacities.add(whole.multipliedBy(machineShare(workload, part, line)));
+      Workload.Downstream whole = workload.downstreams().get(line);
+      double share = machineShare(workload, part, line);
+      capacities.add(whole.capacity().multipliedBy(share));
+      Workload.Collapse collapse = whole.collapse();
+      collapsing.add(
+          collapse == null
+              ? null
+              : new Collapsing(
+                  capacities.getLast(),
+                  collapse.knee().multipliedBy(share),
+                  collapse.timeoutSeconds(),
+                  lines.asSlice(line * STRIDE_BYTES, STRIDE_BYTES)));
     }
   }
 
@@ -71,15 +83,28 @@ public final class Downstreams {
     return here == 0 ? 1 : here / all;
   }
 
+  /** Null for a downstream that is a line. */
+  @Nullable Collapsing collapsing(int line) {
+    return collapsing.get(line);
+  }
+
   /** Joins a line, and returns the time at which the call is let through. */
   long call(int line, long nowNanos) {
     while (true) {
       long freeAt = (long) FREE_AT.getVolatile(lines, line * STRIDE_BYTES);
-      long passAt = Math.max(nowNanos, freeAt);
+      long passAt = afterAnyHang(capacities.get(line), Math.max(nowNanos, freeAt));
       long gap = (long) Math.ceil(Math.min(1e14, 1e9 / capacities.get(line).at(passAt / 1e9)));
       if (FREE_AT.compareAndSet(lines, line * STRIDE_BYTES, freeAt, passAt + gap)) {
         return passAt;
       }
     }
+  }
+
+  private static long afterAnyHang(Schedule capacity, long nanos) {
+    long at = nanos;
+    for (int step = 0; capacity.at(at / 1e9) == 0; step++) {
+      at = Math.max(at, (long) (capacity.times()[step] * 1e9) + 1);
+    }
+    return at;
   }
 }

@@ -122,7 +122,7 @@ public final class Generator {
   }
 
   private void join(Step step) {
-    Hand hand = new Hand(step.worker());
+    Hand hand = new Hand(step.worker(), workload.pools().get(step.pool()));
     int slots = workload.pools().get(step.pool()).slots();
     Broker.Worker client =
         broker.connectWorker(

@@ -5,21 +5,34 @@ import io.tidewater.bench.log.Table;
 import io.tidewater.bench.plan.Draws;
 import io.tidewater.bench.plan.Stamp;
 import io.tidewater.bench.plan.Ticks;
+import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.Workload.Group;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
  * One worker's handler. It calls downstreams and sleeps on timers, holding a slot but no thread.
+ * The generator runs it in real time, and the dispatcher's model in simulated time.
  */
-final class Hand {
+public final class Hand {
+  /** What the handlers of one process share. */
+  public record Scene(
+      Workload workload, int[] groupOfType, Downstreams downstreams, Time time, Records records) {}
+
+  /** Takes an attempt's outcome, and runs {@code confirmed} if the queue says that it took it. */
+  public interface Ending {
+    void report(boolean failed, Runnable confirmed);
+  }
+
   private final int worker;
+  private final Workload.Pool pool;
   private final Queue<Runnable> frozenSteps = new ArrayDeque<>();
   private volatile boolean frozen;
   private volatile boolean crashed;
 
-  Hand(int worker) {
+  public Hand(int worker, Workload.Pool pool) {
     this.worker = worker;
+    this.pool = pool;
   }
 
   void crash() {
@@ -42,57 +55,100 @@ final class Hand {
   }
 
   void start(Stage stage, Broker.Delivery job) {
-    long nowNanos = stage.clock.nanos();
-    int now = (int) (nowNanos / Ticks.NANOS);
+    int now = stage.clock.ticks();
     Stamp stamp = stage.payloads.verify(job.id(), job.type(), job.payload());
-    int send = stamp == null ? Records.CORRUPTED : stamp.send();
-    int row =
-        stage.records.runs.append(send, worker, job.attempt(), now, Ticks.NEVER, 0, Ticks.NEVER);
     if (stamp == null) {
+      record(stage.records, Records.CORRUPTED, job.attempt(), now);
       job.finish(false, () -> {});
       return;
     }
-    Run run = new Run(stage, job, stamp, row, nowNanos / 1e9);
     if (job.attempt() == 1) {
-      stage.longestWaits.get(run.groupIndex).accumulate((long) now - stamp.dueTicks());
+      stage
+          .longestWaits
+          .get(stage.groupOfType[stamp.type()])
+          .accumulate((long) now - stamp.dueTicks());
     }
-    run.advance(nowNanos);
+    start(
+        stage.scene,
+        stamp,
+        job.attempt(),
+        (failed, confirmed) ->
+            job.finish(
+                failed,
+                () -> {
+                  confirmed.run();
+                  if (!failed || job.attempt() >= stage.workload.attemptsMax()) {
+                    stage.finished.increment();
+                  }
+                }));
+  }
+
+  public void start(Scene scene, Stamp stamp, int attempt, Ending ending) {
+    long nowNanos = scene.time.nanos();
+    int row = record(scene.records, stamp.send(), attempt, (int) (nowNanos / Ticks.NANOS));
+    new Run(scene, stamp, attempt, ending, row, nowNanos / 1e9).advance(nowNanos);
+  }
+
+  private int record(Records records, int send, int attempt, int now) {
+    return records.runs.append(send, worker, attempt, now, Ticks.NEVER, 0, Ticks.NEVER);
   }
 
   /** One attempt. Its steps are each call in turn, the sleep, and the report. */
   private final class Run implements Runnable {
-    private final Stage stage;
-    private final Broker.Delivery job;
+    private final Scene scene;
+    private final Ending ending;
     private final int row;
     private final int groupIndex;
     private final int[] calls;
-    private final long sleepNanos;
-    private final boolean fails;
+    private long sleepNanos;
+    private boolean fails;
     private int callsMade;
 
-    Run(Stage stage, Broker.Delivery job, Stamp stamp, int row, double startSeconds) {
-      this.stage = stage;
-      this.job = job;
+    Run(Scene scene, Stamp stamp, int attempt, Ending ending, int row, double startSeconds) {
+      this.scene = scene;
+      this.ending = ending;
       this.row = row;
-      groupIndex = stage.groupOfType[stamp.type()];
-      Group group = stage.workload.groups().get(groupIndex);
+      groupIndex = scene.groupOfType[stamp.type()];
+      Group group = scene.workload.groups().get(groupIndex);
       calls = group.calls();
-      sleepNanos = (long) stamp.handlerTicks() * Ticks.NANOS;
-      long attempt = (long) stamp.send() << 32 | job.attempt();
-      fails =
-          stamp.poison()
-              || Draws.FAILURE.of(stage.workload.seed(), attempt).nextDouble()
-                  < group.fail().at(startSeconds);
+      double slowBy = group.slowBy().at(startSeconds) * pool.slowBy().at(startSeconds);
+      sleepNanos = (long) (slowBy * stamp.handlerTicks() * Ticks.NANOS);
+      var draws = Draws.FAILURE.of(scene.workload.seed(), (long) stamp.send() << 32 | attempt);
+      fails = draws.nextDouble() < group.fail().at(startSeconds) || stamp.poison();
+      if (draws.nextDouble() < pool.fail().at(startSeconds)) {
+        giveUp();
+      }
+    }
+
+    private void giveUp() {
+      fails = true;
+      callsMade = calls.length;
+      sleepNanos = 0;
     }
 
     void advance(long nowNanos) {
       long at = nowNanos;
       while (callsMade < calls.length && at <= nowNanos) {
         int line = calls[callsMade++];
-        at = stage.downstreams.call(line, nowNanos);
-        stage.records.calls.append(line, groupIndex, Ticks.ofSeconds(at / 1e9));
+        Collapsing collapsing = scene.downstreams.collapsing(line);
+        if (collapsing != null) {
+          collapsing.call(scene.time, served -> answered(line, served));
+          return;
+        }
+        at = scene.downstreams.call(line, nowNanos);
+        scene.records.calls.append(line, groupIndex, Ticks.ofSeconds(at / 1e9));
       }
-      stage.timers.at(callsMade < calls.length ? at : at + sleepNanos, this);
+      scene.time.at(callsMade < calls.length ? at : at + sleepNanos, this);
+    }
+
+    private void answered(int line, boolean served) {
+      if (served) {
+        scene.records.calls.append(line, groupIndex, ticks());
+      } else {
+        giveUp();
+      }
+      long now = scene.time.nanos();
+      scene.time.at(callsMade < calls.length ? now : now + sleepNanos, this);
     }
 
     @Override
@@ -103,20 +159,17 @@ final class Hand {
       if (frozen) {
         frozenSteps.add(this);
       } else if (callsMade < calls.length) {
-        advance(stage.clock.nanos());
+        advance(scene.time.nanos());
       } else {
-        Table runs = stage.records.runs;
+        Table runs = scene.records.runs;
         runs.set(row, Records.FAILED, fails ? 1 : 0);
-        runs.set(row, Records.ENDED_AT, stage.clock.ticks());
-        job.finish(fails, this::confirmed);
+        runs.set(row, Records.ENDED_AT, ticks());
+        ending.report(fails, () -> runs.set(row, Records.CONFIRMED_AT, ticks()));
       }
     }
 
-    private void confirmed() {
-      stage.records.runs.set(row, Records.CONFIRMED_AT, stage.clock.ticks());
-      if (!fails || job.attempt() >= stage.workload.attemptsMax()) {
-        stage.finished.increment();
-      }
+    private int ticks() {
+      return (int) (scene.time.nanos() / Ticks.NANOS);
     }
   }
 }

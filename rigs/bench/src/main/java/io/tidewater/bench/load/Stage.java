@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class Stage {
   final Workload workload;
   final Payloads payloads;
-  final Downstreams downstreams;
+  final Hand.Scene scene;
   final RunClock clock;
   final Timers timers;
   final int[] groupOfType;
@@ -25,10 +25,10 @@ final class Stage {
   Stage(Workload workload, Payloads payloads, Downstreams downstreams, RunClock clock) {
     this.workload = workload;
     this.payloads = payloads;
-    this.downstreams = downstreams;
     this.clock = clock;
     timers = new Timers(clock);
     groupOfType = workload.groupOfType();
+    scene = new Hand.Scene(workload, groupOfType, downstreams, timers, records);
     longestWaits = workload.groups().stream().map(_ -> new LongAccumulator(Math::max, 0)).toList();
   }
 

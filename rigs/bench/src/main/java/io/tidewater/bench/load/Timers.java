@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * Runs tasks at given times on one thread. It wakes at a fixed pace, so scheduling costs no lock
  * and no system call, however many handlers are asleep.
  */
-final class Timers implements Runnable {
+final class Timers implements Time, Runnable {
   static final long QUANTUM_NANOS = 200_000;
 
   private record Timer(long atNanos, Runnable task) {}
@@ -24,7 +24,13 @@ final class Timers implements Runnable {
     this.clock = clock;
   }
 
-  void at(long nanos, Runnable task) {
+  @Override
+  public long nanos() {
+    return clock.nanos();
+  }
+
+  @Override
+  public void at(long nanos, Runnable task) {
     added.add(new Timer(nanos, task));
   }
 

@@ -60,7 +60,16 @@ public final class Arrivals implements Iterator<Send> {
     return original;
   }
 
+  /** Sends that wait for their group's beat stand in line with the copies. */
   private @Nullable Send drawOriginal() {
+    Send send = draw();
+    for (; send != null && send.atSeconds() > send.originalSeconds(); send = draw()) {
+      copies.add(send);
+    }
+    return send;
+  }
+
+  private @Nullable Send draw() {
     // A gap that crosses a step is drawn again from there, which a Poisson process allows.
     while (step < 0 || (seconds += gapSeconds()) >= stepEndSeconds) {
       if (!enterNextStep()) {
@@ -72,11 +81,13 @@ public final class Arrivals implements Iterator<Send> {
     while (group < sharesUpTo.length - 1 && pick >= sharesUpTo[group]) {
       group++;
     }
-    Send original = send(seconds, group, numbers);
+    double beat = workload.groups().get(group).beatSeconds();
+    double sentAt = beat == 0 ? seconds : Math.max(seconds, Math.ceil(seconds / beat) * beat);
+    Send original = send(sentAt, group, numbers);
     Repeat repeat = workload.groups().get(group).repeat();
     if (repeat.copies() > 0 && random.nextDouble() < repeat.share().at(seconds)) {
       for (int copy = 0; copy < repeat.copies(); copy++) {
-        double at = seconds + repeat.afterMillis().draw(random) / 1_000;
+        double at = sentAt + repeat.afterMillis().draw(random) / 1_000;
         if (at < workload.durationSeconds()) {
           copies.add(send(at, group, original.number()));
         }

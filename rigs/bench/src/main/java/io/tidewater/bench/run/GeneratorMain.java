@@ -105,7 +105,9 @@ public final class GeneratorMain {
             Schedule.ZERO,
             Workload.Delay.NONE,
             Workload.Repeat.NONE,
-            new double[0]);
+            new double[0],
+            Schedule.of(1),
+            0);
     Workload light =
         new Workload(
             "",
@@ -119,9 +121,10 @@ public final class GeneratorMain {
             List.of(),
             0,
             0,
-            List.of(new Workload.Downstream("warm", Schedule.of(10 * WARM_UP_RATE_MAX))),
+            List.of(new Workload.Downstream("warm", Schedule.of(10 * WARM_UP_RATE_MAX), null)),
             List.of(group),
-            List.of(new Pool("warm", 16, 16, new int[] {0}, List.of())),
+            List.of(
+                new Pool("warm", 16, 16, new int[] {0}, List.of(), Schedule.ZERO, Schedule.of(1))),
             List.of());
     Generator generator =
         new Generator(

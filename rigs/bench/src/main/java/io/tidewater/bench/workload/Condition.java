@@ -20,6 +20,7 @@ public record Condition(
     double percentile,
     boolean eachType,
     int downstream,
+    int pool,
     double min,
     double max) {
 
@@ -30,6 +31,9 @@ public record Condition(
     BACKLOG,
     DOWNSTREAM_USE,
     EXTRA_RUNS,
+    FAILED_RUNS,
+    SLOT_SHARE,
+    START_SHARE,
     MEMORY_PER_JOB;
 
     boolean isPercentile() {
@@ -49,6 +53,9 @@ public record Condition(
     }
     if (written.has("downstream")) {
       text.append(" of ").append(written.get("downstream").asString());
+    }
+    if (written.has("pool")) {
+      text.append(" of ").append(written.get("pool").asString());
     }
     if (eachType) {
       text.append(" for each type");

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A parsed workload file, already scaled. Groups and downstreams are referred to by index. */
 public record Workload(
@@ -24,7 +25,11 @@ public record Workload(
     List<Pool> pools,
     List<Condition> conditions) {
 
-  public record Downstream(String name, Schedule capacity) {}
+  /** With a {@code collapse} it serves its calls side by side; without, in a line. */
+  public record Downstream(String name, Schedule capacity, @Nullable Collapse collapse) {}
+
+  /** Throughput falls beyond {@code knee} calls at once. The timeout may be infinite. */
+  public record Collapse(Schedule knee, double timeoutSeconds) {}
 
   /** The group's types are numbered from {@code firstType}. */
   public record Group(
@@ -41,7 +46,9 @@ public record Workload(
       Schedule poison,
       Delay delay,
       Repeat repeat,
-      double[] reshuffleSeconds) {}
+      double[] reshuffleSeconds,
+      Schedule slowBy,
+      double beatSeconds) {}
 
   /** A delayed job is due {@code forSeconds} after it is sent, and not before the given time. */
   public record Delay(Schedule share, Distribution forSeconds, double untilSeconds) {
@@ -52,7 +59,14 @@ public record Workload(
     public static final Repeat NONE = new Repeat(Schedule.ZERO, 0, new Distribution.Constant(0));
   }
 
-  public record Pool(String name, int workers, int slots, int[] groups, List<Change> changes) {}
+  public record Pool(
+      String name,
+      int workers,
+      int slots,
+      int[] groups,
+      List<Change> changes,
+      Schedule fail,
+      Schedule slowBy) {}
 
   /** One occurrence of a change. {@code backSeconds} is infinite if the workers stay away. */
   public record Change(double atSeconds, Action action, int workers, double backSeconds) {}

@@ -41,6 +41,7 @@ public final class WorkloadParser {
   private final Field root;
   private final List<String> downstreamNames;
   private final List<String> groupNames;
+  private final List<String> poolNames;
   private final double durationSeconds;
   private final double drainSeconds;
   private int types;
@@ -81,7 +82,7 @@ public final class WorkloadParser {
     drainSeconds = root.get("drain_s").number(0, RUN_SECONDS_MAX - durationSeconds);
     downstreamNames = root.get("downstreams").keys();
     groupNames = distinctNames(root.get("groups"));
-    distinctNames(root.get("pools"));
+    poolNames = distinctNames(root.get("pools"));
   }
 
   private static List<String> distinctNames(Field list) {
@@ -134,14 +135,36 @@ public final class WorkloadParser {
   }
 
   private Downstream downstream(String name) {
-    Field capacity = root.get("downstreams").get(name);
-    return new Downstream(name, capacity.schedule(c -> c.positive(1e9)).multipliedBy(scale));
+    Field downstream = root.get("downstreams").get(name);
+    if (!downstream.node().isObject()) {
+      return new Downstream(name, capacity(downstream), null);
+    }
+    downstream.withKeys("capacity knee timeout_ms");
+    return new Downstream(
+        name,
+        capacity(downstream.get("capacity")),
+        new Workload.Collapse(
+            downstream.get("knee").schedule(knee -> knee.positive(1e9)).multipliedBy(scale),
+            downstream.optional(
+                "timeout_ms", t -> t.positive(Field.HUGE) / 1_000, Double.POSITIVE_INFINITY)));
+  }
+
+  private Schedule capacity(Field field) {
+    Schedule capacity = field.schedule(value -> value.number(0, 1e9));
+    if (capacity.at(Field.HUGE) == 0) {
+      throw field.invalid("a number above 0, or a schedule that ends in one");
+    }
+    return capacity.multipliedBy(scale);
+  }
+
+  private static Schedule slowBy(Field owner) {
+    return owner.optional("slow_by", by -> by.schedule(f -> f.positive(1e6)), Schedule.of(1));
   }
 
   private Group group(Field group) {
     group.withKeys(
         "name types zipf share payload_bytes compressible handler_ms calls fail poison delay"
-            + " repeat reshuffle_s");
+            + " repeat reshuffle_s slow_by beat_ms");
     int firstType = types;
     types += group.get("types").whole(1, 10 * COUNT_MAX - types);
     return new Group(
@@ -158,7 +181,9 @@ public final class WorkloadParser {
         group.optional("poison", Field::chance, Schedule.ZERO),
         group.optional("delay", WorkloadParser::delay, Delay.NONE),
         group.optional("repeat", WorkloadParser::repeat, Repeat.NONE),
-        group.optional("reshuffle_s", WorkloadParser::times, new double[0]));
+        group.optional("reshuffle_s", WorkloadParser::times, new double[0]),
+        slowBy(group),
+        group.optional("beat_ms", beat -> beat.positive(Field.HUGE) / 1_000, 0.0));
   }
 
   private static int[] indexes(List<Field> fields, List<String> names) {
@@ -188,7 +213,7 @@ public final class WorkloadParser {
   }
 
   private Pool pool(Field pool) {
-    pool.withKeys("name workers slots groups changes");
+    pool.withKeys("name workers slots groups changes fail slow_by");
     return new Pool(
         pool.get("name").text(),
         count(pool.get("workers"), 0),
@@ -197,7 +222,9 @@ public final class WorkloadParser {
         pool.optional("changes", Field::list, List.<Field>of()).stream()
             .flatMap(this::occurrences)
             .sorted(Comparator.comparingDouble(Change::atSeconds))
-            .toList());
+            .toList(),
+        pool.optional("fail", Field::chance, Schedule.ZERO),
+        slowBy(pool));
   }
 
   private Stream<Change> occurrences(Field change) {
@@ -218,11 +245,18 @@ public final class WorkloadParser {
   }
 
   private Condition condition(Field entry) {
-    entry.withKeys("metric min max groups window_s p each_type downstream");
+    entry.withKeys("metric min max groups window_s p each_type downstream pool");
     Metric metric = entry.get("metric").oneOf(Metric.values());
     boolean ofDownstream = metric == Metric.DOWNSTREAM_USE;
-    for (String key : List.of("p", "each_type", "downstream")) {
-      if (entry.has(key) && !(key.equals("downstream") ? ofDownstream : metric.isPercentile())) {
+    boolean ofPool = metric == Metric.START_SHARE;
+    for (String key : List.of("p", "each_type", "downstream", "pool")) {
+      boolean applies =
+          switch (key) {
+            case "downstream" -> ofDownstream;
+            case "pool" -> ofPool;
+            default -> metric.isPercentile();
+          };
+      if (entry.has(key) && !applies) {
         throw entry.get(key).invalid("left out for " + entry.get("metric").text());
       }
     }
@@ -264,6 +298,7 @@ public final class WorkloadParser {
         metric.isPercentile() ? entry.get("p").number(0, 100) : 0,
         entry.optional("each_type", Field::bool, false),
         ofDownstream ? entry.get("downstream").indexIn(downstreamNames) : -1,
+        ofPool ? entry.get("pool").indexIn(poolNames) : -1,
         min * factor,
         max * factor);
   }

@@ -20,7 +20,7 @@ class WorkloadParserTest {
 
   @Test
   void everyShippedWorkloadParsesAndHasConditions() throws IOException {
-    try (Stream<Path> files = Files.list(SHIPPED)) {
+    try (Stream<Path> files = Files.walk(SHIPPED)) {
       assertThat(files.filter(file -> file.toString().endsWith(".json")))
           .isNotEmpty()
           .allSatisfy(file ->
