@@ -14,8 +14,8 @@ A replica neither votes nor acknowledges until it has *settled*, in one of four 
 |---|---|---|
 | Every node named by the most advanced log answers its poll | Whatever it helped commit or elect, another of them knows of. It takes their highest term, casts no vote in that term, and takes their longest log as a floor for candidates | Whole-cluster restarts |
 | A leader commits an entry, appended after the poll, without it | A candidate that holds a forgotten vote stood before that entry existed, so a majority now refuses it | Five replicas with one down; a learner that replaces a dead node |
-| The boot file names a batch that its log holds | Nothing was acknowledged beyond that batch | A process restart while a peer is down |
-| An operator accepts the risk | It is not | A peer that will never return |
+| A leader has kept its farewell | The two are a quorum, and the leader has stayed in its term. See [farewell.md](farewell.md) | A graceful restart while a peer is down |
+| An operator accepts the risk | It is not | A peer that will never return; a [lost majority](lost-majority.md) |
 
 A poll voids the asker's earlier acknowledgements and votes. Naming the asker's new life does not do that, since a delayed poll from an
 older life would name that one again. So the leader or candidate issues the token, and replies echo it.
@@ -45,7 +45,7 @@ empty one. It answered, 3 and 6 elected a leader, and only node 5 had the entrie
 | Every poll awaits every node in the map | A power cut during a move to a dead node would stop the shard |
 | A *hollow* replica, which began empty and has not reached its floor, names the nodes in its map, and they are awaited too | Built. Its map is later than its leaving, since a replica is now deleted only once the map on disk has dropped it |
 
-The first three were weighed on paper. The nodes travel in the answer's membership, so no format changed, but a polling node of 0.1.0 ignores them.
+The first three were weighed on paper. The nodes at first travelled disguised in the answer's membership, and now have a field of their own.
 The price is that a wiped voter, with no leader to readmit it, also waits for a dead node that a move has listed. The model has no node that leaves and returns.
 
 That remedy had a fault of its own, in seed 5789. A hollow replica also passed on the membership in its own short log, which named a node that had left, and its peers waited for that
@@ -83,5 +83,5 @@ commits without some nodes and then leaves them alone with one that forgot, took
 
 - A disk from when its node was the group's only voter names nobody to poll. Such a replica waits for the voters in its cluster map. If
   that map is as old, the founder asks its seeds ([founding.md](founding.md)). Only a cluster of one copy serves its old state.
-- Two of three disks lost at once. A complete poll goes on with the best log that is left.
-- Memory restored from a snapshot of the machine, which brings the boot file back with it.
+- Two of three disks *rolled back* at once, or one rolled back and one lost. An old disk does not know that it is old. Two that are known to be lost [stop the shard](lost-majority.md).
+- Memory restored from a snapshot of the machine, which brings back a settled replica.

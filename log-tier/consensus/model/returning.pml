@@ -5,7 +5,8 @@
  * A node set is a bit mask. An entry is its term and the membership stage in force. A vote or an
  * acknowledgement is recorded when it is sent and counted at any later time, which covers those in
  * flight. Any step may be put off for ever, which covers loss, partitions and nodes that are down.
- * Node 0 is the one whose disk is wiped or rolled back; any node may reboot.
+ * Node 0 is the one whose disk is rolled back, unawares. Any node may reboot, stop gracefully, or
+ * return with a disk that it knows to be empty.
  */
 
 #ifndef N
@@ -22,6 +23,12 @@
 #endif
 #ifndef REBOOTS
 #define REBOOTS 0
+#endif
+#ifndef FAREWELLS
+#define FAREWELLS 0    /* graceful stops */
+#endif
+#ifndef WIPES
+#define WIPES 0        /* known losses, of any number of nodes */
 #endif
 #ifndef FROM
 #define FROM ((1 << N) - 1)  /* the voters at first */
@@ -91,11 +98,23 @@
 #define POLL_COMPLETE(n) !(NAMED(LATEST_STAGE(n)) & ~(answered[n] | BIT(n)))
 #endif
 
-/* On disk. */
+#define UNBOUNDED 255
+#define LOST_THROUGH(n) (lost[n] == 2 -> UNBOUNDED : (lost[n] == 1 -> floorOf[n] : 0))
+#define UNACCOUNTED(n, m) \
+  (((m) == (n) -> LOST_THROUGH(n) : heardLost[(n) * N + (m)]) > MAX(heardFloor[n], END(n)))
+#if WIPES == 0 || defined(GO_ON_WITH_ONE_COPY)
+#define LOST_MAJORITY(n) false
+#else /* Three nodes, and no change of voters. */
+#define LOST_MAJORITY(n) (UNACCOUNTED(n, 0) + UNACCOUNTED(n, 1) + UNACCOUNTED(n, 2) >= 2)
+#endif
+
+/* On disk. lost is 2 from a known loss until the node settles, and 1 until it reaches its floor. */
 byte term[N], vote[N], length[N], floorOf[N], logs[N * (ENTRIES + 1)];
-bool settled[N];
+byte lost[N];
 
 /* In memory. */
+bool settled[N];
+byte kept[N], heardLost[N * N];
 byte role[N], votes[N], commit[N], acked[N * N];
 byte answered[N], heardTerm[N], heardFloor[N], bestEnd[N], bestStage[N];
 byte readmitter[N], readmitAt[N], readmission[N];
@@ -103,7 +122,7 @@ byte readmitter[N], readmitAt[N], readmission[N];
 /* A copy of node 0's disk, the budgets, and what the checks remember. */
 byte oldTerm, oldVote, oldLast, oldLog[ENTRIES + 1];
 bool copied;
-byte losses, reboots;
+byte losses, reboots, farewells, wipes;
 bool led[TERMS + 1];
 byte chosen[ENTRIES + 1], chosenIn[ENTRIES + 1];
 
@@ -119,12 +138,20 @@ inline stepDown(n) {
   skip
 }
 
+inline enterTerm(n, t) {
+#ifndef FAREWELL_OUTLIVES_TERM
+  kept[n] = 0;
+#endif
+  term[n] = t; vote[n] = UNCAST; stepDown(n)
+}
+
 inline observe(n, t) {
-  if :: t > term[n] -> term[n] = t; vote[n] = UNCAST; stepDown(n) :: else fi
+  if :: t > term[n] -> enterTerm(n, t) :: else fi
 }
 
 inline forgetPoll(n) {
   answered[n] = 0; heardTerm[n] = 0; heardFloor[n] = 0; bestEnd[n] = 0; bestStage[n] = 0;
+  for (i : 0 .. N - 1) { heardLost[n * N + i] = 0 }
   readmitter[n] = 0; readmitAt[n] = 0; readmission[n] = 0
 }
 
@@ -138,17 +165,25 @@ inline settle(n, t, place) {
 #ifndef NO_FLOOR
   floorOf[n] = place;
 #endif
+#ifdef WHOLE_ONCE_SETTLED
+  lost[n] = 0;
+#else
+  lost[n] = (lost[n] && END(n) < floorOf[n]);
+#endif
   settled[n] = true;
   forgetPoll(n)
 }
 
 inline append(n, stage) {
+#ifndef FAREWELL_OUTLIVES_VOTERS
+  kept[n] = ((stage) == STAGE(n) -> kept[n] : 0);
+#endif
   AT(n, length[n] + 1) = term[n] * 8 + (stage);
   length[n]++
 }
 
 inline restart(n) {
-  stepDown(n); forgetPoll(n); settled[n] = false
+  stepDown(n); forgetPoll(n); kept[n] = 0; settled[n] = false
 }
 
 inline ackedThrough(n, index) {
@@ -189,7 +224,7 @@ inline act() {
   if
   :: d_step { /* Stand for election. */
        settled[a] && IS_VOTER(a) && END(a) >= floorOf[a] && role[a] != LEADER && term[a] < TERMS ->
-       term[a]++; stepDown(a); vote[a] = a + 1; role[a] = CANDIDATE; votes[a] = BIT(a)
+       enterTerm(a, term[a] + 1); vote[a] = a + 1; role[a] = CANDIDATE; votes[a] = BIT(a)
      }
   :: d_step { /* Win: the only leader of its term, with all that earlier terms committed. */
        role[a] == CANDIDATE && QUORUM(STAGE(a), votes[a]) ->
@@ -231,7 +266,7 @@ inline act() {
        skip
      }
   :: d_step { /* Everyone named by the most advanced log has answered. */
-       answered[a] && POLL_COMPLETE(a) -> settle(a, heardTerm[a], heardFloor[a])
+       answered[a] && POLL_COMPLETE(a) && !LOST_MAJORITY(a) -> settle(a, heardTerm[a], heardFloor[a])
      }
   :: d_step { readmission[a] -> settle(a, readmission[a] >> 3, readmission[a]) }
   :: reboots < REBOOTS ->
@@ -240,6 +275,12 @@ inline act() {
      :: true
      fi;
      d_step { reboots++; restart(a) }
+  :: d_step {
+       wipes < WIPES ->
+       wipes++; restart(a); lost[a] = 2; term[a] = 0; vote[a] = UNCAST; floorOf[a] = 0; length[a] = 0;
+       for (i : 1 .. ENTRIES) { AT(a, i) = 0 }
+       skip
+     }
 #ifdef COPIES
   :: d_step {
        a == 0 && !copied && losses < LOSSES ->
@@ -250,6 +291,9 @@ inline act() {
        a == 0 && losses < LOSSES ->
        losses++; restart(0); term[0] = oldTerm; vote[0] = oldVote; length[0] = oldLast; floorOf[0] = 0;
        for (i : 1 .. ENTRIES) { AT(0, i) = oldLog[i]; oldLog[i] = 0 }
+#ifdef BOOT_FILE /* Its first home vouches for the copy, though it has lived elsewhere since. */
+       settled[0] = copied;
+#endif
        copied = false; oldTerm = 0; oldVote = 0; oldLast = 0
      }
 #else
@@ -277,16 +321,29 @@ inline hear() {
        (STAGE(b) != CLOSING && STAGE(b) != NEW || (TO & BIT(a))) ->
        observe(a, term[b]); stepDown(a); length[a] = length[b]; acked[b * N + a] = length[b];
        for (i : 1 .. ENTRIES) { AT(a, i) = AT(b, i) }
-       skip
+       lost[a] = (lost[a] && END(a) < floorOf[a])
+     }
+  :: d_step { /* Leader a keeps b's farewell. One that is late is void by its round, as an ack is. */
+       farewells < FAREWELLS && role[a] == LEADER && length[a] > 0 && settled[b] &&
+       term[b] == term[a] && QUORUM(STAGE(a), BIT(a) | BIT(b)) ->
+       farewells++; kept[a] = kept[a] | BIT(b);
+#ifndef FAREWELL_NOT_LAST
+       restart(b)
+#endif
      }
   :: d_step { /* An answer to a's poll, which is repeated while a is below its floor. */
        (!settled[a] || END(a) < floorOf[a]) && !(answered[a] & BIT(b)) && MAY_ANSWER(b) ->
        answered[a] = answered[a] | BIT(b);
+       heardLost[a * N + b] = LOST_THROUGH(b);
        heardTerm[a] = MAX(heardTerm[a], term[b]);
        if :: IS_VOTER(b) -> heardFloor[a] = MAX(heardFloor[a], END(b)) :: else fi;
        if :: FROM != TO && END(b) > bestEnd[a] -> bestEnd[a] = END(b); bestStage[a] = STAGE(b) :: else fi;
 #ifndef NO_VOIDING
        votes[b] = votes[b] & ~BIT(a); acked[b * N + a] = 0;
+#endif
+       if :: (kept[b] & BIT(a)) && !settled[a] -> readmission[a] = END(b) :: else fi;
+#ifndef FAREWELL_TWICE
+       kept[b] = kept[b] & ~BIT(a);
 #endif
        if :: role[b] == LEADER && !settled[a] ->
 #ifdef READMIT_AT_ONCE
@@ -315,6 +372,8 @@ init {
        fi;
        a = 0; b = 0
      }
+#if WIPES < 2 /* Otherwise it may rightly wait for an operator. */
   :: d_step { checkNotStuck() }
+#endif
   od
 }

@@ -142,7 +142,8 @@ public final class Consensus implements Component {
 
   /**
    * Lets this node's replica vote though its peers have not all vouched for it. If its disk did
-   * lose something, committed entries may be lost with it.
+   * lose something, committed entries may be lost with it. If no voter has a log left, the replica
+   * with the longest founds the group anew. It must be called on every replica.
    */
   public void acceptRisk(int group) {
     Replica replica = byGroup.get(group);

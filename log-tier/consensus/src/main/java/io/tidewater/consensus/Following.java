@@ -28,6 +28,10 @@ final class Following {
   private boolean needsState;
   private boolean behind = true;
   private boolean contradicted;
+  private boolean diverged;
+
+  /** The latest epoch in which the whole log was found to be part of a leader's. */
+  private long matchedEpoch;
 
   Following(Replica replica) {
     this.replica = replica;
@@ -63,7 +67,7 @@ final class Following {
     Position previous = heartbeat.previous();
     if (previous == null || matches(previous, heartbeat.round())) {
       ackDue = true;
-    } else if (heartbeat.oldest() && previous.index() > store.commit) {
+    } else if (heartbeat.oldest() && previous.index() > store.commit && mayDiscardLog()) {
       needsState = true;
       replica.applier.wantCatchUp(from);
     }
@@ -93,7 +97,7 @@ final class Following {
   }
 
   void flush() {
-    if (leader == 0 || contradicted || !replica.returning.isSettled()) {
+    if (leader == 0 || contradicted || diverged || !replica.returning.isSettled()) {
       return;
     }
     long durable = Math.min(matched, store.durable);
@@ -105,9 +109,13 @@ final class Following {
     }
   }
 
+  boolean hasDiverged() {
+    return diverged;
+  }
+
   String trouble() {
-    if (contradicted) {
-      return "its committed entries contradict those of the leader, node %d, as after an accepted risk; empty its data directory"
+    if (contradicted || diverged) {
+      return "it may hold saved jobs that the leader, node %d, lacks, as after an accepted risk; keep its data directory"
           .formatted(leader);
     }
     if (replica.leader() == 0) {
@@ -142,14 +150,20 @@ final class Following {
     leader = from;
     round = Math.max(round, leaderRound);
     replica.election.heardFrom(from, quiet);
-    return replica.returning.isSettled() && !contradicted;
+    return replica.returning.isSettled() && !contradicted && !diverged;
   }
 
   private boolean matches(Position previous, long leaderRound) {
     if (log.contains(previous)) {
       matched = Math.max(matched, previous.index());
       needsState = false;
+      if (matched == log.last()) {
+        matchedEpoch = Epochs.of(store.term());
+      }
       return true;
+    }
+    if (previous.index() <= log.last() && !mayDiscardLog()) {
+      return false;
     }
     Position hint = hintFor(previous);
     if (hint != null) {
@@ -182,6 +196,9 @@ final class Following {
       index++;
     }
     List<Entry> lacking = entries.subList(known, entries.size());
+    if (!lacking.isEmpty() && index < log.last() && !mayDiscardLog()) {
+      return;
+    }
     if (!lacking.isEmpty() && index < store.commit) {
       contradict(index + 1);
       return;
@@ -198,6 +215,19 @@ final class Following {
 
   boolean declinesCargo() {
     return !replica.isLeader() && cargoGate.isClosedAfter(matched, leaderCommit);
+  }
+
+  /**
+   * A leader has every committed entry, unless a loss has been accepted since this log was written.
+   * If one has, the replica diverges instead.
+   */
+  private boolean mayDiscardLog() {
+    long logEpoch = Math.max(matchedEpoch, Epochs.of(log.end().term()));
+    if (!diverged && log.last() > 0 && logEpoch < Epochs.of(store.term())) {
+      LOG.error("Group {} went on at an operator's risk without what this node holds", store.group);
+      diverged = true;
+    }
+    return !diverged;
   }
 
   /** Harmless if the leader is a deposed one, whose successor's checkpoint this replica holds. */

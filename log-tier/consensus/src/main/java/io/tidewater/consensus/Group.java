@@ -73,6 +73,15 @@ public interface Group {
    */
   void doubtIfAlone(@Nullable String reason);
 
+  /** Whether an operator has let the group go on at a risk since that term, as far as is known. */
+  boolean acceptedLossSince(long term);
+
+  /**
+   * The group has gone on at an operator's risk without this replica, which may hold committed
+   * entries that the others lack. It keeps them, and follows no leader until it is emptied.
+   */
+  boolean hasDiverged();
+
   /** Empty when the replica is caught up and has a leader; else for whom it waits and why. */
   String trouble();
 }

@@ -22,7 +22,7 @@ public record Membership(Stage stage, List<Integer> from, List<Integer> to) {
 
   /** The order is part of the disk format. */
   public enum Stage {
-    /** {@code from} and {@code to} are the same, except in a {@link #referral}. */
+    /** {@code from} and {@code to} are the same. */
     STABLE,
     /** {@code from} decides. {@code JOINT} or {@code ABANDONED} follows. */
     ANNOUNCED,
@@ -50,24 +50,6 @@ public record Membership(Stage stage, List<Integer> from, List<Integer> to) {
     return new Membership(next, from, to);
   }
 
-  /**
-   * What a hollow replica tells a poll in place of this. {@code from} has the nodes named here,
-   * which a longer log overrules, and {@code to} the holders, which none does. The replica itself
-   * is in the first if it votes, and otherwise in the second. To an older node this is merely a
-   * membership that names more nodes.
-   */
-  Membership referral(int self, List<Integer> holders) {
-    SortedSet<Integer> logged = named();
-    SortedSet<Integer> placed = new TreeSet<>(holders);
-    (isVoter(self) ? logged : placed).add(self);
-    (isVoter(self) ? placed : logged).remove(self);
-    return new Membership(Stage.STABLE, List.copyOf(logged), List.copyOf(placed));
-  }
-
-  boolean isReferral() {
-    return stage == Stage.STABLE && !from.equals(to);
-  }
-
   boolean isVoter(int node) {
     return (fromDecides() && from.contains(node)) || (toDecides() && to.contains(node));
   }
@@ -80,6 +62,11 @@ public record Membership(Stage stage, List<Integer> from, List<Integer> to) {
 
   boolean hasQuorum(IntPredicate agrees) {
     return (!fromDecides() || isMajority(from, agrees)) && (!toDecides() || isMajority(to, agrees));
+  }
+
+  /** Whether these nodes may have committed something that no other has seen. */
+  boolean hasMajorityAmong(IntPredicate nodes) {
+    return (fromDecides() && isMajority(from, nodes)) || (toDecides() && isMajority(to, nodes));
   }
 
   boolean isQuorumOfTwo(int one, int other) {

@@ -60,10 +60,15 @@ final class Replica implements Group {
 
   void foundIfNew() {
     if (log.membership().named().isEmpty() && term() == log.end().term()) {
-      observeTerm(term() + 1);
-      append(Entry.Kind.MEMBERSHIP, Membership.stable(List.of(host.self)).encode());
-      returning.settle(term(), Position.START);
+      found(term() + 1);
     }
+  }
+
+  /** Makes this node the only voter. */
+  void found(long term) {
+    observeTerm(term);
+    append(Entry.Kind.MEMBERSHIP, Membership.stable(List.of(host.self)).encode());
+    returning.settle(term(), Position.START);
   }
 
   void close() {
@@ -127,10 +132,7 @@ final class Replica implements Group {
     if (keptFarewells.redeem(asker, poll.nonce())) {
       send(asker, new Signal.Readmit(store.group, term(), poll.nonce(), log.end()));
     }
-    send(
-        asker,
-        new Signal.Answer(
-            store.group, term(), poll.nonce(), log.end(), returning.membershipToTell()));
+    send(asker, returning.answerTo(poll.nonce()));
     if (leadership != null) {
       leadership.polledBy(asker, poll.nonce());
     }
@@ -409,6 +411,16 @@ final class Replica implements Group {
   @Override
   public void doubtIfAlone(@Nullable String reason) {
     returning.doubtIfAlone(reason);
+  }
+
+  @Override
+  public boolean acceptedLossSince(long term) {
+    return Epochs.of(term()) > Epochs.of(term);
+  }
+
+  @Override
+  public boolean hasDiverged() {
+    return following.hasDiverged();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.tidewater.consensus;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -15,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * on its machine can, so in each life it neither votes nor acknowledges until it has settled: by
  * answers from all its peers, by a leader's readmission, by the keeper of its {@link Farewell}, or
  * by an operator's word. Settling gives it a term and a floor that stand in for whatever it may
- * have forgotten.
+ * have forgotten. If the answers show that a majority has lost entries, it waits for the operator.
  */
 final class Returning {
   private static final Logger LOG = LoggerFactory.getLogger(Returning.class);
@@ -36,6 +35,7 @@ final class Returning {
   private @Nullable String doubt;
   private boolean settledInThisLife;
   private boolean polling;
+  private boolean lossLogged;
   private long nonce;
   private long sinceMillis;
   private long askAtMillis;
@@ -55,6 +55,7 @@ final class Returning {
   void restart() {
     LOG.debug("Group {} polls its peers", store.group);
     polling = true;
+    lossLogged = false;
     nonce = host.platform.random().nextLong();
     answers.clear();
     sinceMillis = host.now();
@@ -72,7 +73,7 @@ final class Returning {
     }
     if (polling && host.now() >= askAtMillis) {
       askAtMillis = host.now() + ASK_MILLIS;
-      SortedSet<Integer> nodes = latestMembership().named();
+      SortedSet<Integer> nodes = heard().latestMembership().named();
       nodes.addAll(callers);
       nodes.addAll(replica.aim());
       nodes.addAll(awaited());
@@ -115,9 +116,15 @@ final class Returning {
     holders = List.copyOf(nodes);
   }
 
-  Membership membershipToTell() {
-    Membership own = store.log.membership();
-    return isHollow() ? own.referral(host.self, holders) : own;
+  Signal.Answer answerTo(long pollNonce) {
+    return new Signal.Answer(
+        store.group,
+        store.term(),
+        pollNonce,
+        store.log.end(),
+        store.log.membership(),
+        store.standing().lostThrough(),
+        isHollow() ? holders : List.of());
   }
 
   void noteIfCaughtUp() {
@@ -135,9 +142,20 @@ final class Returning {
   }
 
   void acceptRisk() {
-    if (!isSettled() || isBelowFloor()) {
-      LOG.warn("Group {} goes on at an operator's risk: {}", store.group, trouble());
-      settle(highestTerm(), Position.START);
+    if (isSettled() && (replica.leader() != 0 || !isBelowFloor())) {
+      return;
+    }
+    PollAnswers heard = heard();
+    boolean founds = !heard.hasVoter();
+    if (founds && (heard.mostAdvanced() != host.self || !awaited().isEmpty())) {
+      return;
+    }
+    LOG.warn("Group {} goes on at an operator's risk: {}", store.group, trouble());
+    long term = Epochs.firstTermAfter(heard.highestTerm());
+    if (founds) {
+      replica.found(term);
+    } else {
+      settle(term, heard.floor());
     }
   }
 
@@ -155,24 +173,28 @@ final class Returning {
   }
 
   @Nullable String trouble() {
+    String loss = majorityLoss();
+    if (loss != null) {
+      return loss;
+    }
     if (isSettled()) {
       return replica.leader() == 0 && isBelowFloor()
           ? "no leader; it votes only for a node whose log reaches entry %d of term %d, which it may once have acknowledged"
               .formatted(store.standing().floor().index(), store.standing().floor().term())
           : null;
     }
-    if (latestMembership().named().isEmpty()) {
-      return "empty; waiting to hear from a replica that knows the group";
+    PollAnswers heard = heard();
+    if (heard.latestMembership().named().isEmpty()) {
+      return holders.isEmpty() || !awaited().isEmpty()
+          ? "empty; waiting to hear from a replica that knows the group"
+          : "every copy is empty, so all that it held may be gone. " + remedy();
     }
     String why =
-        store.standing().lostEntries() || store.log.last() == 0
+        !isIntact()
             ? "its disk lacks entries that it may have acknowledged"
             : "it has restarted, and cannot tell whether its disk is an old one";
     if (!awaited().isEmpty()) {
       return why + "; waiting for nodes " + awaited() + " to answer, or for a leader to readmit it";
-    }
-    if (!isIntact()) {
-      return why + "; it has no peer to get them from";
     }
     return why + "; " + Objects.requireNonNullElse(doubt, "listening for peers");
   }
@@ -184,67 +206,52 @@ final class Returning {
   }
 
   private void settleIfAnswered() {
-    SortedSet<Integer> named = latestMembership().named();
+    PollAnswers heard = heard();
+    SortedSet<Integer> named = heard.latestMembership().named();
     if (named.isEmpty() || !awaited().isEmpty()) {
       return;
     }
-    boolean alone = named.size() == 1 && named.contains(host.self);
-    if (alone
-        && (!isIntact() || doubt != null || host.now() - sinceMillis < SOLE_VOTER_LISTEN_MILLIS)) {
+    if (!heard.lostMajority().isEmpty()) {
+      if (!lossLogged) {
+        LOG.error("Group {} waits for an operator: {}", store.group, majorityLoss());
+      }
+      lossLogged = true;
       return;
     }
-    // A learner's log may be the longest, but nothing is committed for being there alone.
-    Position floor = Position.START;
-    for (Map.Entry<Integer, Signal.Answer> entry : answers.entrySet()) {
-      Signal.Answer answer = entry.getValue();
-      if (answer.membership().isVoter(entry.getKey()) && floor.isBefore(answer.last())) {
-        floor = answer.last();
-      }
+    boolean alone = named.size() == 1 && named.contains(host.self);
+    if (alone && (doubt != null || host.now() - sinceMillis < SOLE_VOTER_LISTEN_MILLIS)) {
+      return;
     }
-    if (isSettled()) {
-      LOG.debug("Group {} replaces its floor with {}", store.group, floor);
-    } else {
-      LOG.debug("Group {} has heard from all its peers, and takes floor {}", store.group, floor);
+    LOG.debug(
+        "Group {} has heard from all its peers, and takes floor {}", store.group, heard.floor());
+    settle(heard.highestTerm(), heard.floor());
+  }
+
+  private @Nullable String majorityLoss() {
+    if (!polling || !awaited().isEmpty()) {
+      return null;
     }
-    settle(highestTerm(), floor);
+    PollAnswers heard = heard();
+    List<Integer> lost = heard.lostMajority();
+    if (lost.isEmpty()) {
+      return null;
+    }
+    Position end = heard.furthestEnd();
+    return "nodes %s, a majority, have lost data. The best copy left is node %d's, and whatever was saved after its entry %d of term %d may be gone. %s"
+        .formatted(lost, heard.mostAdvanced(), end.index(), end.term(), remedy());
+  }
+
+  private String remedy() {
+    return "Put a lost data directory back, or else run: tidewater node accept-risk %d --yes"
+        .formatted(store.group);
+  }
+
+  private PollAnswers heard() {
+    return new PollAnswers(host.self, answerTo(nonce), answers);
   }
 
   private SortedSet<Integer> awaited() {
-    SortedSet<Integer> awaited = latestMembership().named();
-    if (isHollow()) {
-      awaited.addAll(holders);
-    }
-    for (boolean grew = true; grew; ) {
-      grew = false;
-      for (Map.Entry<Integer, Signal.Answer> answer : answers.entrySet()) {
-        Membership told = answer.getValue().membership();
-        grew |= told.isReferral() && awaited.contains(answer.getKey()) && awaited.addAll(told.to());
-      }
-    }
-    if (awaited.size() == 1 && awaited.contains(host.self)) {
-      // The disk may be from before the group gained the voters that it was founded to have.
-      awaited.addAll(replica.aim());
-    }
-    awaited.removeAll(answers.keySet());
-    awaited.remove(host.self);
-    return awaited;
-  }
-
-  /** That of the most advanced log known. */
-  private Membership latestMembership() {
-    Position best = store.log.end();
-    Membership membership = store.log.membership();
-    for (Signal.Answer answer : answers.values()) {
-      if (best.isBefore(answer.last())) {
-        best = answer.last();
-        membership = answer.membership();
-      }
-    }
-    return membership;
-  }
-
-  private long highestTerm() {
-    return answers.values().stream().mapToLong(Signal.Answer::term).max().orElse(0);
+    return heard().awaited(replica.aim());
   }
 
   private boolean isBelowFloor() {
@@ -260,6 +267,6 @@ final class Returning {
   }
 
   private boolean isIntact() {
-    return !store.standing().lostEntries() && store.log.last() > 0;
+    return store.standing().lostThrough().equals(Position.START) && store.log.last() > 0;
   }
 }

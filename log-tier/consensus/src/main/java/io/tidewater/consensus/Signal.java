@@ -70,8 +70,21 @@ public sealed interface Signal {
   @Tag(130)
   record Poll(int group, long term, long nonce) implements Signal {}
 
+  /**
+   * What the sender has, and what it knows that it lacks.
+   *
+   * @param lostThrough the sender may have acknowledged entries up to here that it no longer has
+   * @param holders whom else to ask, if the sender's own log is too short to go by
+   */
   @Tag(131)
-  record Answer(int group, long term, long nonce, Position last, Membership membership)
+  record Answer(
+      int group,
+      long term,
+      long nonce,
+      Position last,
+      Membership membership,
+      Position lostThrough,
+      List<Integer> holders)
       implements Signal {}
 
   /**

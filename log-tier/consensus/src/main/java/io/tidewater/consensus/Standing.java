@@ -25,6 +25,14 @@ record Standing(long term, int vote, Position floor, long settled, boolean lostE
     return settled != 0;
   }
 
+  /** The replica may have acknowledged entries up to here that it is known to have lost. */
+  Position lostThrough() {
+    if (!hasSettledSinceLoss()) {
+      return Position.UNBOUNDED;
+    }
+    return lostEntries ? floor : Position.START;
+  }
+
   Standing settling(int newVote, Position newFloor, boolean lacksEntries) {
     return new Standing(term, newVote, newFloor, 1, lacksEntries);
   }

@@ -1,7 +1,9 @@
 package io.tidewater.consensus;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What all replicas of one group have done, checked as they do it. */
@@ -11,6 +13,7 @@ final class History {
   private final int group;
   private final TreeMap<Long, Applied> applied = new TreeMap<>();
   private final Map<Long, Integer> leaders = new HashMap<>();
+  private final Set<Integer> ignored = new HashSet<>();
 
   History(int group) {
     this.group = group;
@@ -26,12 +29,24 @@ final class History {
     return entry == null ? 0 : entry.getValue().digest;
   }
 
+  void acceptLossAfter(long index) {
+    applied.tailMap(index, false).clear();
+  }
+
+  /** The node will return with a history of its own. */
+  void ignore(int node) {
+    ignored.add(node);
+  }
+
   int size() {
     return applied.size();
   }
 
   /** The digest covers every proposal so far, so a skipped or lost one shows too. */
   void applied(int node, long index, long term, long digest) {
+    if (ignored.contains(node)) {
+      return;
+    }
     Applied entry = new Applied(term, digest);
     boolean agrees = index > last() || entry.equals(applied.get(index));
     check(agrees, "node %d applies another entry %d than an earlier replica", node, index);

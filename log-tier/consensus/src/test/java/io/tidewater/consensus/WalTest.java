@@ -92,7 +92,7 @@ class WalTest {
     damageEntry(cluster, 1, cluster.history(1).last() - 5);
     cluster.restart(1, _ -> {});
     assertThat(cluster.world.runUntil(() -> cluster.leader(1) != 0, 5_000)).isFalse();
-    assertThat(cluster.replica(1).trouble()).contains("no peer to get them from");
+    assertThat(cluster.replica(1).trouble()).contains("may be gone");
   }
 
   @Seeds

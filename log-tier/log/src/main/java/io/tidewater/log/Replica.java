@@ -181,6 +181,7 @@ final class Replica implements Machine {
       importIfChild(leader);
     } else if ((checkpointer.isOutOfSpace() || group.declinesCargo())
         && group.leader() != 0
+        && !group.hasDiverged()
         && platform.clock().monotonicMillis() - appliedAtMillis > OUT_OF_SPACE_PATIENCE_MILLIS) {
       // Its log takes no more entries, not even those that would give it room again.
       catchUp.from(group.leader());

@@ -246,6 +246,9 @@ public final class Control implements Component {
         && cache.map().controlNodes().size() > 1) {
       LOG.warn("This node's replica of the control group is from before the group grew");
       replicas.remove(ClusterMap.CONTROL_GROUP);
+    } else if (control.group().hasDiverged()) {
+      LOG.warn("This node's replica of the control group is from before an accepted risk");
+      replicas.remove(ClusterMap.CONTROL_GROUP);
     }
   }
 

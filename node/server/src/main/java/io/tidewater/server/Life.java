@@ -40,13 +40,11 @@ import org.slf4j.LoggerFactory;
 /** One life of a node: from opening its index and ports until its state machines stop. */
 final class Life implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Life.class);
-  private static final long HANDOVER_MILLIS_MAX = 3_000;
 
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final Pace pace = new Pace();
   private final Loops loops = new Loops(pace, cores);
   private final NodeLoop loop = loops.main();
-  private final Clock clock;
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
   private final Security security;
   private final Peers peers;
@@ -54,11 +52,9 @@ final class Life implements AutoCloseable {
   private final Node node;
   private final Chores chores;
   private volatile boolean ready;
-  private long stopByMillis = Long.MAX_VALUE;
 
   /** Binds the ports and recovers from the disk. */
   Life(ServerConfig config, DataDirectory disk, Security security, Clock clock) throws IOException {
-    this.clock = clock;
     this.security = security;
     MemoryPlan memory = config.memory().withinHeap(Runtime.getRuntime().maxMemory());
     NodeSettings settings = settingsOf(config, memory, disk);
@@ -153,12 +149,7 @@ final class Life implements AutoCloseable {
 
   /** Hands leaderships and queues to other nodes, and then ends {@link #run}. Thread-safe. */
   void stop() {
-    loop.execute(() -> {
-      if (stopByMillis == Long.MAX_VALUE) {
-        stopByMillis = clock.monotonicMillis() + HANDOVER_MILLIS_MAX;
-        node.beginStop();
-      }
-    });
+    loop.execute(node::beginStop);
   }
 
   boolean isReady() {
@@ -172,8 +163,7 @@ final class Life implements AutoCloseable {
       clients.tickLogSide();
       node.logSide().tick();
       ready = node.ready();
-      if (stopByMillis != Long.MAX_VALUE
-          && (node.mayStop() || clock.monotonicMillis() > stopByMillis)) {
+      if (node.mayStop()) {
         loop.stop();
       }
       chores.tick();

@@ -62,7 +62,7 @@ public final class Node implements Side {
   private final Control control;
   private final Router router;
   private final RoutedCalls routedCalls;
-  private boolean stopping;
+  private final GracefulStop stop;
 
   /** Recovers from the disk, and so blocks. */
   public Node(Platform bare, NodeSettings settings, AddressBook book) throws IOException {
@@ -94,6 +94,9 @@ public final class Node implements Side {
     control = new Control(platform, consensus, book, member, settings.pacing(), tiers);
     router = new Router(platform, control::topology);
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
+    stop =
+        new GracefulStop(
+            platform.clock(), consensus, () -> hasOtherDispatcher() && dispatcher.holdsJobs());
     // Opens the replicas that the cached map lists, before any message for them arrives.
     control.flush();
   }
@@ -161,7 +164,7 @@ public final class Node implements Side {
 
   /** Caught up and serving. */
   public boolean ready() {
-    return !stopping && control.ready();
+    return !stop.hasBegun() && control.ready();
   }
 
   /** Has {@link ClusterMap#NONE} until the node has joined a cluster. */
@@ -195,13 +198,13 @@ public final class Node implements Side {
    * Starts to hand over this node's leaderships and queues. Keep driving it until {@link #mayStop}.
    */
   public void beginStop() {
-    stopping = true;
-    consensus.handOver();
+    stop.begin();
     control.announceStop();
   }
 
+  /** It is so within three seconds of {@link #beginStop}. */
   public boolean mayStop() {
-    return stopping && !consensus.leadsAny() && !(hasOtherDispatcher() && dispatcher.holdsJobs());
+    return stop.isDone();
   }
 
   /** One that the map shows as down may be back already. */
@@ -218,7 +221,7 @@ public final class Node implements Side {
   private final class LogSide implements Side {
     @Override
     public boolean isAtRest() {
-      return !stopping && consensus.isAtRest() && relays.isAtRest();
+      return !stop.hasBegun() && consensus.isAtRest() && relays.isAtRest();
     }
 
     @Override
@@ -276,6 +279,7 @@ public final class Node implements Side {
     public void tick() {
       clock.tick(topology().map());
       if (!clock.awaitsPeers()) {
+        stop.tick();
         consensus.tick();
       }
       log.tick();

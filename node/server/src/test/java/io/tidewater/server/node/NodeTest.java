@@ -73,6 +73,24 @@ class NodeTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  void nodesRestartGracefullyWhileAPeerIsDown(long seed) {
+    var cluster = new SmallCluster(seed);
+    cluster.host(3).powerLoss();
+    for (int node : List.of(1, 2, 1)) {
+      cluster.world.runFor(2_000);
+      cluster.host(node).execute(running -> running.node().beginStop());
+      cluster.world.await("it may stop", () -> cluster.node(node).mayStop(), 3_000);
+      cluster.host(node).powerLoss();
+      cluster.world.runFor(1_000);
+      cluster.host(node).start();
+      cluster.world.await("it serves again", () -> cluster.node(node).ready(), 2_000);
+      assertThat(cluster.enqueue("job" + cluster.world.nowMillis()))
+          .isEqualTo(EnqueueResult.Status.SAVED);
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
   void noMessageFromAClientStopsANode(long seed) {
     var cluster = new SmallCluster(seed);
     OddMessages odd = new OddMessages(cluster.world.random());

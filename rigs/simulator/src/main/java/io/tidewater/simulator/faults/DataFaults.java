@@ -48,9 +48,11 @@ final class DataFaults {
         loss("disk rolled back", this::rollBack),
         loss("bits flipped", this::flipBits),
         loss("index damaged", this::damageIndex),
-        loss("old disk while the other copy is away", this::oldDiskWhileOtherCopyIsAway),
-        loss("old disk beside a deposed leader", this::oldDiskBesideDeposedLeader),
-        loss("old disk beside a node that joins again", this::oldDiskBesideRejoiningNode));
+        loss("old disk while the other copy is away", backedUp(this::oldDiskWhileOtherCopyIsAway)),
+        loss("old disk beside a deposed leader", backedUp(this::oldDiskBesideDeposedLeader)),
+        loss("old disk beside a node that joins again", this::oldDiskBesideRejoiningNode),
+        loss("old disk copied while its node was stopped", this::oldDiskOfStoppedNode),
+        new Fault("most disks swapped for empty ones, and back", this::swapMostDisks));
   }
 
   private Fault loss(String name, Consumer<Host<WatchedNode>> strike) {
@@ -59,7 +61,7 @@ final class DataFaults {
         () -> {
           Host<WatchedNode> host = stage.anyNode();
           int copies = Math.min(stage.scenario.copies(), stage.cluster.map().controlNodes().size());
-          if (losses.containsKey(host.id()) || losses.size() < (copies - 1) / 2) {
+          if (losses.size() + (losses.containsKey(host.id()) ? 0 : 1) <= (copies - 1) / 2) {
             losses.merge(host.id(), 1, Integer::sum);
             stage.noteLostData(host);
             strike.accept(host);
@@ -71,6 +73,68 @@ final class DataFaults {
 
   private void backUp(Host<WatchedNode> host) {
     backups.put(host.id(), host.drive().snapshot());
+  }
+
+  private Consumer<Host<WatchedNode>> backedUp(Consumer<Host<WatchedNode>> strike) {
+    return host -> {
+      backUp(host);
+      strike.accept(host);
+    };
+  }
+
+  /** The copy has all that its node knew when it stopped, and nothing of the life after. */
+  private void oldDiskOfStoppedNode(Host<WatchedNode> host) {
+    Consumer<Host<WatchedNode>> ambush =
+        world.chance(0.5) ? this::oldDiskWhileOtherCopyIsAway : this::oldDiskBesideDeposedLeader;
+    new HostFaults(stage)
+        .stopGracefully(
+            host,
+            () -> {
+              backUp(host);
+              stage.thenOnce(() -> Cluster.isWell(host), () -> ambush.accept(host));
+            });
+  }
+
+  /**
+   * Jobs are saved without a minority, and the other nodes return empty. Their own disks are put
+   * back later, so nothing is lost unless a shard carries on meanwhile.
+   */
+  private void swapMostDisks() {
+    List<Host<WatchedNode>> nodes = new ArrayList<>(stage.cluster.nodes());
+    if (!losses.isEmpty() || nodes.size() != stage.scenario.copies() || stage.scenario.growing()) {
+      world.count("fault withheld to keep a good copy");
+      return;
+    }
+    Collections.shuffle(nodes, world.random());
+    List<Host<WatchedNode>> most = nodes.subList(nodes.size() / 2, nodes.size());
+    most.forEach(host -> losses.put(host.id(), 1));
+    nodes.subList(0, nodes.size() / 2).forEach(stage::isolate);
+    stage.thenAfter(
+        world.random().nextLong(300, 1_500),
+        () -> {
+          world.network().heal();
+          if (!most.stream().allMatch(Cluster::isWell)) {
+            // One may have said farewell. Its shards would rightly go on, and then lose two disks.
+            most.forEach(host -> losses.remove(host.id()));
+            return;
+          }
+          world.count("most disks were lost at once");
+          for (Host<WatchedNode> host : most) {
+            stage.noteLostData(host);
+            host.powerLoss();
+            backUp(host);
+            stage.cluster.replaceDisk(host);
+            stage.restartAfter(10, host);
+          }
+          stage.undoAfter(world.random().nextLong(1_500, 4_000), () -> putBack(most));
+        });
+  }
+
+  private void putBack(List<Host<WatchedNode>> hosts) {
+    for (Host<WatchedNode> host : hosts) {
+      host.drive().setCapacityBytes(stage.scenario.fileSystemBytes());
+      returnOnBackup(host, 10);
+    }
   }
 
   private void wipe(Host<WatchedNode> host) {
@@ -120,7 +184,6 @@ final class DataFaults {
   private void oldDiskWhileOtherCopyIsAway(Host<WatchedNode> nodeB) {
     List<Host<WatchedNode>> others = otherLogNodes(nodeB);
     int away = stage.scenario.copies() / 2;
-    backUp(nodeB);
     others.subList(0, away).forEach(stage::isolate);
     stage.thenAfter(
         world.random().nextLong(300, 1_500),
@@ -141,7 +204,6 @@ final class DataFaults {
     Host<WatchedNode> deposed =
         others.stream().filter(leaders::contains).findFirst().orElse(others.getFirst());
     long frozenMillis = world.random().nextLong(600, 1_500);
-    backUp(nodeB);
     stage.isolate(deposed);
     stage.pauseFor(frozenMillis + 20, deposed);
     stage.thenAfter(

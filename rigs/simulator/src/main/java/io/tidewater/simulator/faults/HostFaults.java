@@ -72,22 +72,28 @@ final class HostFaults {
   }
 
   void stopGracefully(Host<WatchedNode> host) {
+    stopGracefully(host, () -> {});
+  }
+
+  void stopGracefully(Host<WatchedNode> host, Runnable onceStopped) {
     if (host.isUp()) {
       host.execute(life -> life.node().beginStop());
-      stopWhenReady(host, host.program(), world.nowMillis() + STOP_MILLIS_MAX);
+      stopWhenReady(host, host.program(), world.nowMillis() + STOP_MILLIS_MAX, onceStopped);
     }
   }
 
   /** A stop that has begun must end, even after faults have. */
-  private void stopWhenReady(Host<WatchedNode> host, WatchedNode life, long deadlineMillis) {
+  private void stopWhenReady(
+      Host<WatchedNode> host, WatchedNode life, long deadlineMillis, Runnable onceStopped) {
     if (!host.isUp() || !life.equals(host.program())) {
       return;
     }
     if (life.node().mayStop() || world.nowMillis() > deadlineMillis) {
       host.crash();
+      onceStopped.run();
       stage.restartAfter(world.random().nextLong(1, 500), host);
     } else {
-      world.afterMillis(10, () -> stopWhenReady(host, life, deadlineMillis));
+      world.afterMillis(10, () -> stopWhenReady(host, life, deadlineMillis, onceStopped));
     }
   }
 

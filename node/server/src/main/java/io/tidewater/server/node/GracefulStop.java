@@ -1,0 +1,66 @@
+package io.tidewater.server.node;
+
+import io.tidewater.consensus.Consensus;
+import io.tidewater.protocol.Clock;
+import java.util.function.BooleanSupplier;
+
+/** A node's last moments: it hands over its work, and then its replicas say farewell. */
+final class GracefulStop {
+  private static final long HANDOVER_MILLIS_MAX = 2_600;
+  private static final long FAREWELL_MILLIS_MAX = 300;
+
+  private enum Phase {
+    RUNNING,
+    HANDING_OVER,
+    SAYING_FAREWELL,
+    DONE
+  }
+
+  private final Clock clock;
+  private final Consensus consensus;
+  private final BooleanSupplier hasJobsToHandOver;
+  private Phase phase = Phase.RUNNING;
+  private long phaseEndsAtMillis;
+
+  GracefulStop(Clock clock, Consensus consensus, BooleanSupplier hasJobsToHandOver) {
+    this.clock = clock;
+    this.consensus = consensus;
+    this.hasJobsToHandOver = hasJobsToHandOver;
+  }
+
+  void begin() {
+    if (phase == Phase.RUNNING) {
+      consensus.handOver();
+      enter(Phase.HANDING_OVER, HANDOVER_MILLIS_MAX);
+    }
+  }
+
+  boolean hasBegun() {
+    return phase != Phase.RUNNING;
+  }
+
+  boolean isDone() {
+    return phase == Phase.DONE;
+  }
+
+  void tick() {
+    // The farewell comes last, since handing over may need this node's votes and acknowledgements.
+    if (phase == Phase.HANDING_OVER
+        && (isOverdue() || !(consensus.leadsAny() || hasJobsToHandOver.getAsBoolean()))) {
+      consensus.sayFarewell();
+      enter(Phase.SAYING_FAREWELL, FAREWELL_MILLIS_MAX);
+    }
+    if (phase == Phase.SAYING_FAREWELL && (isOverdue() || !consensus.hasPendingFarewell())) {
+      phase = Phase.DONE;
+    }
+  }
+
+  private void enter(Phase next, long millisMax) {
+    phase = next;
+    phaseEndsAtMillis = clock.monotonicMillis() + millisMax;
+  }
+
+  private boolean isOverdue() {
+    return clock.monotonicMillis() >= phaseEndsAtMillis;
+  }
+}
