@@ -238,6 +238,7 @@ public final class Node implements Side {
         case RouteMessage.Ask each -> routedCalls.receive(from, each);
         case RouteMessage.Check each -> routedCalls.receive(from, each);
         case RouteMessage.Answer each -> router.receive(each);
+        case RouteMessage.WrongEpoch each -> router.receive(each);
         case RouteMessage.Holding each -> router.receive(each);
         default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
       }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Between a node that passes clients' requests on and the shards' leaders. Each life of that node
  * has a random {@code boot}, and numbers its requests upward.
+ *
+ * <p>A request must take effect once, even if the network repeats it. A leader's node knows a
+ * repeat by its number, and draws a new {@code epoch} whenever it forgets those, as in a restart.
  */
 public sealed interface RouteMessage extends Message {
   @Override
@@ -22,7 +25,11 @@ public sealed interface RouteMessage extends Message {
   }
 
   @Tag(23)
-  record Ask(long boot, long number, ShardRequest request) implements RouteMessage {}
+  record Ask(long boot, long number, long epoch, ShardRequest request) implements RouteMessage {}
+
+  /** The request named another epoch than this one, and this copy of it had no effect. */
+  @Tag(27)
+  record WrongEpoch(long boot, long number, long epoch) implements RouteMessage {}
 
   /** Has exactly one of its three kinds of reply. */
   @Tag(24)

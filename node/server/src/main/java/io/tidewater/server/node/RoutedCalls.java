@@ -5,9 +5,10 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -23,8 +24,9 @@ final class RoutedCalls {
   private final Set<Key> open = new HashSet<>();
 
   /** By boot. A request that the network repeats must not cancel a later job of the same ID. */
-  private final LinkedHashMap<Long, Long> lastNumbers = new LinkedHashMap<>();
+  private final Map<Long, Long> lastNumbers = new HashMap<>();
 
+  private long epoch;
   private long openBytes;
 
   /** Enqueues beyond {@code bytesMax} go back, since no socket can hold back just their senders. */
@@ -32,15 +34,25 @@ final class RoutedCalls {
     this.platform = platform;
     this.shards = shards;
     this.bytesMax = bytesMax;
+    startEpoch();
+  }
+
+  private void startEpoch() {
+    lastNumbers.clear();
+    epoch = platform.random().nextLong(1, Long.MAX_VALUE);
   }
 
   void receive(int from, RouteMessage.Ask ask) {
+    if (ask.epoch() != epoch) {
+      platform.network().send(from, new RouteMessage.WrongEpoch(ask.boot(), ask.number(), epoch));
+      return;
+    }
     if (ask.number() <= lastNumbers.getOrDefault(ask.boot(), 0L)) {
       return;
     }
-    lastNumbers.putLast(ask.boot(), ask.number());
+    lastNumbers.put(ask.boot(), ask.number());
     if (lastNumbers.size() > ROUTERS_REMEMBERED) {
-      lastNumbers.pollFirstEntry();
+      startEpoch();
     }
     long bytes = ask.request() instanceof ShardRequest.Enqueue enqueue ? enqueue.heapBytes() : 0;
     boolean hasRoom = bytes == 0 || openBytes < bytesMax;

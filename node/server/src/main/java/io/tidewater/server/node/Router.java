@@ -16,14 +16,19 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes clients' requests to the leaders of their shards. It never sends one twice: it tells the
- * client to, which alone knows whether that is safe, and meanwhile turns to another replica.
+ * Takes clients' requests to the leaders of their shards. It never repeats one that may have taken
+ * effect: it tells the client to, which alone knows whether that is safe, and meanwhile turns to
+ * another replica.
  */
 final class Router {
   private static final long CHECK_MILLIS = 100;
   private static final long SILENCE_MILLIS = 600;
+
+  /** No node serves a request that names this epoch, so such a request is safe to repeat. */
+  private static final long UNKNOWN_EPOCH = 0;
 
   private static final class Trip {
     final Link client;
@@ -31,6 +36,9 @@ final class Router {
     final int shard;
     final int node;
     long heardAtMillis;
+
+    /** Kept only while the node's epoch is being asked for. */
+    @Nullable ShardRequest unserved;
 
     Trip(Link client, ShardRequest request, int node, long nowMillis) {
       this.client = client;
@@ -47,6 +55,7 @@ final class Router {
   private final Set<Link> clients = new HashSet<>();
   private final Map<Long, Trip> trips = new LinkedHashMap<>();
   private final Map<Integer, Integer> leaders = new HashMap<>();
+  private final Map<Integer, Long> epochs = new HashMap<>();
   private long lastNumber;
   private long checkAtMillis = Long.MIN_VALUE;
 
@@ -76,8 +85,28 @@ final class Router {
     }
     Integer known = leaders.get(shard.id());
     int node = known != null && shard.replicas().contains(known) ? known : shard.preferredLeader();
-    trips.put(++lastNumber, new Trip(client, request, node, now()));
-    platform.network().send(node, new RouteMessage.Ask(boot, lastNumber, request));
+    send(client, request, node);
+  }
+
+  private void send(Link client, ShardRequest request, int node) {
+    long epoch = epochs.getOrDefault(node, UNKNOWN_EPOCH);
+    Trip trip = new Trip(client, request, node, now());
+    trip.unserved = epoch == UNKNOWN_EPOCH ? request : null;
+    trips.put(++lastNumber, trip);
+    platform.network().send(node, new RouteMessage.Ask(boot, lastNumber, epoch, request));
+  }
+
+  void receive(RouteMessage.WrongEpoch refusal) {
+    Trip trip = refusal.boot() == boot ? trips.remove(refusal.number()) : null;
+    if (trip == null) {
+      return;
+    }
+    epochs.put(trip.node, refusal.epoch());
+    if (trip.unserved != null) {
+      send(trip.client, trip.unserved, trip.node);
+    } else {
+      turnBack(trip, trip.node, 0);
+    }
   }
 
   void receive(RouteMessage.Answer answer) {

@@ -77,7 +77,7 @@ public final class RelayAudit {
         asked(report.outcome());
       }
     } else if (message
-        instanceof RouteMessage.Ask(long boot, long number, ShardRequest.Settle settle)) {
+        instanceof RouteMessage.Ask(long boot, long number, _, ShardRequest.Settle settle)) {
       trips.put(new Trip(boot, number), new PassedOn(settle, history.now()));
     } else if (message instanceof RouteMessage.Answer answer) {
       answered(from, answer);
