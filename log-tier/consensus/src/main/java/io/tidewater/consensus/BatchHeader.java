@@ -54,6 +54,13 @@ record BatchHeader(
     return Segment.offsetOf(header.position) == offset ? header : null;
   }
 
+  /** Returns whether a header with one flipped bit stood there. */
+  static boolean mend(ByteBuffer segment, int offset) {
+    return segment.limit() - offset >= BYTES
+        && Integer.bitCount(segment.getInt(offset + 4) ^ MAGIC) <= 1
+        && Checksums.mend(segment, offset, BYTES);
+  }
+
   static void refuseNewerVersion(ByteBuffer segment, String name) throws IOException {
     if (isIntact(segment, 0) && segment.getInt(8) > VERSION) {
       throw new IOException(

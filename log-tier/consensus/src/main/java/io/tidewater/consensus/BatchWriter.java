@@ -3,6 +3,7 @@ package io.tidewater.consensus;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.HugePages;
+import io.tidewater.platform.WriteMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,13 +14,15 @@ final class BatchWriter {
   private static final byte[] PADDING = new byte[BatchHeader.BLOCK_BYTES];
 
   private final Disk disk;
+  private final WriteMark mark;
   private final int segmentBytes;
   private final long life;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private @Nullable SegmentFile lastFile;
   private long end;
 
-  BatchWriter(Disk disk, int segmentBytes, long life, long end) {
+  BatchWriter(Disk disk, int segmentBytes, long life, long end) throws IOException {
+    mark = new WriteMark(disk.open(SegmentFile.FOLDER + LogScan.MARK_SUFFIX));
     this.end = end;
     this.disk = disk;
     this.segmentBytes = segmentBytes;
@@ -55,6 +58,8 @@ final class BatchWriter {
     }
     lastFile = file;
     end = header.end();
+    // A second sync would double the cost of a commit, so the kernel writes it when it will.
+    mark.write(end);
     return end;
   }
 

@@ -60,7 +60,7 @@ final class ReadBack {
     } catch (IOException e) {
       return null; // Unreadable is as good as damaged, unless the segment has merely been reused.
     }
-    if (WalRecord.verifiedBytes(buffer.flip(), 0) != WalRecord.HEADER_BYTES + entry.length) {
+    if (WalRecord.mendedBytes(buffer.flip(), 0) != WalRecord.HEADER_BYTES + entry.length) {
       return null;
     }
     WalRecord record = WalRecord.outline(buffer, 0);

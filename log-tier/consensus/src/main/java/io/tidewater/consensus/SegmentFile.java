@@ -17,16 +17,22 @@ final class SegmentFile {
 
   final int number;
   private final Disk disk;
+  private final String folder;
   private volatile @Nullable DiskFile file;
   private volatile long size;
 
   SegmentFile(Disk disk, int number) {
+    this(disk, FOLDER, number);
+  }
+
+  SegmentFile(Disk disk, String folder, int number) {
     this.disk = disk;
+    this.folder = folder;
     this.number = number;
   }
 
   String name() {
-    return FOLDER + "/" + number;
+    return folder + "/" + number;
   }
 
   long size() {
@@ -81,12 +87,16 @@ final class SegmentFile {
   }
 
   void delete() throws IOException {
+    close();
+    disk.delete(name());
+  }
+
+  void close() throws IOException {
     DiskFile opened = file;
     file = null;
     if (opened != null) {
       opened.close();
     }
-    disk.delete(name());
   }
 
   private DiskFile opened() throws IOException {

@@ -2,6 +2,7 @@ package io.tidewater.consensus;
 
 import io.tidewater.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** One record of the write-ahead log. docs/formats-wal.md describes the bytes. */
@@ -17,6 +18,7 @@ record WalRecord(
   static final int HEADER_BYTES = 48;
 
   private static final int LENGTH_OFFSET = 4;
+  private static final int SECOND_CHECKSUM_OFFSET = 10;
   private static final Type[] TYPES = Type.values();
   private static final Entry.Kind[] KINDS = Entry.Kind.values();
 
@@ -47,6 +49,7 @@ record WalRecord(
     out.putInt(0).putInt(data.length).put((byte) type.ordinal()).put((byte) kind.ordinal());
     out.putShort((short) 0).putInt(group).putLong(index).putLong(term).putLong(previousTerm);
     out.putLong(commit).put(data);
+    out.putShort(start + SECOND_CHECKSUM_OFFSET, secondChecksum(out, start, bytes()));
     int checksum = Checksums.ofRest(out, start, bytes());
     out.putInt(start, checksum);
     return checksum;
@@ -54,13 +57,55 @@ record WalRecord(
 
   /** The size of the record at an offset, or 0 if it is cut short or fails its checksum. */
   static int verifiedBytes(ByteBuffer in, int offset) {
+    int bytes = statedBytes(in, offset);
+    return bytes > 0 && in.getInt(offset) == Checksums.ofRest(in, offset, bytes) ? bytes : 0;
+  }
+
+  /**
+   * Like {@link #verifiedBytes}, after putting right the record's one flipped bit, if it has one.
+   */
+  static int mendedBytes(ByteBuffer in, int offset) {
+    int bytes = verifiedBytes(in, offset);
+    if (bytes > 0 || in.limit() - offset < HEADER_BYTES) {
+      return bytes;
+    }
+    int stated = statedBytes(in, offset);
+    boolean mended = stated > 0 && isMendedBy(Checksums.flippedBit(in, offset, stated), in, offset);
+    for (int bit = 0; bit < Integer.SIZE && !mended; bit++) {
+      mended = isMendedBy(Byte.SIZE * LENGTH_OFFSET + bit, in, offset);
+    }
+    return mended ? statedBytes(in, offset) : 0;
+  }
+
+  private static boolean isMendedBy(int bit, ByteBuffer in, int offset) {
+    if (bit < 0) {
+      return false;
+    }
+    Checksums.flip(in, offset, bit);
+    int bytes = verifiedBytes(in, offset);
+    if (bytes > 0
+        && in.getShort(offset + SECOND_CHECKSUM_OFFSET) == secondChecksum(in, offset, bytes)) {
+      return true;
+    }
+    Checksums.flip(in, offset, bit);
+    return false;
+  }
+
+  /**
+   * By the first checksum alone, one torn record of a megabyte in 500 would pass for one with a
+   * flipped bit. This one has another polynomial, and is read only to confirm a mend.
+   */
+  private static short secondChecksum(ByteBuffer in, int offset, int bytes) {
+    int rest = SECOND_CHECKSUM_OFFSET + Short.BYTES;
+    CRC32 crc = new CRC32();
+    crc.update(in.slice(offset + rest, bytes - rest));
+    return (short) crc.getValue();
+  }
+
+  private static int statedBytes(ByteBuffer in, int offset) {
     int room = in.limit() - offset - HEADER_BYTES;
     int length = room < 0 ? -1 : in.getInt(offset + LENGTH_OFFSET);
-    if (length < 0 || length > room) {
-      return 0;
-    }
-    int bytes = HEADER_BYTES + length;
-    return in.getInt(offset) == Checksums.ofRest(in, offset, bytes) ? bytes : 0;
+    return length < 0 || length > room ? 0 : HEADER_BYTES + length;
   }
 
   /** Reads a verified record, leaving out a proposal's data. Null if it is of no known sort. */

@@ -276,7 +276,7 @@ final class Cluster {
 
   void flipBit(int node, String file, int position) {
     damagedNodes.add(node);
-    host(node).drive().flipBit(file, position);
+    host(node).drive().garble(file, position);
   }
 
   boolean hasDamagedFiles(int node) {

@@ -250,7 +250,9 @@ final class RandomFaults {
     amnesiacs.removeIf(node -> node != rotting);
     for (int node : cluster.nodes()) {
       long onDisk =
-          cluster.host(node).drive().fileSizes().values().stream().mapToLong(s -> s).sum();
+          cluster.host(node).drive().fileSizes().tailMap("wal/").values().stream()
+              .mapToLong(s -> s)
+              .sum();
       assertThat(onDisk).as("the write-ahead log's size").isLessThanOrEqualTo(cluster.walBytes);
     }
   }

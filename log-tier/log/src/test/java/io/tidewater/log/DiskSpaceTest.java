@@ -35,8 +35,10 @@ class DiskSpaceTest {
     }
   }
 
-  @Test
-  void aFullFollowerKeepsRoomToDrainWhileOthersTakeNewJobs() {
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aFullFollowerKeepsRoomToDrainWhileOthersTakeNewJobs(long seed) {
+    LogCluster cluster = new LogCluster(seed, QUOTA_BYTES);
     cluster.enqueueAtOnce("old", 100);
     Host<LogNode> full = cluster.host(3);
     full.drive().setCapacityBytes(full.drive().usedBytes());
@@ -45,7 +47,9 @@ class DiskSpaceTest {
     }
     assertThat(full.program().log.replicas().getFirst().trouble()).isNotEmpty();
     long roomBytes = full.drive().usableBytes() + full.program().ballast.heldBytes();
-    assertThat(roomBytes).isGreaterThan(Sizes.of(QUOTA_BYTES, 200_000).indexRoomBytes());
+    // Spills may take half of the index's room, and the index draws on the rest.
+    assertThat(roomBytes + full.drive().index().sizeBytes())
+        .isGreaterThan(Sizes.of(QUOTA_BYTES, 200_000).indexRoomBytes() / 2);
 
     IntStream.range(0, 1_500).forEach(i -> cluster.cancel("new" + i));
     cluster.host(2).crash();

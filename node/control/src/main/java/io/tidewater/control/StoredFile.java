@@ -45,7 +45,8 @@ final class StoredFile<T> {
       bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
       file.read(0, bytes);
     }
-    if (bytes.capacity() < HEADER_BYTES || bytes.getInt(0) != checksum(bytes)) {
+    boolean intact = bytes.capacity() >= HEADER_BYTES && bytes.getInt(0) == checksum(bytes);
+    if (!intact && !mend(disk, bytes)) {
       LOG.warn("{} is damaged, and will be fetched again", path());
       return null;
     }
@@ -56,6 +57,21 @@ final class StoredFile<T> {
     byte[] body = new byte[bytes.capacity() - HEADER_BYTES];
     bytes.get(HEADER_BYTES, body);
     return codec.decode(body);
+  }
+
+  /** A cluster of one copy has nowhere to fetch the file from. */
+  private boolean mend(Disk disk, ByteBuffer bytes) throws IOException {
+    if (bytes.capacity() < HEADER_BYTES || !Checksums.mend(bytes, 0, bytes.capacity())) {
+      return false;
+    }
+    LOG.warn("Mended a flipped bit in {}. The disk may be failing", path());
+    try (DiskFile file = disk.open(path())) {
+      file.write(0, bytes.duplicate().clear());
+      file.sync();
+    } catch (DiskFullException _) {
+      // It is mended again at the next start.
+    }
+    return true;
   }
 
   /** Atomic and durable. Writes of one file must not overlap. */

@@ -134,7 +134,7 @@ class MembershipTest {
     TestCluster cluster = TestCluster.founded(1, 3);
     cluster.world.runFor(100);
     cluster.machine(2).crash();
-    cluster.machine(2).drive().flipBit(file, 9);
+    cluster.machine(2).drive().garble(file, 9);
     cluster.configuredIds.put(2, 0);
     cluster.machine(2).start();
     cluster.awaitSteady();

@@ -143,6 +143,14 @@ public final class Drive implements Disk {
     Objects.requireNonNull(files.get(name), name).flipBit(position, world.random().nextInt(8));
   }
 
+  /** Flips two bits of a byte, which a checksum finds and cannot mend. */
+  public void garble(String name, int position) {
+    int bit = world.random().nextInt(7);
+    Inode file = Objects.requireNonNull(files.get(name), name);
+    file.flipBit(position, bit);
+    file.flipBit(position, bit + 1);
+  }
+
   public Snapshot snapshot() {
     return new Snapshot(this);
   }

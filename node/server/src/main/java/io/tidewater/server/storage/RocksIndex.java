@@ -5,6 +5,7 @@ import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.WriteChain;
+import io.tidewater.platform.WriteMark;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -70,7 +71,7 @@ public final class RocksIndex implements Index, Closeable {
     cacheBytes = Math.min(memoryBytes / 2, CACHE_BYTES_MAX);
     writeBufferBytes = Math.max(Math.min(cacheBytes / 4, quotaBytes / 256), 1 << 20);
 
-    mark = new WriteMark(folder.resolve("WRITTEN"));
+    mark = new WriteMark(new ChannelFile(folder.resolve("WRITTEN")));
     blobs = new Blobs(folder.resolve("blobs"), this);
     try {
       // Earlier versions kept reserves of their own.
@@ -149,6 +150,8 @@ public final class RocksIndex implements Index, Closeable {
                   }
                   mark.write(open.sequence());
                 }));
+    // RocksDB takes damage in its log for a torn tail, and silently drops what follows.
+    mark.sync();
     blobs.deleteFiles(changes);
     writtenSinceTidy.set(true);
   }

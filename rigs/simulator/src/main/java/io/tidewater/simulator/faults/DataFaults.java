@@ -166,8 +166,12 @@ final class DataFaults {
     for (int flips = files.isEmpty() ? 0 : world.random().nextInt(1, 5); flips > 0; flips--) {
       Map.Entry<String, Integer> file = stage.anyOf(files);
       int position = world.random().nextInt(file.getValue());
-      world.trace("n" + host.id() + " flips a bit of " + file.getKey() + " at " + position);
-      host.drive().flipBit(file.getKey(), position);
+      world.trace("n" + host.id() + " flips bits of " + file.getKey() + " at " + position);
+      if (world.chance(0.3)) {
+        host.drive().flipBit(file.getKey(), position);
+      } else {
+        host.drive().garble(file.getKey(), position);
+      }
     }
     if (world.chance(0.5)) {
       stage.kill(host);
