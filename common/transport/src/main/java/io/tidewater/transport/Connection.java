@@ -3,16 +3,17 @@ package io.tidewater.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.transport.TransportException.Kind;
+import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,10 +35,9 @@ public final class Connection implements Link {
   private final Outbound outbound;
   private final Pulse pulse;
   private final ReadSizes readSizes = new ReadSizes();
-  private final AtomicBoolean writeScheduled = new AtomicBoolean();
-  private final Runnable writeTask = this::write;
   private volatile @Nullable Receiver receiver;
   private volatile @Nullable Channel channel;
+  private volatile boolean writeScheduled;
   private volatile boolean open;
   private volatile boolean ended;
   private volatile boolean reading = true;
@@ -56,7 +56,7 @@ public final class Connection implements Link {
 
   @Override
   public void send(Message message) {
-    outbound.add(message);
+    outbound.add(message, null);
     scheduleWrite();
   }
 
@@ -69,7 +69,7 @@ public final class Connection implements Link {
 
   /** Queues a message to share the write of the next one, or of {@link #flush}. */
   public void sendLater(Message message) {
-    outbound.add(message);
+    outbound.add(message, null);
   }
 
   public void flush() {
@@ -140,6 +140,9 @@ public final class Connection implements Link {
     Unfinished unfinished = new Unfinished();
     if (settings.tls() == null) {
       readSizes.readInto(unfinished);
+      if (attached instanceof UnixChannel unix) {
+        outbound.writeStraightTo(unix.fd());
+      }
     }
     attached.pipeline().addLast(new Inbound(this, settings.codec(), pulse, unfinished));
     pulse.arm();
@@ -207,7 +210,7 @@ public final class Connection implements Link {
     if (outbound.unsentBytes() == 0 && current.isWritable()) {
       ByteBuf out = current.alloc().directBuffer(Frames.HEADER_BYTES + 1);
       Frames.end(out, Frames.begin(out, Frames.BEAT));
-      current.writeAndFlush(out);
+      outbound.writeFrames(current, out, List.of());
     }
   }
 
@@ -261,23 +264,27 @@ public final class Connection implements Link {
     // An HTTP port dialled by mistake answers a finished line at once, and so gives itself away.
     out.writeCharSequence("\r\n\r\n", StandardCharsets.US_ASCII);
     Frames.end(out, start);
-    current.writeAndFlush(out);
+    outbound.writeFrames(current, out, List.of());
   }
 
+  /** Two senders may both schedule one, and the second then finds nothing to write. */
   private void scheduleWrite() {
-    if (!writeScheduled.get() && writeScheduled.compareAndSet(false, true)) {
-      onLoop(writeTask);
+    if (!writeScheduled) {
+      writeScheduled = true;
+      onLoop(this::write);
     }
   }
 
   private void write() {
-    writeScheduled.set(false);
+    writeScheduled = false;
     try {
       if (ended && receiver != null) {
         outbound.discard();
       } else if (open && outbound.writeTo(Objects.requireNonNull(channel))) {
         pulse.wrote();
       }
+    } catch (IOException e) {
+      end(TransportException.of(e));
     } catch (RuntimeException | OutOfMemoryError e) {
       LOG.error("Could not encode a message for {}", remoteAddress(), e);
       end(TransportException.of(e));
@@ -289,7 +296,7 @@ public final class Connection implements Link {
       home.execute(task);
     } catch (RejectedExecutionException e) {
       // The transport has shut down, which closed this connection.
-      writeScheduled.set(false);
+      writeScheduled = false;
       outbound.discard();
     }
   }

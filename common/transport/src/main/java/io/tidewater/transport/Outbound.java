@@ -2,99 +2,157 @@ package io.tidewater.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.FileDescriptor;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.wire.Codec;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes what any thread has sent, on the I/O thread, and writes each batch at once. */
+/**
+ * Encodes what any thread has sent, on the I/O thread, and writes each batch at once. Most
+ * connections are idle between writes, so each object that a write touches is a cache miss. That is
+ * why the queue is a single field, and why a write that the socket takes whole goes around Netty's
+ * pipeline.
+ */
 final class Outbound {
-  /** Past this a batch goes on in another buffer, since growing one copies it. */
-  private static final int BUFFER_BYTES_FULL = 256 << 10;
+  /** Past this a batch goes on in another write. */
+  private static final int BATCH_BYTES_FULL = 2 * Scratch.BYTES;
 
-  private static final int BUFFER_BYTES_MIN = 256;
+  @SuppressWarnings("NullAway") // The field holds null while nothing waits.
+  private static final AtomicReferenceFieldUpdater<Outbound, @Nullable Queued> NEWEST =
+      AtomicReferenceFieldUpdater.newUpdater(Outbound.class, Queued.class, "newest");
 
-  private record Tracked(Message message, Runnable gone) implements Message {}
+  private static final class Queued {
+    final Message message;
+    final @Nullable Runnable gone;
+    @Nullable Queued next;
 
-  private final Queue<Message> queue = new ConcurrentLinkedQueue<>();
-  private final AtomicLong unsentBytes = new AtomicLong();
+    Queued(Message message, @Nullable Runnable gone) {
+      this.message = message;
+      this.gone = gone;
+    }
+  }
+
   private final Codec<Message> codec;
 
-  private int expectedBytes = BUFFER_BYTES_MIN;
+  /** A stack that any thread pushes on. The I/O thread turns it over into {@link #oldest}. */
+  private volatile @Nullable Queued newest;
+
+  private @Nullable Queued oldest;
+  private @Nullable FileDescriptor socket;
+
+  /** Only the I/O thread changes it. */
+  private volatile long unsentBytes;
 
   Outbound(Codec<Message> codec) {
     this.codec = codec;
   }
 
-  void add(Message message) {
-    queue.add(message);
+  /** Only for a socket that carries frames as they are, without TLS. */
+  void writeStraightTo(FileDescriptor plain) {
+    socket = plain;
   }
 
-  void add(Message message, Runnable gone) {
-    queue.add(new Tracked(message, gone));
+  void add(Message message, @Nullable Runnable gone) {
+    Queued queued = new Queued(message, gone);
+    do {
+      queued.next = newest;
+    } while (!NEWEST.compareAndSet(this, queued.next, queued));
   }
 
   long unsentBytes() {
-    return unsentBytes.get();
+    return unsentBytes;
   }
 
   /** Returns whether there was anything to write. */
-  boolean writeTo(Channel channel) {
-    if (queue.isEmpty()) {
+  boolean writeTo(Channel channel) throws IOException {
+    oldest = takeAll();
+    if (oldest == null) {
       return false;
     }
-    // Behind a full socket a buffer may wait for long, so it should not be roomy.
-    boolean backedUp = unsentBytes.get() > 0;
-    do {
-      writeBuffer(channel, backedUp ? BUFFER_BYTES_MIN : expectedBytes + expectedBytes / 4);
-      if (!channel.isWritable()) {
-        channel.flush();
+    try {
+      while (oldest != null) {
+        writeBatch(channel);
       }
-    } while (!queue.isEmpty());
-    channel.flush();
+    } finally {
+      runCallbacks(oldest, null);
+      oldest = null;
+      Scratch.WRITES.shrink();
+    }
     return true;
   }
 
-  void discard() {
-    List<Runnable> callbacks = new ArrayList<>();
-    for (Message next = queue.poll(); next != null; next = queue.poll()) {
-      if (next instanceof Tracked tracked) {
-        callbacks.add(tracked.gone());
-      }
-    }
-    callbacks.forEach(Runnable::run);
-  }
-
-  private void writeBuffer(Channel channel, int initialBytes) {
-    ByteBuf out = channel.alloc().directBuffer(initialBytes);
-    List<Runnable> callbacks = new ArrayList<>();
-    try {
-      Message next;
-      while (out.writerIndex() < BUFFER_BYTES_FULL && (next = queue.poll()) != null) {
-        if (next instanceof Tracked tracked) {
-          callbacks.add(tracked.gone());
-          next = tracked.message();
-        }
-        int start = Frames.begin(out, Frames.kindOf(next));
-        codec.write(out, next);
-        Frames.end(out, start);
-      }
-    } catch (RuntimeException | OutOfMemoryError e) {
-      out.release();
-      callbacks.forEach(Runnable::run);
-      throw e;
-    }
-    int bytes = out.readableBytes();
-    expectedBytes = Math.max(bytes, expectedBytes - expectedBytes / 8);
-    unsentBytes.addAndGet(bytes);
+  /** Writes whole frames behind all that was written before, and releases the buffer. */
+  void writeFrames(Channel channel, ByteBuf frames, List<Runnable> callbacks) {
+    int bytes = frames.readableBytes();
+    countUnsent(bytes);
     channel
-        .write(out)
+        .writeAndFlush(frames)
         .addListener(written -> {
-          unsentBytes.addAndGet(-bytes);
+          countUnsent(-bytes);
           callbacks.forEach(Runnable::run);
         });
+  }
+
+  /** Safe on any thread. */
+  void discard() {
+    runCallbacks(takeAll(), null);
+  }
+
+  private void writeBatch(Channel channel) throws IOException {
+    ByteBuf out = Scratch.WRITES.get().clear();
+    Queued first = oldest;
+    Queued rest = first;
+    for (; rest != null && out.writerIndex() < BATCH_BYTES_FULL; rest = rest.next) {
+      int start = Frames.begin(out, Frames.kindOf(rest.message));
+      codec.write(out, rest.message);
+      Frames.end(out, start);
+    }
+    if (socket != null && unsentBytes == 0 && socket.isOpen()) {
+      out.skipBytes(
+          out.hasMemoryAddress()
+              ? socket.writeAddress(out.memoryAddress(), 0, out.writerIndex())
+              : socket.write(out.nioBuffer(), 0, out.writerIndex()));
+    }
+    oldest = rest;
+    if (out.isReadable()) {
+      writeFrames(channel, Scratch.WRITES.takeRest(), callbacksOf(first, rest));
+    } else {
+      runCallbacks(first, rest);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  private void countUnsent(int bytes) {
+    unsentBytes += bytes;
+  }
+
+  private @Nullable Queued takeAll() {
+    Queued reversed = null;
+    for (Queued each = NEWEST.getAndSet(this, null); each != null; ) {
+      Queued older = each.next;
+      each.next = reversed;
+      reversed = each;
+      each = older;
+    }
+    return reversed;
+  }
+
+  private static void runCallbacks(@Nullable Queued first, @Nullable Queued end) {
+    callbacksOf(first, end).forEach(Runnable::run);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static List<Runnable> callbacksOf(@Nullable Queued first, @Nullable Queued end) {
+    List<Runnable> callbacks = new ArrayList<>();
+    for (Queued each = first; each != null && each != end; each = each.next) {
+      if (each.gone != null) {
+        callbacks.add(each.gone);
+      }
+    }
+    return callbacks;
   }
 }

@@ -15,7 +15,7 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   /** With Netty's one, a thread that keeps a {@link Pace} would take only a frame in two rounds. */
   private static final int READS_PER_ROUND_MAX = 16;
 
-  private volatile int bytesMax = 128 << 10;
+  private volatile int bytesMax = Scratch.BYTES;
   private @Nullable Unfinished unfinished;
 
   ReadSizes() {
@@ -40,9 +40,13 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
         Unfinished frame = unfinished;
-        return frame != null && frame.isWorthItsOwnRead()
+        if (frame == null) {
+          return super.allocate(allocator);
+        }
+        // Messages are decoded, and what is left of a frame is copied, before the next read.
+        return frame.isWorthItsOwnRead()
             ? frame.lendRest()
-            : super.allocate(allocator);
+            : Scratch.READS.get().slice(0, Math.min(bytesMax, Scratch.BYTES)).retain().clear();
       }
 
       @Override
