@@ -30,10 +30,23 @@ groups:
         annotations:
           summary: "No worker handles {{ $value }} types in {{ $labels.queue }}"
 
+      - alert: TidewaterRefusingEnqueues
+        expr: max(max_over_time(tidewater_refusing[2m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Enqueues are refused for quota; `tidewater status` says what holds the disk"
+
+      - alert: TidewaterClockWrong
+        expr: tidewater_clock_error_seconds != 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}"
+
       - alert: TidewaterDiskFilling
         expr: >
-          predict_linear(tidewater_disk_bytes[15m], 3600) > tidewater_disk_quota_bytes
-          or tidewater_disk_bytes > 0.85 * tidewater_disk_quota_bytes
+          predict_linear(tidewater_disk_room_bytes[15m], 3600) < 0
+          or tidewater_disk_room_bytes < 0.1 * tidewater_disk_quota_bytes
         for: 5m
         labels: {severity: critical}
         annotations:

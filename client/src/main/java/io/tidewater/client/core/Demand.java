@@ -26,9 +26,9 @@ public record Demand(
 
   /** What is wrong with it, naming the field, or null. */
   public @Nullable String check() {
-    String problem = Limits.checkName("queue", queue);
+    String problem = Limits.checkExactName("queue", queue);
     for (int i = 0; problem == null && i < types.size(); i++) {
-      problem = Limits.checkName("type", types.get(i));
+      problem = Limits.checkExactName("type", types.get(i));
     }
     if (problem == null && count < 1) {
       return "the number of jobs must be at least 1, got " + count;

@@ -2,7 +2,12 @@ package io.tidewater.protocol;
 
 import java.util.List;
 
-/** One node's figures. {@code logTypes} covers the shards that it leads. */
+/**
+ * One node's figures. {@code logTypes} covers the shards that it leads.
+ *
+ * @param timeMillis cluster time
+ * @param clockErrorMillis how far its machine's clock is ahead of that, or 0 if they agree
+ */
 public record NodeStats(
     int id,
     boolean ready,
@@ -10,9 +15,40 @@ public record NodeStats(
     long dispatchLimitBytes,
     long diskBytes,
     long diskQuotaBytes,
+    Space space,
+    long timeMillis,
+    long clockErrorMillis,
     List<Replica> replicas,
     List<LogType> logTypes,
     List<DispatchType> dispatchTypes) {
+
+  /** The same node with this space, and with no types. */
+  public NodeStats summary(Space shown) {
+    return new NodeStats(
+        id,
+        ready,
+        dispatchBytes,
+        dispatchLimitBytes,
+        diskBytes,
+        diskQuotaBytes,
+        shown,
+        timeMillis,
+        clockErrorMillis,
+        replicas,
+        List.of(),
+        List.of());
+  }
+
+  /**
+   * The disk as the quota accounts for it, which is what decides a refusal.
+   *
+   * @param roomBytes how much more this node would take in jobs, or -1 if it stores none
+   * @param exhausted a shard that it leads refuses every new job
+   * @param fullQueues those whose own quota such a shard enforces now
+   */
+  public record Space(long roomBytes, boolean exhausted, List<String> fullQueues) {
+    public static final Space NONE = new Space(-1, false, List.of());
+  }
 
   /**
    * A replica here; shard 0 is the control group. {@code trouble} says for whom it waits and why.
@@ -64,6 +100,18 @@ public record NodeStats(
     NO_WORKERS,
     RATE_LIMIT,
     CONCURRENCY_LIMIT,
-    PAUSED
+    PAUSED,
+    /**
+     * First attempts keep failing, so the type is only probed, and its other jobs wait uncharged.
+     */
+    FAILING,
+    /** Its running jobs are overdue, and none comes back. */
+    HUNG,
+    /** A job is overdue, and a few more are tried before the type counts as slow. */
+    ON_TRIAL,
+    /** Fewer at once were found to complete more. */
+    BACKED_OFF,
+    /** It is healthy, but other types' hung jobs hold the slots. */
+    SLOTS_HUNG
   }
 }

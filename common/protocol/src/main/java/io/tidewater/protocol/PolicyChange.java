@@ -6,8 +6,14 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A merge into a policy: the fields in {@code clear} are unset, then those of {@code set} set. */
-public record PolicyChange(Policy set, List<Field> clear) {
+/**
+ * A merge into a policy: the fields in {@code clear} are unset, then those of {@code set} set.
+ *
+ * @param expected if not null, the change is refused with {@link #CONFLICT} unless the policy is
+ *     just this
+ */
+public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expected) {
+  public static final String CONFLICT = "conflict";
   public static final PolicyChange DELETE = new PolicyChange(Policy.EMPTY, List.of(Field.values()));
 
   private static final int RETRIES_MAX = 1_000;
@@ -25,6 +31,22 @@ public record PolicyChange(Policy set, List<Field> clear) {
     PAUSED,
     QUEUE_QUOTA_BYTES,
     LABELS
+  }
+
+  public PolicyChange(Policy set, List<Field> clear) {
+    this(set, clear, null);
+  }
+
+  /** A compare-and-set. */
+  public static PolicyChange replacing(Policy before, Policy after) {
+    return new PolicyChange(after, DELETE.clear, before);
+  }
+
+  /** Whether it sets or clears a queue's quota, or might. */
+  public boolean changesQuota() {
+    return expected == null
+        ? set.queueQuotaBytes() != null || clear.contains(Field.QUEUE_QUOTA_BYTES)
+        : !Objects.equals(expected.queueQuotaBytes(), applyTo(expected).queueQuotaBytes());
   }
 
   public Policy applyTo(Policy old) {

@@ -208,6 +208,18 @@ public final class LogTier implements Component {
     return replicas.values().stream().map(Replica::stats).toList();
   }
 
+  public NodeStats.Space space() {
+    if (replicas.isEmpty()) {
+      return NodeStats.Space.NONE;
+    }
+    List<ShardLeader> leaders =
+        replicas.values().stream().flatMap(replica -> replica.openLeader().stream()).toList();
+    return new NodeStats.Space(
+        quota.roomBytes(),
+        leaders.stream().anyMatch(ShardLeader::isOutOfRoom),
+        leaders.stream().flatMap(leader -> leader.fullQueues().stream()).distinct().toList());
+  }
+
   /** Rows to be summed by type, from the shards that this node leads. */
   public List<NodeStats.LogType> typeStats() {
     return replicas.values().stream().flatMap(replica -> replica.typeStats().stream()).toList();

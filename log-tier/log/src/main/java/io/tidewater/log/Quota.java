@@ -48,6 +48,7 @@ final class Quota implements Storage.Space, Cargo {
   private boolean measuring;
   private boolean levelling;
   private boolean full;
+  private long freeBytes;
   private boolean hasMemory;
   private boolean worthCompacting;
 
@@ -159,7 +160,7 @@ final class Quota implements Storage.Space, Cargo {
             - ballastBytes()
             - spareBytes
             - Math.min(sizes.reserveBytes() / 3, FILE_SYSTEM_RESERVE_BYTES_MAX);
-    long freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
+    freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
     full = freeBytes <= 0;
     hasMemory =
         used.hotMemoryBytes() <= sizes.memoryBytes() && used.looseBytes() <= 2L * sizes.fileBytes();
@@ -184,6 +185,13 @@ final class Quota implements Storage.Space, Cargo {
 
   boolean hasMemory() {
     return hasMemory;
+  }
+
+  /** For more jobs. Garbage counts once it is worth reclaiming, as enqueues then wait for it. */
+  long roomBytes() {
+    return room == Room.EXHAUSTED
+        ? 0
+        : Math.max(1, freeBytes + (worthCompacting ? usage.get().garbageBytes() : 0));
   }
 
   Room room() {

@@ -22,6 +22,7 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -240,8 +241,12 @@ final class Replica implements Machine {
         trouble);
   }
 
+  Optional<ShardLeader> openLeader() {
+    return Optional.ofNullable(leader).filter(ShardLeader::isOpen);
+  }
+
   List<NodeStats.LogType> typeStats() {
-    return leader != null && leader.isOpen() ? leader.typeStats() : List.of();
+    return openLeader().map(ShardLeader::typeStats).orElse(List.of());
   }
 
   private Topology topology() {

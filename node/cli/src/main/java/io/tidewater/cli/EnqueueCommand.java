@@ -9,6 +9,7 @@ import io.tidewater.gateway.json.JobReader;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -125,7 +126,7 @@ final class EnqueueCommand extends ClientCommand {
       job = job.header(header.getKey(), header.getValue());
     }
     Receipt receipt = client.enqueue(id == null ? job : job.id(id));
-    output.print(JobForms.of(receipt.id(), receipt.result()), Output.printable(receipt.id()));
+    output.print(JobForms.of(receipt.id(), receipt.result()), Text.printable(receipt.id()));
     if (receipt.status() == Receipt.Status.DUPLICATE) {
       output.note("A job with this ID is saved already, so no second one was made.");
     }

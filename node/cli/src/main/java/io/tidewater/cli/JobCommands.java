@@ -4,6 +4,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -49,7 +50,7 @@ final class JobCommands {
               .lookUp(target.queue, target.id)
               .orElseThrow(() ->
                   new UserError(
-                      "no unfinished or dead job has the ID " + Output.printable(target.id)));
+                      "no unfinished or dead job has the ID " + Text.printable(target.id)));
       if (payloadOnly) {
         System.out.write(view.job().payload());
         return !System.out.checkError();
@@ -104,9 +105,9 @@ final class JobCommands {
           client
               .admin()
               .cancel(target.queue, target.id)
-              .orElseThrow(() ->
-                  new UserError("no unfinished job has the ID " + Output.printable(target.id)));
-      output.print(JobForms.ofCancelled(view), "Cancelled " + Output.printable(target.id) + ".");
+              .orElseThrow(
+                  () -> new UserError("no unfinished job has the ID " + Text.printable(target.id)));
+      output.print(JobForms.ofCancelled(view), "Cancelled " + Text.printable(target.id) + ".");
       return true;
     }
   }

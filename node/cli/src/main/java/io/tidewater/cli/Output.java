@@ -41,18 +41,4 @@ final class Output {
       out.writeEndArray();
     };
   }
-
-  /** Users' text with its control characters spelled out, so that it cannot drive a terminal. */
-  static String printable(String text) {
-    StringBuilder shown = new StringBuilder();
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      if (Character.isISOControl(c)) {
-        shown.append(c == '\n' ? "\\n" : "\\x%02x".formatted((int) c));
-      } else {
-        shown.append(c);
-      }
-    }
-    return shown.toString();
-  }
 }

@@ -7,6 +7,7 @@ import io.tidewater.gateway.json.PolicyForms;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.Text;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
@@ -70,8 +71,7 @@ final class PolicyCommands {
               output.note(
                   "Type %s has its own setting, and %s."
                       .formatted(
-                          Output.printable(name.type()),
-                          paused ? "is not paused" : "stays paused"));
+                          Text.printable(name.type()), paused ? "is not paused" : "stays paused"));
             }
           });
     }

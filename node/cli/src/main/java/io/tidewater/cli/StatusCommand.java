@@ -2,11 +2,12 @@ package io.tidewater.cli;
 
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
-import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.gateway.json.Refusals;
 import io.tidewater.gateway.json.StatsForms;
 import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Text;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     header = "Show the cluster's nodes, and the types that are furthest behind.",
-    description = "The exit code is 1 if a shard has no leader.")
+    description = "The exit code is 1 if a shard has no leader, or enqueues are refused.")
 final class StatusCommand extends ClientCommand {
   @Option(
       names = {"-q", "--queue"},
@@ -38,9 +39,9 @@ final class StatusCommand extends ClientCommand {
   boolean run(Tidewater client) {
     ControlReply.Stats stats = client.admin().stats(true);
     Topology topology = client.admin().topology();
-    long now = System.currentTimeMillis();
+    long now = stats.timeMillis();
     List<TypeSummary> types =
-        TypeSummary.of(stats).stream()
+        TypeSummary.of(stats, topology).stream()
             .filter(type -> queue == null || queue.equals(type.name().queue()))
             .toList();
     List<String> sections = new ArrayList<>();
@@ -58,22 +59,37 @@ final class StatusCommand extends ClientCommand {
     sections.add(nodes(stats, topology));
     sections.add(
         types(
-            types.stream().filter(type -> type.log().unfinished() + type.log().dead() > 0).toList(),
+            types.stream()
+                .filter(type -> type.paused() || type.log().unfinished() + type.log().dead() > 0)
+                .toList(),
             now));
     sections.removeIf(String::isEmpty);
     output.print(
-        StatsForms.of(stats, topology, now)
-            .and(JsonObject.listing("types", types, type -> StatsForms.of(type, now))),
+        StatsForms.of(stats, topology).and(StatsForms.typesOf(types, now)),
         String.join("\n\n", sections));
-    return stats.shardsMissing().isEmpty();
+    return stats.shardsMissing().isEmpty() && Refusals.describe(stats) == null;
   }
 
   private static String troubles(ControlReply.Stats stats) {
     List<String> lines = new ArrayList<>();
+    String refusal = Refusals.describe(stats);
+    if (refusal != null) {
+      lines.add(Text.printable(refusal));
+    }
     if (!stats.shardsMissing().isEmpty()) {
       lines.add("The counts leave out shards " + stats.shardsMissing() + ", which have no leader.");
     }
+    if (stats.dispatchTypes().stream()
+        .anyMatch(type -> type.cause() == NodeStats.Cause.SLOTS_HUNG)) {
+      lines.add(
+          "Hung jobs hold every slot that healthy types could use. Add workers, or set --max-run for the hung types.");
+    }
     for (NodeStats node : stats.nodes()) {
+      if (node.clockErrorMillis() != 0) {
+        lines.add(
+            "node %d: its clock is off by %s, so it goes by the cluster's"
+                .formatted(node.id(), Units.showMillis(Math.abs(node.clockErrorMillis()))));
+      }
       node.replicas().stream()
           .filter(replica -> !replica.trouble().isEmpty())
           .forEach(replica ->
@@ -86,7 +102,15 @@ final class StatusCommand extends ClientCommand {
 
   private static String nodes(ControlReply.Stats stats, Topology topology) {
     Table table =
-        new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "LEADS", "DISK", "DISPATCH MEMORY");
+        new Table(
+            "NODE",
+            "ADDRESS",
+            "STATE",
+            "REPLICAS",
+            "LEADS",
+            "DISK",
+            "ROOM FOR JOBS",
+            "DISPATCH MEMORY");
     for (NodeStats node : stats.nodes()) {
       List<NodeStats.Replica> ofShards =
           node.replicas().stream()
@@ -99,11 +123,14 @@ final class StatusCommand extends ClientCommand {
           ofShards.size(),
           ofShards.stream().filter(NodeStats.Replica::leading).count(),
           Units.showBytes(node.diskBytes()) + " of " + Units.showBytes(node.diskQuotaBytes()),
+          node.space().roomBytes() < 0 ? "" : Units.showBytes(node.space().roomBytes()),
           Units.showBytes(node.dispatchBytes())
               + " of "
               + Units.showBytes(node.dispatchLimitBytes()));
     }
-    stats.silent().forEach(id -> table.add(id, addressOf(id, topology), "silent", "", "", "", ""));
+    stats
+        .silent()
+        .forEach(id -> table.add(id, addressOf(id, topology), "silent", "", "", "", "", ""));
     return table.toString();
   }
 
@@ -130,9 +157,9 @@ final class StatusCommand extends ClientCommand {
                 (long) type.dispatch().running(),
                 type.log().delayed(),
                 type.log().dead(),
-                type.dispatch().cause() == NodeStats.Cause.NONE
+                type.cause() == NodeStats.Cause.NONE
                     ? ""
-                    : JobForms.wordFor(type.dispatch().cause()).replace('_', ' ')));
+                    : JobForms.wordFor(type.cause()).replace('_', ' ')));
     return types.isEmpty()
         ? ""
         : table + (types.size() > top ? "\nand " + (types.size() - top) + " more types" : "");

@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import io.tidewater.protocol.Text;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +21,7 @@ final class Table {
             .map(cell ->
                 cell instanceof Long count
                     ? String.format(Locale.ROOT, "%,d", count)
-                    : Output.printable(cell.toString()))
+                    : Text.printable(cell.toString()))
             .toList());
   }
 

@@ -45,10 +45,15 @@ final class TokenCommand {
               paramLabel = "QUEUE",
               description = "May see and change jobs and policies; with *, also the cluster.")
           @Nullable List<String> admin,
+      @Option(
+              names = "--read",
+              paramLabel = "QUEUE",
+              description = "May only read statistics, metrics and policies.")
+          @Nullable List<String> read,
       @Mixin Output output)
       throws IOException {
-    if (produce == null && work == null && admin == null) {
-      throw new UserError("give the token a right: --produce, --work or --admin");
+    if (produce == null && work == null && admin == null && read == null) {
+      throw new UserError("give the token a right: --produce, --work, --admin or --read");
     }
     TokenFile old =
         Files.exists(file) ? TokenFile.read(file) : new TokenFile(TokenFile.newSecret(), List.of());
@@ -57,7 +62,12 @@ final class TokenCommand {
     }
     var token =
         new TokenFile.Entry(
-            name, TokenFile.newSecret(), orNone(produce), orNone(work), orNone(admin));
+            name,
+            TokenFile.newSecret(),
+            orNone(produce),
+            orNone(work),
+            orNone(admin),
+            orNone(read));
     new TokenFile(
             old.clusterSecret(), Stream.concat(old.tokens().stream(), Stream.of(token)).toList())
         .write(file);
@@ -85,14 +95,15 @@ final class TokenCommand {
 
   @Command(name = "list", header = "List the tokens and their rights, without secrets.")
   void list(@Mixin Output output) throws IOException {
-    Table table = new Table("NAME", "PRODUCE", "WORK", "ADMIN");
+    Table table = new Table("NAME", "PRODUCE", "WORK", "ADMIN", "READ");
     var tokens = TokenFile.read(file).tokens();
     tokens.forEach(t ->
         table.add(
             t.name(),
             String.join(",", t.produce()),
             String.join(",", t.work()),
-            String.join(",", t.admin())));
+            String.join(",", t.admin()),
+            String.join(",", t.read())));
     output.print(
         JsonObject.listing(
             "tokens",
@@ -101,6 +112,7 @@ final class TokenCommand {
                 Output.strings("produce", token.produce())
                     .and(Output.strings("work", token.work()))
                     .and(Output.strings("admin", token.admin()))
+                    .and(Output.strings("read", token.read()))
                     .and(json -> json.writeStringProperty("name", token.name()))),
         table.toString());
   }

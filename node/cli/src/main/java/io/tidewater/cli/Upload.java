@@ -5,6 +5,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Text;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +76,7 @@ final class Upload implements AutoCloseable {
           case UNKNOWN -> "may or may not be saved as " + id + ": " + result.message();
         };
     if (problem != null) {
-      output.note("line " + line + ": " + Output.printable(problem));
+      output.note("line " + line + ": " + Text.printable(problem));
     }
   }
 

@@ -4,6 +4,7 @@ import io.tidewater.client.JobFailure;
 import io.tidewater.client.LeasedJob;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.Worker;
+import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -178,7 +179,7 @@ final class WorkCommand extends ClientCommand {
     }
     output.note(
         "tidewater: job %s, attempt %d: exit code %d"
-            .formatted(Output.printable(job.id()), job.attempt(), code));
+            .formatted(Text.printable(job.id()), job.attempt(), code));
     String error = "exit code " + code + (errors.isEmpty() ? "" : ": " + errors);
     throw permanentCodes.contains(code) ? JobFailure.permanent(error) : JobFailure.retry(error);
   }

@@ -24,18 +24,8 @@ import java.util.stream.Stream;
 public record Figures(
     List<NodeStats> nodes, List<LogType> logTypes, List<DispatchType> dispatchTypes) {
   static Figures of(NodeStats stats) {
-    NodeStats bare =
-        new NodeStats(
-            stats.id(),
-            stats.ready(),
-            stats.dispatchBytes(),
-            stats.dispatchLimitBytes(),
-            stats.diskBytes(),
-            stats.diskQuotaBytes(),
-            stats.replicas(),
-            List.of(),
-            List.of());
-    return new Figures(List.of(bare), stats.logTypes(), stats.dispatchTypes());
+    return new Figures(
+        List.of(stats.summary(stats.space())), stats.logTypes(), stats.dispatchTypes());
   }
 
   /** The result's nodes are in order of ID, and its types in order of name. */

@@ -98,6 +98,10 @@ final class Operations {
   private Refusal.@Nullable Rejected changePolicy(
       ControlRequest.ChangePolicy request, Draft draft) {
     Policy before = draft.policy(request.name());
+    if (request.change().expected() != null && !before.equals(request.change().expected())) {
+      return new Refusal.Rejected(
+          request.requestId(), PolicyChange.CONFLICT, "the policy has changed since it was read");
+    }
     Policy after = request.change().applyTo(before);
     long bytes = bytesOf(request.name(), after);
     long growth = bytes - bytesOf(request.name(), before);

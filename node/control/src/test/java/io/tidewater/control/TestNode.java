@@ -216,7 +216,18 @@ final class TestNode implements Program, Tiers {
         new NodeStats.LogType(
             new TypeName("default", "mail"), led, 0, 0, 0, 1_000 + id, 0, 0, 0, 0);
     return new NodeStats(
-        id, ready(), 0, 0, 0, 1 << 30, replicas, withTypes ? List.of(type) : List.of(), List.of());
+        id,
+        ready(),
+        0,
+        0,
+        0,
+        1 << 30,
+        NodeStats.Space.NONE,
+        0,
+        0,
+        replicas,
+        withTypes ? List.of(type) : List.of(),
+        List.of());
   }
 
   /** Its only state is its checkpoint, which it saves on the spot. */

@@ -107,7 +107,12 @@ final class Router implements Route.Picker {
     }
     return new PlainRoute(
         endpoint.kind(),
-        request -> endpoint.handler().answer(new Call(request, cluster, names, parameters)));
+        request -> {
+          if (endpoint.isOperatorsChange()) {
+            request.audit(cluster.token(), endpoint.method() + " " + head.uri());
+          }
+          return endpoint.handler().answer(new Call(request, cluster, names, parameters));
+        });
   }
 
   /** Null if this node needs no token. */

@@ -63,7 +63,7 @@ class HttpJobsTest {
     Api.Reply reply =
         api.post(
             "/v1/jobs",
-            "{'jobs':[{'id':%s,'queue':%1$s,'type':'first'},{'queue':%1$s},{'id':%1$s,'type':'second'},{'queue':%1$s,'type':'t'}]}",
+            "{'jobs':[{'id':%s,'queue':%1$s,'type':'first'},{'queue':%1$s},{'id':%1$s,'queue':%1$s,'type':'second'},{'queue':%1$s,'type':'t'}]}",
             queue);
     assertThat(reply.statuses()).containsExactly("saved", "invalid", "duplicate", "saved");
     assertThat(reply.ok().at("/results/2/type").asString()).isEqualTo("first");

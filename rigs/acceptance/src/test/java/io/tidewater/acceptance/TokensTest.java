@@ -32,20 +32,25 @@ class TokensTest {
   private static final String PRODUCER = "the-producers-secret";
   private static final String WORKER = "the-workers-own-secret";
 
+  private static final String SCRAPER = "the-scrapers-own-secret";
+
+  private Path directory;
   private LocalCluster cluster;
   private TrustManager[] trust;
   private Api anonymous;
 
   @BeforeAll
   void start(@TempDir Path directory) throws Exception {
+    this.directory = directory;
     List<String> all = List.of("*");
     List<String> mail = List.of("mail", "sqs");
     new TokenFile(
             TokenFile.newSecret(),
             List.of(
-                new TokenFile.Entry("dev", TokenFile.newSecret(), all, all, all),
-                new TokenFile.Entry("producer", PRODUCER, mail, List.of(), List.of()),
-                new TokenFile.Entry("worker", WORKER, List.of(), mail, List.of())))
+                new TokenFile.Entry("dev", TokenFile.newSecret(), all, all, all, all),
+                new TokenFile.Entry("producer", PRODUCER, mail, List.of(), List.of(), List.of()),
+                new TokenFile.Entry("worker", WORKER, List.of(), mail, List.of(), List.of()),
+                new TokenFile.Entry("scraper", SCRAPER, List.of(), List.of(), List.of(), all)))
         .write(directory.resolve("tokens.json"));
     cluster =
         LocalCluster.start(
@@ -107,6 +112,34 @@ class TokensTest {
     as(WORKER).call("PUT", "/v1/policies/mail/t", "{'paused':true}").error(403);
     assertThat(as(WORKER).report(as(WORKER).lease("mail", 1).getFirst(), "complete", ""))
         .isEqualTo("ok");
+  }
+
+  @Test
+  void aTokenThatOnlyReadsChangesNothingAndSeesNoJob() {
+    assertThat(as(SCRAPER).get("/metrics").text()).contains("tidewater_ready 1");
+    as(SCRAPER).get("/v1/stats?types=true").ok();
+    as(SCRAPER).get("/v1/policies/mail/t").ok();
+    as(SCRAPER).post("/v1/jobs", "{'jobs':[{'type':'t'}]}").error(403);
+    as(SCRAPER).post("/v1/leases", "{}").error(403);
+    as(SCRAPER).post("/v1/purge", "{'queue':'mail'}").error(403);
+    as(SCRAPER).call("PUT", "/v1/policies/mail/t", "{'paused':true}").error(403);
+    as(SCRAPER).get("/v1/dead").error(403);
+  }
+
+  @Test
+  void theLogSaysWhoPurgedRedroveOrChangedAPolicy() throws IOException {
+    Api admin = as(cluster.access().token());
+    admin.post("/v1/purge", "{'queue':%s}", "odd\nname").ok();
+    admin.post("/v1/dead/redrive", "{'queue':'audited','type':'t'}").ok();
+    admin.call("PUT", "/v1/policies/audited/t", "{'concurrency':7}").ok();
+    as(WORKER).post("/v1/purge", "{'queue':'refused'}").error(403);
+    assertThat(Files.readString(directory.resolve("node1.log")))
+        .containsPattern("token dev at \\S+ asks to purge .* queue odd\\\\nname")
+        .containsPattern("token dev at \\S+ asks to redrive .* type t of queue audited")
+        .containsPattern(
+            "token dev at \\S+ asks to change the policy of type t in queue audited.*concurrency=7")
+        .containsPattern("token dev at \\S+ sends POST /v1/purge")
+        .doesNotContain("queue refused", cluster.access().token());
   }
 
   @Test

@@ -7,5 +7,7 @@ public enum Right {
   /** Lease jobs and report their outcomes. */
   WORK,
   /** Look at, cancel and redrive jobs, and set policies. On every queue, also run the cluster. */
-  ADMIN
+  ADMIN,
+  /** Read statistics, metrics and policies, as the other rights also may, and nothing more. */
+  READ
 }

@@ -13,7 +13,10 @@ public record Token(String name, String secret, Map<Right, Set<String>> grants) 
   }
 
   public boolean allowsAnything(String queue) {
-    return allows(Right.PRODUCE, queue) || allows(Right.WORK, queue) || allows(Right.ADMIN, queue);
+    return allows(Right.PRODUCE, queue)
+        || allows(Right.WORK, queue)
+        || allows(Right.ADMIN, queue)
+        || allows(Right.READ, queue);
   }
 
   public Set<String> queuesOf(Right right) {

@@ -59,7 +59,12 @@ public sealed interface ControlReply extends Reply {
       long dead,
       List<NodeStats.LogType> logTypes,
       List<NodeStats.DispatchType> dispatchTypes)
-      implements ControlReply {}
+      implements ControlReply {
+    /** Cluster time, by which the jobs' times are to be read. */
+    public long timeMillis() {
+      return nodes.stream().mapToLong(NodeStats::timeMillis).max().orElse(0);
+    }
+  }
 
   @Tag(69)
   record Nodes(long requestId, int formatVersion, int controlLeader, List<NodeView> nodes)

@@ -64,6 +64,10 @@ final class Admission {
     queueQuotas = new QueueQuotas(leader);
   }
 
+  List<String> fullQueues() {
+    return queueQuotas.fullQueues();
+  }
+
   void receive(Call call, Enqueue request) {
     List<ScopedId> ids = new ArrayList<>(request.jobs().size());
     request.jobs().forEach(job -> ids.add(ScopedId.of(job.queue(), job.id())));
@@ -149,6 +153,11 @@ final class Admission {
       LOG.debug("shard {} recognised a resend", leader.shard());
       return EnqueueResult.SAVED;
     }
+    long now = leader.clock.wallMillis();
+    if (job.dueAtMillis() > now + Limits.DELAY_MILLIS_MAX) {
+      return EnqueueResult.failed(
+          Status.INVALID, "due_at_ms must be within ten years, got " + job.dueAtMillis());
+    }
     if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return OVERTAKEN;
     }
@@ -168,12 +177,9 @@ final class Admission {
           ? EnqueueResult.duplicateOf(existing.queue(), existing.type())
           : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
     }
-    long now = leader.clock.wallMillis();
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
     long dueAt =
-        Math.max(
-            job.delayMillis() == 0 ? now : now + job.delayMillis() + 1,
-            Math.min(job.dueAtMillis(), now + Limits.DELAY_MILLIS_MAX));
+        Math.max(job.delayMillis() == 0 ? now : now + job.delayMillis() + 1, job.dueAtMillis());
     proposals.add(Job.of(job, now, dueAt));
     forgetStandIns(sameId);
     proposals.mark(new Changes.Mark(request.sender(), floor, 0, new long[] {serial}));

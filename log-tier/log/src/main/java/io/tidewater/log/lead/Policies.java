@@ -10,13 +10,17 @@ import java.util.List;
 public final class Policies {
   private final Topology topology;
   private final boolean anyRemembers;
-  private final boolean anyQuota;
+  private final List<String> queuesWithQuota;
 
   public Policies(Topology topology) {
     this.topology = topology;
     Collection<Policy> all = topology.map().policies().values();
     anyRemembers = all.stream().anyMatch(policy -> policy.rememberMillis() != null);
-    anyQuota = all.stream().anyMatch(policy -> policy.queueQuotaBytes() != null);
+    queuesWithQuota =
+        topology.map().policies().entrySet().stream()
+            .filter(own -> own.getValue().queueQuotaBytes() != null)
+            .map(own -> own.getKey().queue())
+            .toList();
   }
 
   public Topology topology() {
@@ -36,6 +40,10 @@ public final class Policies {
   }
 
   long quotaBytes(String queue) {
-    return anyQuota ? topology.policyOf(queue, TypeName.ANY).queueQuotaBytes() : 0;
+    return queuesWithQuota.isEmpty() ? 0 : topology.policyOf(queue, TypeName.ANY).queueQuotaBytes();
+  }
+
+  List<String> queuesWithQuota() {
+    return queuesWithQuota;
   }
 }

@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.log.store.Changes;
 import io.tidewater.protocol.NewJob;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -21,10 +22,21 @@ final class QueueQuotas {
   }
 
   boolean tryAdmit(NewJob job) {
-    long quotaBytes = leader.policies().quotaBytes(job.queue());
-    if (quotaBytes == 0) {
+    if (leader.policies().quotaBytes(job.queue()) == 0) {
       return true;
     }
+    if (isFull(job.queue())) {
+      return false;
+    }
+    usedBytes.merge(job.queue(), (long) job.payload().length, Long::sum);
+    return true;
+  }
+
+  List<String> fullQueues() {
+    return leader.policies().queuesWithQuota().stream().filter(this::isFull).toList();
+  }
+
+  private boolean isFull(String queue) {
     long now = leader.clock.monotonicMillis();
     if (now >= recountAtMillis) {
       recountAtMillis = now + RECOUNT_MILLIS;
@@ -34,10 +46,7 @@ final class QueueQuotas {
     }
     Changes.Range range = Objects.requireNonNull(leader.proposals.range());
     double share = (double) (range.lastHash() - range.firstHash()) / (double) Long.MAX_VALUE;
-    if (usedBytes.getOrDefault(job.queue(), 0L) >= (long) Math.ceil(share * (double) quotaBytes)) {
-      return false;
-    }
-    usedBytes.merge(job.queue(), (long) job.payload().length, Long::sum);
-    return true;
+    return usedBytes.getOrDefault(queue, 0L)
+        >= (long) Math.ceil(share * (double) leader.policies().quotaBytes(queue));
   }
 }

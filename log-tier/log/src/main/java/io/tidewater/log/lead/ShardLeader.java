@@ -181,6 +181,14 @@ public final class ShardLeader {
     proposals.flush();
   }
 
+  public boolean isOutOfRoom() {
+    return group.majorityRoom() == Room.EXHAUSTED;
+  }
+
+  public List<String> fullQueues() {
+    return admission.fullQueues();
+  }
+
   /** Several rows for a type, to be summed. */
   public List<LogType> typeStats() {
     return TypeStats.of(this);

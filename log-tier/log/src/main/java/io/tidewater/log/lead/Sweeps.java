@@ -150,19 +150,13 @@ final class Sweeps {
 
   private static boolean isNamed(Selection selection, TypeName name) {
     return (selection.type().isEmpty() || selection.type().equals(name.type()))
-        && isInQueue(selection, name);
-  }
-
-  private static boolean isInQueue(Selection selection, TypeName name) {
-    return selection.queue().isEmpty() || selection.queue().equals(name.queue());
+        && (selection.queue().isEmpty() || selection.queue().equals(name.queue()));
   }
 
   private static boolean matches(Selection selection, Set<JobKey> keys, JobRef job) {
-    if (!keys.isEmpty()) {
-      return isInQueue(selection, job.name()) && keys.contains(job.key());
-    }
     long time = job.isUnfinished() ? job.enqueuedAtMillis() : job.atMillis();
-    return isNamed(selection, job.name())
+    return (keys.isEmpty() || keys.contains(job.key()))
+        && isNamed(selection, job.name())
         && time >= selection.fromMillis()
         && time < selection.toMillis();
   }

@@ -50,6 +50,10 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint("GET", "/v1/stats", Set.of("types", "partial"), new StatsApi(heavyWork)::get));
   }
 
+  public boolean isOperatorsChange() {
+    return !method.equals("GET") && kind() == Route.Kind.OTHER && !path.equals("/v1/leases");
+  }
+
   public Route.Kind kind() {
     return switch (path) {
       case "/v1/jobs" -> Route.Kind.ENQUEUE;

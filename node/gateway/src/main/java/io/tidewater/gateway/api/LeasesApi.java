@@ -38,7 +38,12 @@ final class LeasesApi {
     for (String field = in.firstField(); field != null; field = in.nextField()) {
       switch (field) {
         case "queue" -> queue = in.name();
-        case "types" -> types = in.list(TYPES_MAX, JsonInput::name);
+        case "types" -> {
+          types = in.list(TYPES_MAX, JsonInput::name);
+          if (types.isEmpty()) {
+            throw in.invalid("must not be empty; leave it out to lease every type");
+          }
+        }
         case "max" -> max = in.integer(1, Integer.MAX_VALUE);
         case "wait_ms" -> waitMillis = in.integer(0, Integer.MAX_VALUE);
         case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);

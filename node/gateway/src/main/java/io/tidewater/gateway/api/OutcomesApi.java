@@ -77,6 +77,17 @@ final class OutcomesApi {
     if (lease == null) {
       return new Item(null, "lease is required");
     }
+    boolean fails = action.equals("fail");
+    if (retryMillis != Outcome.BY_POLICY && (permanent || !(fails || action.equals("release")))) {
+      return new Item(
+          null, "retry_in_ms goes only with release, or with a fail that is not permanent");
+    }
+    if (leaseMillis != Outcome.BY_POLICY && !action.equals("extend")) {
+      return new Item(null, "lease_ms goes only with extend");
+    }
+    if (!fails && (permanent || !error.isEmpty())) {
+      return new Item(null, (permanent ? "permanent" : "error") + " goes only with fail");
+    }
     try {
       LeaseToken token = LeaseToken.parse(lease);
       Outcome outcome =

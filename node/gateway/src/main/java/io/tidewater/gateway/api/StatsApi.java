@@ -3,6 +3,11 @@ package io.tidewater.gateway.api;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.gateway.json.StatsForms;
+import io.tidewater.gateway.json.TypeSummary;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.message.ControlReply;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -16,12 +21,24 @@ record StatsApi(Executor heavyWork) {
         .thenCombineAsync(
             call.cluster().admin().cachedTopology(),
             (stats, topology) -> {
-              long nowMillis = System.currentTimeMillis();
-              JsonObject json = StatsForms.of(stats, topology, nowMillis);
+              JsonObject json = StatsForms.of(stats, topology);
               return Response.of(
                   Response.JSON,
-                  (withTypes ? json.and(StatsForms.typesOf(stats, nowMillis)) : json).toBytes());
+                  (withTypes
+                          ? json.and(
+                              StatsForms.typesOf(
+                                  visibleTypes(call, stats, topology), stats.timeMillis()))
+                          : json)
+                      .toBytes());
             },
             heavyWork);
+  }
+
+  private static List<TypeSummary> visibleTypes(
+      Call call, ControlReply.Stats stats, Topology topology) {
+    Token token = call.cluster().token();
+    return TypeSummary.of(stats, topology).stream()
+        .filter(type -> token == null || token.allowsAnything(type.name().queue()))
+        .toList();
   }
 }

@@ -130,7 +130,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (!held.isEmpty()) {
       if (held.element() instanceof HttpRequest head && reading == null) {
         watchdog.enter(Phase.SERVER);
-        reading = new Exchange(server, routes, head, secure);
+        reading = new Exchange(server, routes, head, secure, channel.remoteAddress());
       }
       Exchange exchange = requireNonNull(reading);
       Throwable fault = held.element().decoderResult().cause();

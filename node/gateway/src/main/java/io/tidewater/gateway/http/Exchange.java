@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,13 @@ final class Exchange {
   boolean begun;
   @Nullable Response response;
 
-  Exchange(HttpServer server, Route.Picker routes, HttpRequest head, boolean secure) {
-    request = new Request(head, secure);
+  Exchange(
+      HttpServer server,
+      Route.Picker routes,
+      HttpRequest head,
+      boolean secure,
+      SocketAddress from) {
+    request = new Request(head, secure, from);
     boolean sound = head.decoderResult().isSuccess();
     declaredBytes =
         sound
@@ -53,7 +59,8 @@ final class Exchange {
 
   /** A connection's last reply, for input that never became a request. */
   Exchange(HttpServer server, Response farewell) {
-    request = new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), false);
+    request =
+        new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), false, null);
     declaredBytes = 0;
     expectsContinue = false;
     claim = server.traffic.newClaim(Route.Kind.OTHER);

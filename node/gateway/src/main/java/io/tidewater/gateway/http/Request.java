@@ -4,23 +4,31 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.gateway.json.JsonInput;
+import io.tidewater.protocol.Text;
+import io.tidewater.protocol.access.Token;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A request with its whole body. */
 public final class Request {
+  private static final Logger AUDIT = LoggerFactory.getLogger("io.tidewater.audit");
   private static final byte[] NO_BODY = {};
 
   private final HttpRequest head;
   private final boolean secure;
   private final CompletableFuture<@Nullable Void> abandoned = new CompletableFuture<>();
+  private final @Nullable SocketAddress from;
   private byte[] body = NO_BODY;
   private int length;
 
-  Request(HttpRequest head, boolean secure) {
+  Request(HttpRequest head, boolean secure, @Nullable SocketAddress from) {
+    this.from = from;
     this.head = head;
     this.secure = secure;
   }
@@ -31,6 +39,14 @@ public final class Request {
 
   public @Nullable String header(String name) {
     return head.headers().get(name);
+  }
+
+  /**
+   * The node's own record of the action has only the gateway's address, so this adds the caller's.
+   */
+  public void audit(@Nullable Token token, String action) {
+    AUDIT.info(
+        "{} at {} sends {}", token == null ? "a client" : token, from, Text.printable(action));
   }
 
   /** The address by which the caller reached this server, such as {@code http://host:port}. */

@@ -4,18 +4,24 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
+import java.util.List;
 
 /** The cluster's statistics as JSON. */
 public final class StatsForms {
   private StatsForms() {}
 
   /** The totals and the nodes. {@code members} gives the nodes their addresses. */
-  public static JsonObject of(ControlReply.Stats stats, Topology members, long nowMillis) {
+  public static JsonObject of(ControlReply.Stats stats, Topology members) {
+    String refusal = Refusals.describe(stats);
     JsonObject totals =
         out -> {
           out.writeNumberProperty("unfinished", stats.unfinished());
           out.writeNumberProperty("dead", stats.dead());
-          out.writeNumberProperty("time_ms", nowMillis);
+          out.writeBooleanProperty("refusing", refusal != null);
+          if (refusal != null) {
+            out.writeStringProperty("refusal", refusal);
+          }
+          out.writeNumberProperty("time_ms", stats.timeMillis());
           out.writeNumberProperty("copies", members.map().copies());
           out.writeArrayPropertyStart("missing_shards");
           stats.shardsMissing().forEach(out::writeNumber);
@@ -29,11 +35,11 @@ public final class StatsForms {
   }
 
   /** The {@code types} field. */
-  public static JsonObject typesOf(ControlReply.Stats stats, long nowMillis) {
-    return JsonObject.listing("types", TypeSummary.of(stats), type -> of(type, nowMillis));
+  public static JsonObject typesOf(List<TypeSummary> types, long nowMillis) {
+    return JsonObject.listing("types", types, type -> of(type, nowMillis));
   }
 
-  public static JsonObject of(TypeSummary type, long nowMillis) {
+  private static JsonObject of(TypeSummary type, long nowMillis) {
     return PolicyForms.of(type.name())
         .and(out -> {
           out.writeNumberProperty("unfinished", type.log().unfinished());
@@ -44,7 +50,7 @@ public final class StatsForms {
           out.writeNumberProperty("bytes", type.log().bytes());
           out.writeNumberProperty("oldest_age_ms", type.oldestAgeMillis(nowMillis));
           out.writeNumberProperty("mean_run_us", type.dispatch().meanRunMicros());
-          out.writeStringProperty("cause", JobForms.wordFor(type.dispatch().cause()));
+          out.writeStringProperty("cause", JobForms.wordFor(type.cause()));
           out.writeNumberProperty("enqueued", type.log().enqueued());
           out.writeNumberProperty("completed", type.log().completed());
           out.writeNumberProperty("failed", type.log().failed());
@@ -71,6 +77,10 @@ public final class StatsForms {
           out.writeNumberProperty("dispatch_limit_bytes", node.dispatchLimitBytes());
           out.writeNumberProperty("disk_bytes", node.diskBytes());
           out.writeNumberProperty("disk_quota_bytes", node.diskQuotaBytes());
+          if (node.space().roomBytes() >= 0) {
+            out.writeNumberProperty("disk_room_bytes", node.space().roomBytes());
+          }
+          out.writeNumberProperty("clock_error_ms", node.clockErrorMillis());
         };
     return figures.and(JsonObject.listing("replicas", node.replicas(), StatsForms::of));
   }

@@ -1,30 +1,62 @@
 package io.tidewater.gateway.json;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** One type as both tiers see it. A tier that does not know the type contributes zeros. */
-public record TypeSummary(LogType log, DispatchType dispatch) {
-  /** In order of name. */
+public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
+  /** In order of name, and with no regard to policies. */
   public static List<TypeSummary> of(ControlReply.Stats stats) {
-    Map<TypeName, TypeSummary> types = new TreeMap<>();
-    for (LogType log : stats.logTypes()) {
-      types.put(
-          log.name(), new TypeSummary(log, new DispatchType(log.name(), 0, 0, 0, 0, Cause.NONE)));
-    }
-    for (DispatchType dispatch : stats.dispatchTypes()) {
-      TypeSummary known = types.get(dispatch.name());
-      LogType log =
-          known != null ? known.log() : new LogType(dispatch.name(), 0, 0, 0, 0, 0, 0, 0, 0, 0);
-      types.put(dispatch.name(), new TypeSummary(log, dispatch));
-    }
-    return List.copyOf(types.values());
+    return of(stats, List.of(), _ -> false);
+  }
+
+  /** In order of name. A type that its own policy pauses is there even with no job. */
+  public static List<TypeSummary> of(ControlReply.Stats stats, Topology topology) {
+    Predicate<TypeName> paused = name -> topology.policyOf(name.queue(), name.type()).paused();
+    return of(
+        stats,
+        topology.map().policies().keySet().stream()
+            .filter(name -> !name.type().equals(TypeName.ANY))
+            .filter(paused)
+            .toList(),
+        paused);
+  }
+
+  private static List<TypeSummary> of(
+      ControlReply.Stats stats, List<TypeName> more, Predicate<TypeName> paused) {
+    Map<TypeName, LogType> logs = new HashMap<>();
+    Map<TypeName, DispatchType> dispatches = new HashMap<>();
+    stats.logTypes().forEach(type -> logs.put(type.name(), type));
+    stats.dispatchTypes().forEach(type -> dispatches.put(type.name(), type));
+    Set<TypeName> names = new TreeSet<>(logs.keySet());
+    names.addAll(dispatches.keySet());
+    names.addAll(more);
+    return names.stream()
+        .map(name ->
+            new TypeSummary(
+                requireNonNullElseGet(
+                    logs.get(name), () -> new LogType(name, 0, 0, 0, 0, 0, 0, 0, 0, 0)),
+                requireNonNullElseGet(
+                    dispatches.get(name), () -> new DispatchType(name, 0, 0, 0, 0, Cause.NONE)),
+                paused.test(name)))
+        .toList();
+  }
+
+  /** A dispatcher knows nothing of a type that it has no job of. */
+  public Cause cause() {
+    return paused ? Cause.PAUSED : dispatch.cause();
   }
 
   public TypeName name() {

@@ -1,6 +1,7 @@
 package io.tidewater.gateway.metrics;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.HttpTraffic;
@@ -13,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -53,7 +55,7 @@ public final class Metrics {
     stats.nodes().forEach(node -> addNode(families, node));
     List<TypeSummary> types = TypeSummary.of(stats);
     queues.addTo(families, types);
-    new BacklogGauges(System.currentTimeMillis()).addTo(families, types, queues::labelOf);
+    new BacklogGauges(stats.timeMillis()).addTo(families, types, queues::labelOf);
     families.gauge("tidewater_http_connections", "Open HTTP connections", traffic.connections());
     families.gauge(
         "tidewater_http_buffered_bytes",
@@ -81,6 +83,21 @@ public final class Metrics {
     families.gauge("tidewater_disk_bytes", "The size of the data directory", node.diskBytes());
     families.gauge(
         "tidewater_disk_quota_bytes", "The data directory's quota", node.diskQuotaBytes());
+    NodeStats.Space space = node.space();
+    if (space.roomBytes() >= 0) {
+      families.gauge(
+          "tidewater_disk_room_bytes",
+          "How much more the quota would take in jobs",
+          space.roomBytes());
+    }
+    families.gauge(
+        "tidewater_refusing",
+        "1 while a shard led here refuses enqueues for the disk's quota or a queue's",
+        space.exhausted() || !space.fullQueues().isEmpty() ? 1 : 0);
+    families.gauge(
+        "tidewater_clock_error_seconds",
+        "How far this machine's clock is ahead of cluster time, if the two disagree",
+        Map.of(Labels.EMPTY, node.clockErrorMillis() / 1000.0));
     families.gauge("tidewater_replicas", "Replicas on this node", node.replicas().size());
     families.gauge(
         "tidewater_replicas_leading",

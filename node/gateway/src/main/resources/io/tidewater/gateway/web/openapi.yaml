@@ -57,7 +57,7 @@ paths:
               additionalProperties: false
               properties:
                 queue: {type: string, default: default}
-                types: {type: array, items: {type: string}, description: All if absent or empty}
+                types: {type: array, minItems: 1, items: {type: string}, description: All if absent}
                 max: {type: integer, minimum: 1, default: 1}
                 wait_ms: {type: integer, minimum: 0, default: 20000}
                 lease_ms: {type: integer, format: int64, minimum: 1, description: The policy's if absent}
@@ -436,10 +436,12 @@ components:
     Stats:
       type: object
       additionalProperties: false
-      required: [unfinished, dead, time_ms, copies, missing_shards, nodes, silent_nodes]
+      required: [unfinished, dead, refusing, time_ms, copies, missing_shards, nodes, silent_nodes]
       properties:
         unfinished: *long
         dead: *long
+        refusing: {type: boolean, description: Enqueues are being refused for the disk quota or a queue's}
+        refusal: {type: string, description: "While they are, why, and what holds the disk"}
         time_ms: *long
         copies: {type: integer}
         missing_shards: {type: array, items: {type: integer}}
@@ -459,6 +461,8 @@ components:
         dispatch_limit_bytes: *long
         disk_bytes: *long
         disk_quota_bytes: *long
+        disk_room_bytes: *long
+        clock_error_ms: *long
         replicas:
           type: array
           items:
@@ -485,7 +489,7 @@ components:
         bytes: *long
         oldest_age_ms: *long
         mean_run_us: *long
-        cause: {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused]}
+        cause: {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung]}
         enqueued: *long
         completed: *long
         failed: *long

@@ -11,6 +11,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.runtime.Strand;
+import io.tidewater.server.security.Audit;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import java.util.ArrayDeque;
@@ -39,6 +40,7 @@ final class ClientLink implements Link {
   private final ByteBudget enqueues;
   private final Connection connection;
   private final ReadGate gate;
+  private final Guard.@Nullable Pass pass;
   private final @Nullable Guard guard;
 
   /** By request: its charge against the enqueue budget, or {@link #LARGE_REPLY}. */
@@ -63,10 +65,8 @@ final class ClientLink implements Link {
     this.enqueues = enqueues;
     this.connection = connection;
     this.gate = gate;
-    this.guard =
-        pass == null
-            ? null
-            : new Guard(pass, this, (link, message) -> desk.strand.side().receive(link, message));
+    this.pass = pass;
+    this.guard = pass == null ? null : new Guard(pass, this, this::admit);
   }
 
   /** About the heap that an enqueue takes until it is answered; zero for any other message. */
@@ -121,10 +121,15 @@ final class ClientLink implements Link {
     }
   }
 
+  private void admit(Link from, Message message) {
+    Audit.note(message, pass, connection);
+    desk.strand.side().receive(from, message);
+  }
+
   private void deliver(Message message) {
     subscribed |= message instanceof WorkerRequest.Subscribe;
     if (guard == null) {
-      desk.strand.side().receive(this, message);
+      admit(this, message);
     } else {
       guard.receive(message);
     }

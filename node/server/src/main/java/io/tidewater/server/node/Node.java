@@ -189,6 +189,9 @@ public final class Node implements Side {
         settings.dispatchMemoryBytes(),
         log.diskBytes(),
         settings.diskQuotaBytes(),
+        log.space(),
+        timeMillis(),
+        clock.machineErrorMillis(),
         Stream.concat(control.replicaStats().stream(), log.replicas().stream()).toList(),
         withTypes ? log.typeStats() : List.of(),
         withTypes ? dispatcher.typeStats() : List.of());

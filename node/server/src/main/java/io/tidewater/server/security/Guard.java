@@ -36,6 +36,11 @@ public final class Guard implements Link {
       this.token = token;
       this.seals = seals;
     }
+
+    @Override
+    public String toString() {
+      return token.toString();
+    }
   }
 
   private static final String FORBIDDEN = "forbidden";

@@ -1,6 +1,5 @@
 package io.tidewater.server.security;
 
-import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
@@ -52,9 +51,7 @@ final class Rules {
 
   /** A queue's quota protects the other queues, so it is not for its own admin to lift. */
   private static boolean setsQuota(ControlRequest.ChangePolicy request) {
-    return request.name().type().equals(TypeName.ANY)
-        && (request.change().set().queueQuotaBytes() != null
-            || request.change().clear().contains(PolicyChange.Field.QUEUE_QUOTA_BYTES));
+    return request.name().type().equals(TypeName.ANY) && request.change().changesQuota();
   }
 
   static @Nullable String need(Token token, Right right, String queue) {

@@ -1,6 +1,7 @@
 package io.tidewater.server.security;
 
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.message.ControlReply;
@@ -39,10 +40,19 @@ final class Screen {
     return new ShardReply.Page(page.requestId(), page.count() - hidden, visible, page.cursor());
   }
 
+  private static NodeStats node(Token token, NodeStats node) {
+    NodeStats.Space space = node.space();
+    return node.summary(
+        new NodeStats.Space(
+            space.roomBytes(),
+            space.exhausted(),
+            space.fullQueues().stream().filter(token::allowsAnything).toList()));
+  }
+
   private static ControlReply.Stats stats(Token token, ControlReply.Stats stats) {
     return new ControlReply.Stats(
         stats.requestId(),
-        stats.nodes(),
+        stats.nodes().stream().map(node -> node(token, node)).toList(),
         stats.silent(),
         stats.shardsMissing(),
         stats.unfinished(),

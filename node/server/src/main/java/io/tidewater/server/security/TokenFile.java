@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -31,14 +32,23 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
 
   /** One token, and its queues for each right. */
   public record Entry(
-      String name, String secret, List<String> produce, List<String> work, List<String> admin) {
+      String name,
+      String secret,
+      List<String> produce,
+      List<String> work,
+      List<String> admin,
+      List<String> read) {
+    /** A right that the file leaves out is on no queue. */
     public Entry {
+      produce = orNone(produce);
+      work = orNone(work);
+      admin = orNone(admin);
+      read = orNone(read);
       // The name doubles as an SQS access key ID, in a header whose parts '/' and ',' divide.
       if (!name.matches("[\\w.-]{1,128}")) {
         throw new IllegalArgumentException(
@@ -47,14 +57,23 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
       checkSecret("the secret of token " + name, secret);
     }
 
+    private static List<String> orNone(@Nullable List<String> queues) {
+      return queues == null ? List.of() : queues;
+    }
+
     Token toToken() {
       return new Token(
           name,
           secret,
           Map.of(
-              Right.PRODUCE, Set.copyOf(produce),
-              Right.WORK, Set.copyOf(work),
-              Right.ADMIN, Set.copyOf(admin)));
+              Right.PRODUCE,
+              Set.copyOf(produce),
+              Right.WORK,
+              Set.copyOf(work),
+              Right.ADMIN,
+              Set.copyOf(admin),
+              Right.READ,
+              Set.copyOf(read)));
     }
 
     @Override
@@ -90,7 +109,7 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
           e.getCause() instanceof IllegalArgumentException invalid
               ? invalid.getMessage()
               : "expected JSON with cluster_secret and tokens, each token with name, secret,"
-                  + " produce, work and admin";
+                  + " and any of produce, work, admin and read";
       int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
       throw new IOException(file + ", line " + line + ": " + cause);
     }

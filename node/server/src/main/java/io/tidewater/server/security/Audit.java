@@ -1,0 +1,73 @@
+package io.tidewater.server.security;
+
+import io.tidewater.protocol.Text;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.transport.Connection;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs who asks to remove or redrive jobs, or to change a policy or the cluster. */
+public final class Audit {
+  private static final Logger LOG = LoggerFactory.getLogger("io.tidewater.audit");
+  private static final int KEYS_SHOWN = 10;
+
+  private Audit() {}
+
+  /** For a request that its sender may make. The pass is null where no token is needed. */
+  public static void note(Message message, Guard.@Nullable Pass pass, Connection connection) {
+    String action = actionOf(message);
+    if (action != null) {
+      LOG.info(
+          "{} at {} asks to {}",
+          pass == null ? "a client" : pass,
+          connection.remoteAddress(),
+          Text.printable(action));
+    }
+  }
+
+  private static @Nullable String actionOf(Message message) {
+    return switch (message) {
+      case ShardRequest.Enqueue _ -> null;
+      case ShardRequest.Sweep sweep
+          when sweep.operation() != ShardRequest.Operation.LIST_DEAD
+              && !sweep.dryRun()
+              && sweep.cursor().length == 0 ->
+          "%s in shard %d: %s"
+              .formatted(
+                  sweep.operation().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                  sweep.shard(),
+                  describe(sweep.selection()));
+      case ShardRequest.Cancel cancel ->
+          "cancel job " + cancel.id() + " in queue " + cancel.queue();
+      case ControlRequest.ChangePolicy change ->
+          "change the policy of type %s in queue %s: clear %s, set %s"
+              .formatted(
+                  change.name().type(),
+                  change.name().queue(),
+                  change.change().clear(),
+                  change.change().set());
+      case ControlRequest.SetDuty _,
+          ControlRequest.RaiseFormat _,
+          ControlRequest.AcceptRisk _,
+          ControlRequest.Init _ ->
+          "change the cluster: " + message;
+      default -> null;
+    };
+  }
+
+  private static String describe(ShardRequest.Selection jobs) {
+    if (!jobs.keys().isEmpty()) {
+      return jobs.keys().size()
+          + " keys, such as "
+          + jobs.keys().subList(0, Math.min(jobs.keys().size(), KEYS_SHOWN));
+    }
+    return (jobs.type().isEmpty() ? "every type" : "type " + jobs.type())
+        + (jobs.queue().isEmpty() ? " of every queue" : " of queue " + jobs.queue())
+        + (jobs.fromMillis() > 0 ? ", from " + jobs.fromMillis() : "")
+        + (jobs.toMillis() < Long.MAX_VALUE ? ", until " + jobs.toMillis() : "");
+  }
+}
