@@ -14,8 +14,18 @@ import java.util.Base64;
 public record LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId, long seal) {
   private static final Codec<LeaseToken> CODEC = Codec.of(LeaseToken.class);
 
+  /**
+   * Set in the ID of a lease that {@link #isVisibilityTimeout}, so that every record of it tells.
+   */
+  public static final long VISIBILITY_BIT = 1L << 62;
+
   public LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId) {
     this(key, attempt, dispatcher, leaseId, 0);
+  }
+
+  /** As in SQS, such a lease's job returns as soon as it ends, and no attempt is its last. */
+  public static boolean isVisibilityTimeout(long leaseId) {
+    return (leaseId & VISIBILITY_BIT) != 0;
   }
 
   public LeaseToken withSeal(long newSeal) {

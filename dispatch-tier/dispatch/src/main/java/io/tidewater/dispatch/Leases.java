@@ -55,7 +55,8 @@ final class Leases {
 
   Lease start(BufferedJob job, Claim claim, Lane lane, Taker taker, long now) {
     JobType type = job.type;
-    var token = new LeaseToken(job.key, job.relayed.attempts() + 1, self, ++lastLeaseId);
+    long id = ++lastLeaseId | (taker.chargesEachExpiry ? LeaseToken.VISIBILITY_BIT : 0);
+    var token = new LeaseToken(job.key, job.relayed.attempts() + 1, self, id);
     long millis = taker.leaseMillis > 0 ? taker.leaseMillis : type.policy.leaseMillis();
     var lease = new Lease(job, token, claim, lane, taker, millis, now);
     memory.move(Use.BUFFER, Use.LEASES, Lease.BYTES);

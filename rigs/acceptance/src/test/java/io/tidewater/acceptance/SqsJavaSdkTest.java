@@ -7,6 +7,7 @@ import io.tidewater.cli.LocalCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -19,6 +20,7 @@ import software.amazon.awssdk.services.sqs.model.DeleteMessageBatchRequestEntry;
 import software.amazon.awssdk.services.sqs.model.Message;
 import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
 import software.amazon.awssdk.services.sqs.model.MessageNotInflightException;
+import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
 import software.amazon.awssdk.services.sqs.model.QueueNameExistsException;
 import software.amazon.awssdk.services.sqs.model.ReceiptHandleIsInvalidException;
 import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
@@ -151,9 +153,94 @@ class SqsJavaSdkTest {
       assertThat(sqs.receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(1)).messages()).isEmpty();
       api.get("/v1/jobs/" + id).error(404);
     });
-    assertThat(receive(url + "-dead"))
-        .extracting(Message::messageId, Message::body)
-        .containsExactly(id, "poison");
+    Message moved = receive(url + "-dead");
+    assertThat(moved).extracting(Message::messageId, Message::body).containsExactly(id, "poison");
+    assertThat(moved.attributesAsStrings())
+        .containsEntry("SentTimestamp", first.attributesAsStrings().get("SentTimestamp"))
+        .containsEntry("DeadLetterQueueSourceArn", "arn:aws:sqs:us-east-1:000000000000:" + queue);
+  }
+
+  @Test
+  void withNoRedrivePolicyAMessageStaysHoweverOftenItComesBack() {
+    sqs.sendMessage(r -> r.queueUrl(url).messageBody("again"));
+    for (int count = 1; count <= 30; count++) {
+      boolean timesOut = count % 2 == 0;
+      Message message =
+          sqs.receiveMessage(r ->
+                  r.queueUrl(url)
+                      .waitTimeSeconds(20)
+                      .visibilityTimeout(timesOut ? 0 : 600)
+                      .messageSystemAttributeNamesWithStrings("All"))
+              .messages()
+              .getFirst();
+      assertThat(message.attributesAsStrings())
+          .containsEntry("ApproximateReceiveCount", "" + count);
+      if (!timesOut) {
+        sqs.changeMessageVisibility(
+            r -> r.queueUrl(url).receiptHandle(message.receiptHandle()).visibilityTimeout(0));
+      }
+    }
+  }
+
+  @Test
+  void aRequestsTraceReachesTheJobButIsNoAttribute() {
+    String trace = "00-" + "a".repeat(32) + "-" + "b".repeat(16) + "-01";
+    var sent =
+        sqs.sendMessage(r ->
+            r.queueUrl(url)
+                .messageBody("m")
+                .overrideConfiguration(c -> c.putHeader("traceparent", trace)));
+    assertThat(sent.sdkHttpResponse().firstMatchingHeader("Date").orElseThrow()).endsWith(" GMT");
+    assertThat(api.get("/v1/jobs/" + sent.messageId()).ok().at("/headers/traceparent").asString())
+        .isEqualTo(trace);
+    assertThat(receive(url).messageAttributes()).isEmpty();
+
+    var own =
+        Map.of(
+            "traceparent",
+            MessageAttributeValue.builder().dataType("String").stringValue("own").build());
+    sqs.sendMessage(r ->
+        r.queueUrl(url)
+            .messageBody("m")
+            .messageAttributes(own)
+            .overrideConfiguration(c -> c.putHeader("traceparent", trace)));
+    assertThat(receive(url).messageAttributes()).isEqualTo(own);
+  }
+
+  @Test
+  void ofCreationsWithDifferentAttributesOnlyOneSucceeds() {
+    List<CompletableFuture<Boolean>> tries =
+        IntStream.rangeClosed(1, 8)
+            .mapToObj(seconds ->
+                CompletableFuture.supplyAsync(
+                        () ->
+                            sqs.createQueue(r ->
+                                r.queueName(queue)
+                                    .attributesWithStrings(Map.of("DelaySeconds", "" + seconds))),
+                        Thread::startVirtualThread)
+                    .handle((_, failure) -> failure == null))
+            .toList();
+    List<Boolean> created = tries.stream().map(CompletableFuture::join).toList();
+    assertThat(created).containsOnlyOnce(true);
+    assertThat(attributes()).containsEntry("DelaySeconds", "" + (created.indexOf(true) + 1));
+  }
+
+  @Test
+  void aProvisioningToolReadsBackWhatItSetAndSeesTheQueueGo() {
+    Map<String, String> attributes =
+        Map.of("MessageRetentionPeriod", "345600", "MaximumMessageSize", "262144");
+    sqs.createQueue(
+        r -> r.queueName(queue).attributesWithStrings(attributes).tags(Map.of("a", "1", "b", "2")));
+    sqs.tagQueue(r -> r.queueUrl(url).tags(Map.of("c", "")));
+    sqs.untagQueue(r -> r.queueUrl(url).tagKeys("a"));
+    assertThat(attributes()).containsAllEntriesOf(attributes);
+    assertThat(sqs.listQueueTags(r -> r.queueUrl(url)).tags()).isEqualTo(Map.of("b", "2", "c", ""));
+
+    sqs.deleteQueue(r -> r.queueUrl(url));
+    assertThatThrownBy(this::attributes).isInstanceOf(QueueDoesNotExistException.class);
+    sqs.createQueue(r -> r.queueName(queue));
+    assertThat(attributes()).containsEntry("MessageRetentionPeriod", "1209600");
+    assertThat(sqs.listQueueTags(r -> r.queueUrl(url)).tags()).isEmpty();
   }
 
   @Test

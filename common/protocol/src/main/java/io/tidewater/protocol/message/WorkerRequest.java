@@ -45,7 +45,8 @@ public sealed interface WorkerRequest extends Message {
   /**
    * Asks for one {@link WorkerReply.Deliveries}: when there is a job, or empty after the wait.
    *
-   * @param chargesEachExpiry an expired lease costs an attempt even if the whole batch was lost
+   * @param chargesEachExpiry an expired lease costs an attempt even if the whole batch was lost,
+   *     and each lease {@link LeaseToken#isVisibilityTimeout}
    */
   @Tag(31)
   record Poll(

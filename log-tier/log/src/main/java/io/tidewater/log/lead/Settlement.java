@@ -98,7 +98,9 @@ public final class Settlement {
   public void expire(JobRef job) {
     Status status = job.statusOrInitial();
     boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
-    if (isLast && status.losses() < Relayed.LOSSES_TO_RUN_ALONE && keepsLosses()) {
+    if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
+      handBack(job, status.attempts(), 0, EXPIRED, 0);
+    } else if (isLast && status.losses() < Relayed.LOSSES_TO_RUN_ALONE && keepsLosses()) {
       spare(job, status.attempts(), Relayed.LOSSES_TO_RUN_ALONE);
     } else {
       fail(job, status.attempts(), 0, EXPIRED, Outcome.BY_POLICY, false);
@@ -261,7 +263,9 @@ public final class Settlement {
         if (recorded && status.atMillis() > now + EXPIRY_SLACK_MILLIS) {
           return false;
         }
-        if (source.sharedLoss() && status.losses() < SHARED_LOSSES_MAX && keepsLosses()) {
+        if (LeaseToken.isVisibilityTimeout(lease.leaseId())) {
+          handBack(job, attempt, 0, EXPIRED, 0);
+        } else if (source.sharedLoss() && status.losses() < SHARED_LOSSES_MAX && keepsLosses()) {
           spare(job, attempt, status.losses() + 1);
         } else {
           fail(job, attempt, 0, EXPIRED, Outcome.BY_POLICY, false);
@@ -282,25 +286,38 @@ public final class Settlement {
   private void fail(
       JobRef job, int attempt, long leaseId, String error, long waitMillis, boolean permanent) {
     List<Long> retryMillis = leader.policies().retryMillis(job.name());
-    long now = leader.clock.wallMillis();
-    // The quota keeps room for every job's status, but not for its error.
-    boolean fits =
-        error.length() <= NO_ROOM.length() || leader.group.majorityRoom() != Room.EXHAUSTED;
-    String kept = fits ? error : NO_ROOM;
-    leader.counters.of(job.name()).failed++;
-    if (permanent || attempt > retryMillis.size()) {
-      proposals.setStatus(job.with(new Status(State.DEAD, attempt, now, leaseId, kept)));
-      return;
-    }
     long wait = waitMillis;
-    if (wait < 0) {
+    if (!permanent && LeaseToken.isVisibilityTimeout(leaseId)) {
+      wait = Math.max(0, wait);
+    } else if (permanent || attempt > retryMillis.size()) {
+      leader.counters.of(job.name()).failed++;
+      proposals.setStatus(
+          job.with(
+              new Status(State.DEAD, attempt, leader.clock.wallMillis(), leaseId, kept(error))));
+      return;
+    } else if (wait < 0) {
       wait = retryMillis.get(attempt - 1);
       wait += leader.random.nextLong(wait / 4 + 1);
     }
+    handBack(job, attempt, leaseId, error, wait);
+  }
+
+  /** The quota keeps room for every job's status, but not for its error. */
+  private String kept(String error) {
+    return error.length() <= NO_ROOM.length() || leader.group.majorityRoom() != Room.EXHAUSTED
+        ? error
+        : NO_ROOM;
+  }
+
+  /** Counts the attempt, and lets the job run again after the wait. */
+  private void handBack(JobRef job, int attempt, long leaseId, String error, long wait) {
+    long now = leader.clock.wallMillis();
+    leader.counters.of(job.name()).failed++;
     // A job whose worker lived to report its failure is no longer suspected of crashing workers.
     int losses = leaseId == 0 ? job.statusOrInitial().losses() : 0;
     long dueAt = wait == 0 ? now : now + wait + 1;
     proposals.setStatus(
-        job.with(new Status(State.WAITING, attempt, dueAt, leaseId, kept).withLosses(losses)));
+        job.with(
+            new Status(State.WAITING, attempt, dueAt, leaseId, kept(error)).withLosses(losses)));
   }
 }

@@ -85,6 +85,7 @@ final class ReplyWriter {
     HttpHeaders headers = message.headers();
     headers.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
     headers.addInt(HttpHeaderNames.CONTENT_LENGTH, bytes);
+    headers.add(HttpHeaderNames.DATE, HttpDate.now());
     headers.add("x-content-type-options", "nosniff");
     response.headers().forEach(headers::add);
     if (!exchange.keepAlive || !head.protocolVersion().isKeepAliveDefault()) {

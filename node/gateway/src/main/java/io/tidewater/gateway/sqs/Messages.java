@@ -10,6 +10,7 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -23,6 +24,13 @@ final class Messages {
   private static final String DEFAULT_TYPE = "default";
   private static final String TRACE_HEADER = "sqs-system:AWSTraceHeader";
   private static final String FIRST_ID_HEADER = "sqs-system:MessageId";
+
+  /** When a moved message was first sent, a space, and the queue that it came from. */
+  private static final String MOVED_HEADER = "sqs-system:Moved";
+
+  /** The names of the headers that came from the HTTP request, and so are not attributes. */
+  private static final String IMPLIED_HEADER = "sqs-system:Implied";
+
   private static final Pattern ID = Pattern.compile("\\p{Graph}{1,128}");
   private static final Pattern UUID_SHAPE =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
@@ -40,8 +48,13 @@ final class Messages {
     if (body.length == 0) {
       throw SqsError.missing("MessageBody");
     }
-    Map<String, String> headers = new LinkedHashMap<>(traceHeaders);
+    Map<String, String> headers = new LinkedHashMap<>();
     MessageAttribute.addToHeaders(message.messageAttributes, headers);
+    if (!traceHeaders.isEmpty()
+        && Collections.disjoint(traceHeaders.keySet(), message.messageAttributes.keySet())) {
+      headers.putAll(traceHeaders);
+      headers.put(IMPLIED_HEADER, String.join(" ", traceHeaders.keySet()));
+    }
     MessageAttribute trace = message.systemAttributes.get("AWSTraceHeader");
     if (trace != null) {
       headers.put(TRACE_HEADER, trace.value());
@@ -81,6 +94,7 @@ final class Messages {
     Job job = delivery.job();
     Map<String, String> headers = new LinkedHashMap<>(job.headers());
     headers.putIfAbsent(FIRST_ID_HEADER, messageIdOf(job.id()));
+    headers.put(MOVED_HEADER, sentAtOf(job) + " " + job.queue());
     String id = queue + ":" + delivery.lease().key();
     NewJob copy = new NewJob(id, queue, job.type(), 0, 0, headers, job.payload());
     return Limits.check(copy) == null
@@ -95,6 +109,9 @@ final class Messages {
     Map<String, MessageAttribute> attributes =
         new LinkedHashMap<>(
             MessageAttribute.fromHeaders(job.headers(), request.messageAttributeNames));
+    for (String implied : job.headers().getOrDefault(IMPLIED_HEADER, "").split(" ", -1)) {
+      attributes.remove(implied);
+    }
     if (!text) {
       attributes.put("tidewater.encoding", new MessageAttribute("String", "base64"));
     }
@@ -122,7 +139,12 @@ final class Messages {
     int attempt = delivery.lease().attempt();
     Map<String, String> all = new LinkedHashMap<>();
     all.put("ApproximateReceiveCount", Integer.toString(attempt));
-    all.put("SentTimestamp", Long.toString(job.enqueuedAtMillis()));
+    all.put("SentTimestamp", sentAtOf(job));
+    String moved = job.headers().get(MOVED_HEADER);
+    if (moved != null) {
+      all.put(
+          "DeadLetterQueueSourceArn", QueueNames.arnOf(moved.substring(moved.indexOf(' ') + 1)));
+    }
     // The time of the first receive is not kept; the due time is its lower bound.
     all.put(
         "ApproximateFirstReceiveTimestamp",
@@ -140,6 +162,11 @@ final class Messages {
     }
     all.keySet().removeIf(name -> !request.wantsAttribute(name));
     return all;
+  }
+
+  private static String sentAtOf(Job job) {
+    String moved = job.headers().get(MOVED_HEADER);
+    return moved == null ? Long.toString(job.enqueuedAtMillis()) : moved.split(" ", 2)[0];
   }
 
   private static @Nullable String checkedId(SqsInput message, String name) {

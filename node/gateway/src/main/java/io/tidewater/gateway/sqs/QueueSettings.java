@@ -11,13 +11,11 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.TypeName;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +32,14 @@ record QueueSettings(Policy policy) {
   private static final String WAIT = "ReceiveMessageWaitTimeSeconds";
   private static final String REDRIVE = "RedrivePolicy";
   private static final int RECEIVES_DEFAULT = 10;
-  private static final PolicyInForce DEFAULTS = PolicyInForce.of(Policy.EMPTY);
+  private static final int RECEIVES_MAX = 1_000;
+  private static final String TAG_PREFIX = "sqs-tag:";
+  private static final String DELETED = "DeletedAt";
+  private static final long DELETED_FOR_MILLIS = 600_000;
 
-  /** Accepted so that set-up scripts run, and otherwise ignored. */
-  private static final Set<String> IGNORED =
-      Set.of(
+  /** Kept and read back, so that set-up tools run, but with no effect. */
+  private static final List<String> INERT =
+      List.of(
           "MessageRetentionPeriod",
           "MaximumMessageSize",
           "Policy",
@@ -66,7 +67,11 @@ record QueueSettings(Policy policy) {
           case "deadLetterTargetArn" -> arn = in.string();
           case "maxReceiveCount" ->
               receives =
-                  checked(field, in.isString() ? in.string() : Long.toString(in.integer()), 1, 990);
+                  checked(
+                      field,
+                      in.isString() ? in.string() : Long.toString(in.integer()),
+                      1,
+                      RECEIVES_MAX);
           default -> throw in.unknownField();
         }
       }
@@ -116,70 +121,126 @@ record QueueSettings(Policy policy) {
     attributes.put(WAIT, Long.toString(waitSeconds()));
     attributes.put("MaximumMessageSize", Integer.toString(Limits.PAYLOAD_BYTES_MAX));
     attributes.put("MessageRetentionPeriod", "1209600");
-    String redrive = label(REDRIVE);
-    if (redrive != null) {
-      attributes.put(REDRIVE, redrive);
+    attributes.put("SqsManagedSseEnabled", "false");
+    for (String name : Stream.concat(INERT.stream(), Stream.of(REDRIVE)).toList()) {
+      String value = label(name);
+      if (value != null) {
+        attributes.put(name, value);
+      }
     }
     return attributes;
   }
 
-  /** The change of policy that sets these attributes of the queue. */
-  PolicyChange changeFor(String queue, Map<String, String> attributes) {
-    Map<String, String> labels = new TreeMap<>(requireNonNullElse(policy.labels(), Map.of()));
+  Map<String, String> tags() {
+    Map<String, String> tags = new TreeMap<>();
+    labels()
+        .forEach((name, value) -> {
+          if (name.startsWith(TAG_PREFIX)) {
+            tags.put(name.substring(TAG_PREFIX.length()), value);
+          }
+        });
+    return tags;
+  }
+
+  QueueSettings withTags(Map<String, String> added, List<String> removed) {
+    Map<String, String> labels = labels();
+    added.forEach((name, value) -> labels.put(TAG_PREFIX + name, value));
+    removed.forEach(name -> labels.remove(TAG_PREFIX + name));
+    return with(null, labels);
+  }
+
+  /** All that is left of a deleted queue, which is the time. */
+  static QueueSettings deleted() {
+    return new QueueSettings(Policy.EMPTY)
+        .with(null, Map.of(PREFIX + DELETED, Long.toString(System.currentTimeMillis())));
+  }
+
+  boolean isDeleted() {
+    return label(DELETED) != null;
+  }
+
+  boolean isJustDeleted() {
+    String at = label(DELETED);
+    return at != null
+        && System.currentTimeMillis() - checked(DELETED, at, 0, Long.MAX_VALUE)
+            < DELETED_FOR_MILLIS;
+  }
+
+  QueueSettings withoutDeletion() {
+    Map<String, String> labels = labels();
+    labels.remove(PREFIX + DELETED);
+    return with(null, labels);
+  }
+
+  QueueSettings withAttributes(String queue, Map<String, String> attributes) {
+    Map<String, String> labels = withoutDeletion().labels();
     labels.putIfAbsent(PREFIX + DELAY, "0");
     Long leaseMillis = null;
-    List<Long> retryMillis = policy.retryMillis() == null ? retriesFor(RECEIVES_DEFAULT) : null;
     for (Map.Entry<String, String> attribute : attributes.entrySet()) {
       String name = attribute.getKey();
       String value = attribute.getValue();
-      switch (name) {
-        case VISIBILITY ->
-            leaseMillis = Math.max(1, 1000 * checked(name, value, 0, VISIBILITY_SECONDS_MAX));
-        case DELAY ->
-            labels.put(
-                PREFIX + name, Long.toString(checked(name, value, 0, Messages.DELAY_SECONDS_MAX)));
-        case WAIT ->
-            labels.put(PREFIX + name, Long.toString(checked(name, value, 0, WAIT_SECONDS_MAX)));
-        case REDRIVE -> retryMillis = setRedrive(queue, value, labels);
-        case "FifoQueue",
-            "ContentBasedDeduplication",
-            "DeduplicationScope",
-            "FifoThroughputLimit" -> {
-          if (!value.equalsIgnoreCase("false")) {
-            throw QueueNames.fifoRefusal();
-          }
-        }
-        default -> {
-          if (!IGNORED.contains(name)) {
-            throw SqsError.of(400, "InvalidAttributeName", "unknown attribute " + name);
-          }
-        }
+      if (name.equals(VISIBILITY)) {
+        leaseMillis = Math.max(1, 1000 * checked(name, value, 0, VISIBILITY_SECONDS_MAX));
+      } else {
+        String label = labelFor(queue, name, value);
+        labels.compute(PREFIX + name, (_, _) -> label.isEmpty() ? null : label);
       }
     }
-    return new PolicyChange(
-        new Policy(retryMillis, leaseMillis, null, null, null, null, null, null, null, labels),
-        List.of());
+    return with(leaseMillis, labels);
   }
 
-  /** Returns the retries that let a message be received often enough to be moved. */
-  private static List<Long> setRedrive(String queue, String json, Map<String, String> labels) {
-    if (json.isEmpty()) {
-      labels.remove(PREFIX + REDRIVE);
-      return retriesFor(RECEIVES_DEFAULT);
-    }
+  /** Checks an attribute, and returns what to keep of it, which is empty for nothing. */
+  private static String labelFor(String queue, String name, String value) {
+    return switch (name) {
+      case DELAY -> Long.toString(checked(name, value, 0, Messages.DELAY_SECONDS_MAX));
+      case WAIT -> Long.toString(checked(name, value, 0, WAIT_SECONDS_MAX));
+      case REDRIVE -> value.isEmpty() ? "" : checkedRedrive(queue, value);
+      case "FifoQueue",
+          "ContentBasedDeduplication",
+          "DeduplicationScope",
+          "FifoThroughputLimit" -> {
+        if (!value.equalsIgnoreCase("false")) {
+          throw QueueNames.fifoRefusal();
+        }
+        yield "";
+      }
+      default -> {
+        if (!INERT.contains(name)) {
+          throw SqsError.of(400, "InvalidAttributeName", "unknown attribute " + name);
+        }
+        yield value;
+      }
+    };
+  }
+
+  private static String checkedRedrive(String queue, String json) {
     Redrive redrive = Redrive.parse(json);
     if (redrive.target().equals(queue)) {
       throw SqsError.invalid("deadLetterTargetArn must name another queue");
     }
-    labels.put(PREFIX + REDRIVE, redrive.toText());
-    return retriesFor(redrive.receivesMax());
+    return redrive.toText();
   }
 
-  /** SQS has no backoff. Past the receives that the queue expects, the usual one takes over. */
-  private static List<Long> retriesFor(int receives) {
-    List<Long> retries = new ArrayList<>(Collections.nCopies(receives, 0L));
-    retries.addAll(DEFAULTS.retryMillis());
-    return retries;
+  private QueueSettings with(@Nullable Long leaseMillis, Map<String, String> labels) {
+    Policy set =
+        new Policy(
+            null,
+            leaseMillis,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            labels.isEmpty() ? null : labels);
+    return new QueueSettings(
+        new PolicyChange(set, List.of(PolicyChange.Field.LABELS)).applyTo(policy));
+  }
+
+  /** A copy that may be changed. */
+  private Map<String, String> labels() {
+    return new TreeMap<>(requireNonNullElse(policy.labels(), Map.of()));
   }
 
   private @Nullable String label(String name) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.gateway.http.Response;
 import io.tidewater.protocol.NodeStats;
-import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ShardRequest.Operation;
@@ -30,26 +29,28 @@ final class Queues {
 
   static CompletableFuture<Response> create(SqsCall call) {
     String queue = QueueNames.check(call.input().required("QueueName"));
-    return latestSettings(call, queue)
-        .thenCompose(settings -> {
-          PolicyChange change = settings.changeFor(queue, call.input().queueAttributes);
-          if (!settings.isCreated()) {
-            return apply(call, queue, change).thenApply(_ -> urlReply(call, queue));
-          }
-          if (!new QueueSettings(change.applyTo(settings.policy()))
-              .attributes()
-              .equals(settings.attributes())) {
-            throw SqsError.queueNameExists("the queue " + queue + " exists with other attributes");
-          }
-          return completedFuture(urlReply(call, queue));
-        });
+    return StoredSettings.update(
+            call,
+            queue,
+            settings -> {
+              QueueSettings wanted = settings.withAttributes(queue, call.input().queueAttributes);
+              if (!settings.isCreated()) {
+                return wanted.withTags(call.input().tags, List.of());
+              }
+              if (!wanted.attributes().equals(settings.attributes())) {
+                throw SqsError.queueNameExists(
+                    "the queue " + queue + " exists with other attributes");
+              }
+              return settings;
+            })
+        .thenApply(_ -> urlReply(call, queue));
   }
 
   static CompletableFuture<Response> setAttributes(SqsCall call) {
     String queue = call.queue();
-    return latestSettings(call, queue)
-        .thenCompose(settings ->
-            apply(call, queue, settings.changeFor(queue, call.input().queueAttributes)));
+    return StoredSettings.update(
+            call, queue, settings -> settings.withAttributes(queue, call.input().queueAttributes))
+        .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 
   static CompletableFuture<Response> attributes(SqsCall call) {
@@ -59,7 +60,7 @@ final class Queues {
         counted
             ? call.cluster().wholeStats(true).thenApply(stats -> countsOf(queue, stats))
             : completedFuture(Map.of());
-    return latestSettings(call, queue)
+    return StoredSettings.ofExisting(call, queue)
         .thenCombine(
             counts,
             (settings, figures) -> {
@@ -85,7 +86,9 @@ final class Queues {
             (stats, topology) -> {
               List<String> names =
                   Stream.concat(
-                          topology.map().policies().keySet().stream(),
+                          topology.map().policies().entrySet().stream()
+                              .filter(own -> !new QueueSettings(own.getValue()).isDeleted())
+                              .map(Map.Entry::getKey),
                           stats.logTypes().stream()
                               .filter(type -> type.unfinished() > 0)
                               .map(NodeStats.LogType::name))
@@ -125,7 +128,10 @@ final class Queues {
   }
 
   static CompletableFuture<Response> delete(SqsCall call) {
-    return purge(call).thenCompose(_ -> apply(call, call.queue(), PolicyChange.DELETE));
+    StoredSettings.forgetDeleted(call);
+    return purge(call)
+        .thenCompose(_ -> StoredSettings.update(call, call.queue(), _ -> QueueSettings.deleted()))
+        .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 
   private static Map<String, String> countsOf(String queue, ControlReply.Stats stats) {
@@ -147,21 +153,6 @@ final class Queues {
         Long.toString(running),
         DELAYED,
         Long.toString(delayed));
-  }
-
-  private static CompletableFuture<QueueSettings> latestSettings(SqsCall call, String queue) {
-    return call.cluster()
-        .admin()
-        .policy(queue, TypeName.ANY)
-        .thenApply(state -> new QueueSettings(state.own()));
-  }
-
-  private static CompletableFuture<Response> apply(
-      SqsCall call, String queue, PolicyChange change) {
-    return call.cluster()
-        .admin()
-        .changePolicy(queue, TypeName.ANY, change)
-        .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 
   private static Response urlReply(SqsCall call, String queue) {

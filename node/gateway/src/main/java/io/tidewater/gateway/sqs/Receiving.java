@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 
 /** ReceiveMessage. As in SQS, this is also when a message moves to its dead-letter queue. */
 final class Receiving {
+  private static final long MOVE_AGAIN_MILLIS = 10_000;
+
   private Receiving() {}
 
   static CompletableFuture<Response> receive(SqsCall call) {
@@ -111,6 +113,6 @@ final class Receiving {
             lease,
             Action.FAIL,
             "not moved to " + target + ": " + copy.message(),
-            Outcome.BY_POLICY);
+            MOVE_AGAIN_MILLIS);
   }
 }

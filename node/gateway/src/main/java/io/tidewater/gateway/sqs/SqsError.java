@@ -44,6 +44,10 @@ final class SqsError extends RuntimeException {
     return new SqsError(400, "QueueNameExists", "QueueAlreadyExists", message);
   }
 
+  static SqsError queueDoesNotExist(String message) {
+    return new SqsError(400, "QueueDoesNotExist", LEGACY + "NonExistentQueue", message);
+  }
+
   static SqsError unavailable(String message) {
     return of(503, "ServiceUnavailable", message);
   }

@@ -29,6 +29,8 @@ final class SqsInput {
   Map<String, MessageAttribute> messageAttributes = Map.of();
   Map<String, MessageAttribute> systemAttributes = Map.of();
   Map<String, String> queueAttributes = Map.of();
+  Map<String, String> tags = Map.of();
+  List<String> tagKeys = List.of();
   List<String> messageAttributeNames = List.of();
   final Set<String> attributeNames = new HashSet<>();
 
@@ -61,6 +63,8 @@ final class SqsInput {
         case "MessageSystemAttributes" ->
             input.systemAttributes = in.map(ITEMS_READ_MAX, MessageAttribute::read);
         case "Attributes" -> input.queueAttributes = in.map(ITEMS_READ_MAX, JsonInput::string);
+        case "tags", "Tags" -> input.tags = in.map(ITEMS_READ_MAX, JsonInput::string);
+        case "TagKeys" -> input.tagKeys = in.list(ITEMS_READ_MAX, JsonInput::string);
         case "MessageAttributeNames" ->
             input.messageAttributeNames = in.list(ITEMS_READ_MAX, JsonInput::string);
         case "AttributeNames", "MessageSystemAttributeNames" ->

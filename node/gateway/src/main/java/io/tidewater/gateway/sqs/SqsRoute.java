@@ -10,12 +10,21 @@ import io.tidewater.gateway.http.Route;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One SQS request: authenticates it, and hands it to its action. */
 public final class SqsRoute implements Route {
   private static final String TARGET_PREFIX = "AmazonSQS.";
+  private static final Set<String> OPERATORS_CHANGES =
+      Set.of(
+          "CreateQueue",
+          "SetQueueAttributes",
+          "TagQueue",
+          "UntagQueue",
+          "PurgeQueue",
+          "DeleteQueue");
 
   private final String action;
   private final Clusters clusters;
@@ -54,6 +63,9 @@ public final class SqsRoute implements Route {
             ? null
             : SignatureV4.verify(request.head(), request.body(), tokens, Instant.now());
     SqsCall call = new SqsCall(request, clusters.of(token), request.json(SqsInput::read));
+    if (OPERATORS_CHANGES.contains(action)) {
+      request.audit(token, "the SQS action " + action);
+    }
     return switch (action) {
       case "SendMessage" -> call.single(Sending::send);
       case "SendMessageBatch" -> call.batch(Sending::send);
@@ -69,6 +81,9 @@ public final class SqsRoute implements Route {
       case "SetQueueAttributes" -> Queues.setAttributes(call);
       case "PurgeQueue" -> Queues.purge(call);
       case "DeleteQueue" -> Queues.delete(call);
+      case "TagQueue" -> Tags.add(call);
+      case "UntagQueue" -> Tags.remove(call);
+      case "ListQueueTags" -> Tags.list(call);
       default -> throw SqsError.unsupported("the action " + action + " is not supported");
     };
   }

@@ -1,0 +1,85 @@
+package io.tidewater.gateway.sqs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tidewater.client.TidewaterException;
+import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Reads and changes a queue's settings at the control group, so that no change undoes another. */
+final class StoredSettings {
+  private static final int TRIES_MAX = 20;
+
+  private StoredSettings() {}
+
+  static CompletableFuture<QueueSettings> of(SqsCall call, String queue) {
+    return call.cluster()
+        .admin()
+        .policy(queue, TypeName.ANY)
+        .thenApply(state -> new QueueSettings(state.own()));
+  }
+
+  /** Tools that have deleted a queue wait to be told that it is gone. */
+  static CompletableFuture<QueueSettings> ofExisting(SqsCall call, String queue) {
+    return of(call, queue)
+        .thenApply(settings -> {
+          if (settings.isJustDeleted()) {
+            throw SqsError.queueDoesNotExist("the queue " + queue + " has been deleted");
+          }
+          return settings;
+        });
+  }
+
+  /** {@code edit} is called again whenever another change has come first. */
+  static CompletableFuture<QueueSettings> update(
+      SqsCall call, String queue, UnaryOperator<QueueSettings> edit) {
+    return update(call, queue, edit, TRIES_MAX);
+  }
+
+  private static CompletableFuture<QueueSettings> update(
+      SqsCall call, String queue, UnaryOperator<QueueSettings> edit, int tries) {
+    return of(call, queue)
+        .thenCompose(before -> replace(call, queue, before, edit.apply(before)))
+        .exceptionallyCompose(failure ->
+            tries > 1
+                    && Failures.causeOf(failure) instanceof TidewaterException e
+                    && e.code().equals(PolicyChange.CONFLICT)
+                ? update(call, queue, edit, tries - 1)
+                : failedFuture(failure));
+  }
+
+  private static CompletableFuture<QueueSettings> replace(
+      SqsCall call, String queue, QueueSettings before, QueueSettings after) {
+    if (after.equals(before)) {
+      return completedFuture(after);
+    }
+    return call.cluster()
+        .admin()
+        .changePolicy(queue, TypeName.ANY, PolicyChange.replacing(before.policy(), after.policy()))
+        .thenApply(_ -> after);
+  }
+
+  /** Keeps the marks of deleted queues from piling up. One that fails is tried the next time. */
+  static void forgetDeleted(SqsCall call) {
+    var _ =
+        call.cluster()
+            .admin()
+            .cachedTopology()
+            .thenAccept(topology ->
+                topology
+                    .map()
+                    .policies()
+                    .forEach((name, policy) -> {
+                      QueueSettings settings = new QueueSettings(policy);
+                      if (name.type().equals(TypeName.ANY)
+                          && settings.isDeleted()
+                          && !settings.isJustDeleted()) {
+                        var _ = replace(call, name.queue(), settings, settings.withoutDeletion());
+                      }
+                    }));
+  }
+}
