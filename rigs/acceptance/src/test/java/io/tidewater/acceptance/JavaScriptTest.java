@@ -23,7 +23,7 @@ class JavaScriptTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sqs.test.js", "dashboard.test.js"})
+  @ValueSource(strings = {"sqs.test.js", "dashboard.test.js", "dashboard-truth.test.js"})
   void passes(String file, LocalCluster cluster) throws Exception {
     run(
         Map.of("TIDEWATER_HTTP", cluster.nodes().getFirst().http()),

@@ -2,9 +2,12 @@ import { $ } from './dom.js';
 
 let signingIn;
 
-function signIn() {
+export const isSigningIn = () => signingIn !== undefined;
+
+function signIn(refused) {
   signingIn ??= new Promise((resolve) => {
     const dialog = $('#sign-in');
+    dialog.querySelector('p').textContent = refused ? 'That token was not accepted.' : 'It is kept in this tab only.';
     dialog.onclose = () => {
       sessionStorage.setItem('token', dialog.querySelector('input').value.trim());
       dialog.querySelector('form').reset();
@@ -22,7 +25,8 @@ export async function call(method, path, body, signal = AbortSignal.timeout(30_0
   const headers = token ? { authorization: `Bearer ${encodeURI(token)}` } : {};
   const response = await fetch(`v1/${path}`, { method, headers, signal, body: JSON.stringify(body) });
   if (response.status === 401) {
-    await signIn();
+    // Another request may have signed in meanwhile.
+    if (token === sessionStorage.getItem('token')) await signIn(Boolean(token));
     return call(method, path, body);
   }
   const reply = await response.json();

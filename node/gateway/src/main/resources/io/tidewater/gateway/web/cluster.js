@@ -1,5 +1,5 @@
 import { $, el, pill } from './dom.js';
-import { bytes, plural } from './format.js';
+import { bytes, duration, plural } from './format.js';
 
 const NODES_SHOWN = 12;
 const SHARDS_SHOWN = 140;
@@ -19,12 +19,14 @@ export function showCluster(stats) {
   $('#shards-note').textContent = note(shards);
 
   const troubles = [
+    ...(stats.refusing ? [stats.refusal] : []),
     ...unwell(nodes).map((node) => `Node ${node.id} (${node.address}): ${node.state}`),
     ...(stats.missing_shards.length ? [`The types below lack the jobs of ${plural(stats.missing_shards.length, 'shard')} with no leader`] : []),
     ...[...Map.groupBy(unwell(shards), (shard) => shard.state)].map(
       ([state, alike]) => `${alike.length > 1 ? plural(alike.length, 'shard') : alike[0].name}: ${state}`),
   ];
   if (troubles.length === 0) showHealth(`${plural(nodes.length, 'node')}, all well`, 'good', []);
+  else if (stats.refusing) showHealth('Refusing enqueues', 'bad', troubles);
   else showHealth(`${plural(unwell(nodes).length, 'node')} and ${plural(unwell(shards).length, 'shard')} unwell`, 'bad', troubles);
 }
 
@@ -36,7 +38,9 @@ export function showHealth(text, tone, troubles) {
 
 function judgeNode(node) {
   if (!node.ready) return { ...node, tone: 'warn', state: 'not ready' };
-  if (node.disk_bytes > 0.9 * node.disk_quota_bytes) return { ...node, tone: 'warn', state: 'disk nearly full' };
+  if (node.clock_error_ms) return { ...node, tone: 'warn', state: `clock off by ${duration(Math.abs(node.clock_error_ms))}` };
+  if (node.disk_room_bytes === 0) return { ...node, tone: 'bad', state: 'no room for jobs' };
+  if (node.disk_room_bytes < 0.1 * node.disk_quota_bytes) return { ...node, tone: 'warn', state: 'disk nearly full' };
   return { ...node, tone: 'good', state: 'ready' };
 }
 

@@ -1,50 +1,68 @@
 import { call } from './api.js';
-import { $, el, link, row, typeName } from './dom.js';
+import { $, el, link, redraw, row, typeName } from './dom.js';
 import { plural } from './format.js';
 import { redriveOne, showJob } from './job.js';
 
 const PAGE = 8;
-const view = { scope: {}, jobs: [], cursor: undefined, total: 0, loads: 0 };
+const JOBS_MAX = 1000;
+const RELOAD_MS = 10_000;
+const AIM_MS = 2000;
+const view = { scope: {}, jobs: [], cursor: undefined, total: undefined, loads: 0, loadedAt: 0, aimedAt: -AIM_MS };
 const note = (text) => ($('#dead-note').textContent = text);
 
+/** Keys whose redrive was asked for, and which a list may still show. */
+const redriving = new Set();
+
 export function showDeadOf({ queue, type }) {
-  view.scope = queue ? { queue, type } : {};
+  Object.assign(view, { scope: queue ? { queue, type } : {}, jobs: [] });
   Object.assign($('#dead-scope'), { hidden: !queue, textContent: `${type} in ${queue} ×` });
   $('#dead').scrollIntoView({ block: 'nearest' });
   load();
 }
 
-/** The list follows the total, but holds still while it is being read. */
-export function noteDeadTotal(total) {
-  const beingRead = view.jobs.length > PAGE || $('#dead tbody').matches(':hover, :focus-within');
-  if (total === view.total || beingRead) return;
+/** The list follows the cluster, but holds still while the pointer is finding a row. */
+export function followDead(total) {
+  const now = performance.now();
+  if (now - view.aimedAt < AIM_MS || (total === view.total && now - view.loadedAt < RELOAD_MS)) return;
   view.total = total;
   load();
 }
 
 async function load(more = false) {
   const ticket = ++view.loads;
-  const page = more ? { cursor: view.cursor, limit: 50 } : { limit: PAGE };
+  const page = more ? { cursor: view.cursor, limit: 50 } : { limit: Math.min(JOBS_MAX, Math.max(PAGE, view.jobs.length)) };
+  view.loadedAt = performance.now();
   try {
     const { jobs, cursor } = await call('GET', `dead?${new URLSearchParams({ ...view.scope, ...page })}`);
     if (ticket !== view.loads) return;
     Object.assign(view, { cursor, jobs: more ? [...view.jobs, ...jobs] : jobs });
-    draw();
+    draw(view.jobs.length ? `${plural(view.jobs.length, 'dead letter')} shown` : 'No dead letters');
   } catch ({ message }) {
-    note(message);
+    if (ticket !== view.loads) return;
+    Object.assign(view, { cursor: undefined, jobs: [], total: undefined });
+    draw(`The list could not be loaded: ${message}`);
   }
 }
 
-function draw() {
-  $('#dead tbody').replaceChildren(...view.jobs.map((job) => row(
+async function redrive(job) {
+  if (redriving.has(job.key)) return;
+  redriving.add(job.key);
+  note(await redriveOne(job).catch(({ message }) => message));
+  await load();
+  redriving.delete(job.key);
+}
+
+function draw(summary) {
+  redraw($('#dead tbody'), view.jobs.map((job) => row(
+    job.key,
     link(job.id, () => showJob(job)),
     typeName(job),
     el('span', { title: job.error ?? '' }, job.error ?? ''),
     job.attempts,
     new Date(job.died_at_ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' }),
-    link('Redrive', () => redriveOne(job).then(note, ({ message }) => note(message)).then(() => load())),
+    link('Redrive', () => redrive(job)),
   )));
-  $('#dead-shown').textContent = view.jobs.length ? `${plural(view.jobs.length, 'dead letter')} shown` : 'No dead letters';
+  $('#dead-shown').textContent = summary;
   $('#more-dead').hidden = !view.cursor;
   $('#redrive-all').disabled = view.jobs.length === 0;
 }
@@ -70,6 +88,7 @@ async function openRedrive() {
   const what = (total) => `${plural(total, 'dead letter')} of ${request.all ? 'every type' : `${request.type} in ${request.queue}`}`;
   let open = true;
   dialog.onclose = () => (open = false);
+  close.onclick = () => dialog.close();
   progress.value = 0;
   start.disabled = true;
   say('Counting…');
@@ -77,8 +96,8 @@ async function openRedrive() {
 
   progress.max = (await sweep({ ...request, dry_run: true }, () => open, (total) => say(`${what(total)} would run again.`)).catch(sayError)) || 1;
   start.disabled = false;
-  start.onclick = async () => {
-    if (!start.form.reportValidity()) return;
+  start.form.onsubmit = async (event) => {
+    event.preventDefault();
     start.disabled = true;
     close.textContent = 'Stop';
     await sweep({ ...request, rate_per_s: start.form.rate.valueAsNumber }, () => open, (done) => {
@@ -94,4 +113,6 @@ $('#dead-scope').onclick = () => showDeadOf({});
 $('#dead-refresh').onclick = () => load();
 $('#more-dead').onclick = () => load(true);
 $('#redrive-all').onclick = openRedrive;
-draw();
+$('#dead tbody').onpointermove = () => (view.aimedAt = performance.now());
+$('#job').onclose = () => load();
+draw('Loading…');

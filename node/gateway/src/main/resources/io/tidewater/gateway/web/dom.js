@@ -15,8 +15,34 @@ export function svg(tag, attributes, ...children) {
   return element;
 }
 
+/**
+ * Replaces an element's children, but keeps the one that has the keyboard's focus, and brings it up to date.
+ * A child is matched by its `key`, or else by its place.
+ */
+export function redraw(parent, children) {
+  const old = [...parent.children];
+  const held = old.find((child) => child.contains(document.activeElement));
+  const at = held?.key === undefined ? old.indexOf(held) : children.findIndex(({ key }) => key === held.key);
+  const twin = children[at];
+  if (!twin || twin.tagName !== held.tagName) {
+    parent.replaceChildren(...children);
+    return;
+  }
+  old.forEach((child) => child === held || child.remove());
+  held.before(...children.slice(0, at));
+  held.after(...children.slice(at + 1));
+  for (const { name, value } of twin.attributes) held.setAttribute(name, value);
+  held.onclick = twin.onclick;
+  if (held === document.activeElement) held.replaceChildren(...twin.childNodes);
+  else redraw(held, [...twin.children]);
+}
+
+export const focusedKey = (parent) => [...parent.children].find((child) => child.contains(document.activeElement))?.key;
+
 export const pill = (text, tone) => el('span', { className: `pill ${tone}` }, text);
-export const link = (text, onclick) => el('button', { className: 'link', onclick }, text);
-export const row = (...cells) => el('tr', {}, ...cells.map((cell) => el('td', {}, cell)));
+
+/** The second half of a double click would act on whatever the first half has put in that place. */
+export const link = (text, action) => el('button', { className: 'link', onclick: ({ detail }) => detail > 1 || action() }, text);
+export const row = (key, ...cells) => el('tr', { key }, ...cells.map((cell) => el('td', {}, cell)));
 export const typeName = ({ queue, type }) =>
   el('span', { title: `${type} in ${queue}` }, el('b', {}, type), el('small', {}, queue));

@@ -1,10 +1,11 @@
-import { call } from './api.js';
+import { call, isSigningIn } from './api.js';
 import { showCluster, showHealth } from './cluster.js';
-import { noteDeadTotal } from './dead.js';
+import { followDead } from './dead.js';
 import { showSummary } from './summary.js';
 import { Trends } from './trends.js';
 import { showTypes } from './types.js';
 
+const SILENCE_MS = 3000;
 const trends = new Trends();
 
 // Redrawing between a press and its release would swallow the click.
@@ -12,8 +13,14 @@ let pressed = false;
 addEventListener('pointerdown', () => (pressed = true));
 for (const end of ['pointerup', 'pointercancel', 'pointermove']) addEventListener(end, (event) => (pressed = event.buttons > 0));
 
+function showStale(reason) {
+  showHealth('Not updating', 'bad', [reason]);
+  document.body.className = 'stale';
+}
+
 async function refresh() {
   let tookMs = 0;
+  const silence = setInterval(() => isSigningIn() || showStale('This node is not answering. What is shown is out of date.'), SILENCE_MS);
   try {
     const stats = await call('GET', 'stats?types=true&partial=true');
     tookMs = performance.getEntriesByType('resource').findLast(({ name }) => name.includes('/stats?'))?.duration ?? 0;
@@ -22,12 +29,12 @@ async function refresh() {
     showSummary(stats, trends.history);
     showCluster(stats);
     if (!pressed) showTypes(stats.types);
-    noteDeadTotal(stats.dead);
+    if (!pressed) followDead(stats.dead);
     document.body.className = stats.missing_shards.length > 0 ? 'partial' : '';
   } catch ({ message }) {
-    showHealth('Not updating', 'bad', [`This node gives no statistics: ${message}`]);
-    document.body.className = 'stale';
+    showStale(`This node gives no statistics: ${message}`);
   }
+  clearInterval(silence);
   // A cluster that is slow to answer is asked less often.
   const restMs = Math.min(10_000, Math.max(1500, 5 * tookMs));
   setTimeout(refresh, document.hidden ? 10_000 : restMs);

@@ -1,7 +1,7 @@
 import { drawChart } from './chart.js';
 import { $ } from './dom.js';
 import { bytes, count, duration, plural } from './format.js';
-import { isBehind, sum } from './trends.js';
+import { isBehind, storesJobs, sum } from './trends.js';
 
 const FORECAST_MS_MAX = 7 * 86_400_000;
 
@@ -9,7 +9,7 @@ function figure(id, value, note, tone = '') {
   const box = $(id);
   box.className = tone;
   box.querySelector('strong').textContent = value;
-  box.querySelector('p').textContent = note;
+  Object.assign(box.querySelector('p'), { textContent: note, title: note });
 }
 
 export function showSummary(stats, history) {
@@ -20,13 +20,14 @@ export function showSummary(stats, history) {
     return;
   }
   figure('#waiting', count(sum(types, 'waiting')), `${count(sum(types, 'running'))} running, ${count(sum(types, 'delayed'))} delayed`);
+  const failing = types.filter(({ cause }) => cause === 'failing' || cause === 'hung');
   if (behind.length === 0) {
-    figure('#oldest', 'None', 'every type is keeping up', 'good');
+    figure('#oldest', 'None', ...(failing.length ? [`${plural(failing.length, 'type')} failing or hung`, 'warn'] : ['no type is behind', 'good']));
   } else {
     figure('#oldest', duration(behind[0].oldest_age_ms), `${behind[0].type} · ${plural(behind.length, 'type')} behind`, 'warn');
   }
-  showClearing(stats, behind.length > 0);
-  showFilling(stats.nodes.filter((node) => node.disk_quota_bytes > 0));
+  showClearing(stats, behind);
+  showFilling(stats);
   figure('#dead-count', count(stats.dead), `in ${plural(types.filter((type) => type.dead > 0).length, 'type')}`, stats.dead ? 'bad' : '');
 
   drawChart($('#rate-chart'), history, [['enqueued', 'in', 'second'], ['completed', 'done', 'accent'], ['failed', 'failed', 'bad']], count);
@@ -34,19 +35,24 @@ export function showSummary(stats, history) {
   drawChart($('#age-chart'), history, [['oldest', 'age', 'warn']], duration);
 }
 
-function showClearing({ clearsInMs, growthPerSecond }, anyBehind) {
-  if (!anyBehind) figure('#clears', 'Clear', 'there is no backlog', 'good');
+function showClearing({ clearsInMs, growthPerSecond }, behind) {
+  const stuck = behind.filter((type) => type.stuck);
+  if (behind.length === 0) figure('#clears', 'Clear', 'there is no backlog', 'good');
+  else if (stuck.length > 0) figure('#clears', 'Not clearing', `${stuck[0].type} · ${plural(stuck.length, 'type')} stuck`, 'warn');
   else if (clearsInMs === undefined) figure('#clears', '–', 'measuring');
   else if (clearsInMs < Infinity) figure('#clears', duration(clearsInMs), `shrinking by ${count(-growthPerSecond)} jobs a second`);
   else figure('#clears', 'Not clearing', growthPerSecond ? `growing by ${count(growthPerSecond)} jobs a second` : 'holding steady', 'warn');
 }
 
-function showFilling(nodes) {
-  const share = (node) => node.disk_bytes / node.disk_quota_bytes;
-  const [node] = nodes.toSorted((a, b) => (a.fillsInMs ?? Infinity) - (b.fillsInMs ?? Infinity) || share(b) - share(a));
+function showFilling({ nodes, refusing }) {
+  const share = (node) => node.disk_room_bytes / node.disk_quota_bytes;
+  const [node] = nodes.filter(storesJobs).toSorted((a, b) => (a.fillsInMs ?? Infinity) - (b.fillsInMs ?? Infinity) || share(a) - share(b));
   if (!node) return;
-  const note = `node ${node.id} uses ${bytes(node.disk_bytes)} of ${bytes(node.disk_quota_bytes)}`;
-  if (node.fillsInMs === undefined) figure('#fills', '–', note);
+  const full = nodes.find((other) => other.disk_room_bytes === 0);
+  const note = `node ${node.id} has room for ${bytes(node.disk_room_bytes)} of jobs`;
+  if (refusing) figure('#fills', 'Full', 'enqueues are refused', 'bad');
+  else if (full) figure('#fills', 'Full', `node ${full.id} has no room`, 'bad');
+  else if (node.fillsInMs === undefined) figure('#fills', '–', note);
   else if (node.fillsInMs < FORECAST_MS_MAX) figure('#fills', duration(node.fillsInMs), note, node.fillsInMs < 3_600_000 ? 'bad' : '');
-  else figure('#fills', 'Not filling', note, share(node) > 0.8 ? 'warn' : 'good');
+  else figure('#fills', 'Not filling', note, share(node) < 0.1 ? 'warn' : 'good');
 }

@@ -3,18 +3,24 @@
 const HISTORY_MS = 10 * 60_000;
 const TREND_MS = 20_000;
 
+/** Such a type gains nothing when the others have drained. */
+const HELD = new Set(['no_workers', 'paused', 'rate_limit', 'concurrency_limit', 'failing', 'hung', 'slots_hung']);
+
 /** A type is behind once its oldest waiting job is older than the promised second. */
 export const isBehind = (type) => type.waiting > 0 && type.oldest_age_ms > 1000;
+export const keyOf = ({ queue, type }) => JSON.stringify([queue, type]);
+export const storesJobs = (node) => node.disk_room_bytes !== undefined;
 export const sum = (items, field) => items.reduce((total, item) => total + (item[field] ?? 0), 0);
 
 export class Trends {
   history = [];
   #recent = [];
 
-  /** Adds `inRate`, `outRate` and `clearsInMs` to each type, and `fillsInMs` to each node. */
+  /** Adds `inRate`, `outRate`, `clearsInMs` and `stuck` to each type, and `fillsInMs` to each node. */
   add(stats) {
-    const types = new Map(stats.types.map((type) => [JSON.stringify([type.queue, type.type]), type]));
-    const now = { time: stats.time_ms, types, bytes: sum(stats.types, 'bytes'), waiting: sum(stats.types, 'waiting') };
+    const types = new Map(stats.types.map((type) => [keyOf(type), type]));
+    const room = new Map(stats.nodes.filter(storesJobs).map((node) => [node.id, node.disk_room_bytes]));
+    const now = { time: stats.time_ms, types, room, waiting: sum(stats.types, 'waiting') };
     // Sums that lack a shard would look like a sudden drain.
     if (stats.missing_shards.length > 0) {
       this.#recent = [];
@@ -31,16 +37,16 @@ export class Trends {
       // Counters start again when a shard changes its leader.
       const rate = (field) => (1000 * Math.max(0, type[field] - (last.types.get(key)?.[field] ?? 0))) / (now.time - last.time);
       Object.assign(type, { inRate: rate('enqueued'), outRate: rate('completed'), failRate: rate('failed') });
-      type.clearsInMs = timeToZero(first.types.get(key)?.waiting ?? 0, type.waiting, spanMs);
+      const earlier = first.types.get(key);
+      type.clearsInMs = timeToZero(earlier?.waiting ?? 0, type.waiting, spanMs);
+      type.stuck = isBehind(type) && type.clearsInMs === Infinity && (HELD.has(type.cause) || type.completed === earlier?.completed);
     }
-    // A disk's own growth misleads: a new write-ahead log grows to its size even with no backlog.
-    const storing = stats.nodes.filter((node) => node.replicas.some(({ shard }) => shard > 0));
-    const growthBytes = ((now.bytes - first.bytes) * stats.copies) / storing.length;
-    for (const node of storing) {
-      const freeBytes = Math.max(0, node.disk_quota_bytes - node.disk_bytes);
-      node.fillsInMs = timeToZero(freeBytes + growthBytes, freeBytes, spanMs);
+    for (const node of stats.nodes.filter(({ id }) => first.room.has(id) && now.room.has(id))) {
+      node.fillsInMs = timeToZero(first.room.get(node.id), node.disk_room_bytes, spanMs);
     }
-    stats.clearsInMs = timeToZero(first.waiting, now.waiting, spanMs);
+    stats.clearsInMs = stats.types
+      .filter((type) => isBehind(type) && HELD.has(type.cause))
+      .reduce((longest, type) => Math.max(longest, type.clearsInMs), timeToZero(first.waiting, now.waiting, spanMs));
     stats.growthPerSecond = (1000 * (now.waiting - first.waiting)) / spanMs;
 
     this.history = this.history.filter(({ time }) => now.time - time < HISTORY_MS);

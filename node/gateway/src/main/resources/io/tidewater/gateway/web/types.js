@@ -1,8 +1,8 @@
-import { call } from './api.js';
 import { showDeadOf } from './dead.js';
-import { $, el, link, pill, row, typeName } from './dom.js';
+import { $, el, focusedKey, link, pill, redraw, row, typeName } from './dom.js';
 import { count, duration, plural } from './format.js';
-import { isBehind } from './trends.js';
+import { editLimits, pause, resume } from './limits.js';
+import { isBehind, keyOf } from './trends.js';
 
 const PAGE = 12;
 const CAUSES = {
@@ -12,11 +12,18 @@ const CAUSES = {
   rate_limit: ['Rate limit', 'second'],
   concurrency_limit: ['Concurrency limit', 'second'],
   paused: ['Paused', 'second'],
+  failing: ['Failing', 'bad'],
+  hung: ['Hung handlers', 'bad'],
+  slots_hung: ['Slots held by hung jobs', 'bad'],
+  on_trial: ['On trial', 'warn'],
+  backed_off: ['Backed off', 'warn'],
   none: ['Catching up', 'accent'],
 };
 
 const view = { types: [], sort: 'oldest_age_ms', cause: undefined, rows: PAGE };
-const causeOf = (type) => (isBehind(type) || type.cause === 'paused' ? type.cause : undefined);
+const ALWAYS_SHOWN = new Set(['paused', 'failing', 'hung']);
+const causeOf = (type) => (isBehind(type) || ALWAYS_SHOWN.has(type.cause) ? type.cause : undefined);
+const control = (text, action) => link(text, () => action().catch(({ message }) => alert(message)));
 
 function change(part) {
   Object.assign(view, { rows: PAGE }, part);
@@ -33,16 +40,17 @@ function draw() {
   const rank = (type) => (view.sort === 'oldest_age_ms' && !isBehind(type) ? 0 : (type[view.sort] ?? 0));
   shown.sort(view.sort === 'type' ? (a, b) => (a.type < b.type ? -1 : 1) : (a, b) => rank(b) - rank(a) || b.enqueued - a.enqueued);
 
-  $('#causes').replaceChildren(...Object.entries(CAUSES).flatMap(([cause, [label, tone]]) => {
+  redraw($('#causes'), Object.entries(CAUSES).flatMap(([cause, [label, tone]]) => {
     const size = found.filter((type) => causeOf(type) === cause).length;
     const chosen = view.cause === cause;
     const onclick = () => change({ cause: chosen ? undefined : cause });
-    return size || chosen ? el('button', { className: `chip ${tone}`, ariaPressed: chosen, onclick }, `${label} ${count(size)}`) : [];
+    return size || chosen ? el('button', { key: cause, className: `chip ${tone}`, ariaPressed: chosen, onclick }, `${label} ${count(size)}`) : [];
   }));
   for (const button of document.querySelectorAll('[data-sort]')) {
     button.parentElement.ariaSort = button.dataset.sort === view.sort ? 'other' : null;
   }
-  $('#types tbody').replaceChildren(...shown.slice(0, view.rows).map(rowOf));
+  const focused = focusedKey($('#types tbody'));
+  redraw($('#types tbody'), shown.filter((type, place) => place < view.rows || keyOf(type) === focused).map(rowOf));
   $('#types-shown').textContent = `${Math.min(view.rows, shown.length)} of ${plural(shown.length, 'type')}`;
   $('#more-types').hidden = shown.length <= view.rows;
 }
@@ -52,6 +60,7 @@ function rowOf(type) {
   const cause = causeOf(type);
   const known = (value, format) => (value > 0 && value < Infinity ? format(value) : el('span', { className: 'muted' }, '–'));
   return row(
+    keyOf(type),
     typeName(type),
     cause ? pill(...CAUSES[cause]) : pill('Keeping up', 'good'),
     behind ? el('b', {}, duration(type.oldest_age_ms)) : known(0),
@@ -62,13 +71,10 @@ function rowOf(type) {
     known(type.mean_run_us / 1000, duration),
     known(behind ? type.clearsInMs : 0, duration),
     known(type.dead, (dead) => link(count(dead), () => showDeadOf(type))),
-    link(cause === 'paused' ? 'Resume' : 'Pause', () => setPaused(type, cause !== 'paused')),
+    el('span', { className: 'controls' },
+      control('Limits', () => editLimits(type)),
+      cause === 'paused' ? control('Resume', () => resume(type)) : control('Pause', () => pause(type))),
   );
-}
-
-async function setPaused({ queue, type }, paused) {
-  if (paused && !confirm(`Pause ${type} in ${queue}? Its jobs will wait until it is resumed.`)) return;
-  await call('PUT', `policies/${encodeURIComponent(queue)}/${encodeURIComponent(type)}`, { paused }).catch(({ message }) => alert(message));
 }
 
 $('#search').oninput = () => change({});

@@ -1,0 +1,40 @@
+import { call } from './api.js';
+import { $ } from './dom.js';
+
+const FIELDS = ['rate_per_s', 'concurrency'];
+const dialog = $('#limits');
+const form = dialog.querySelector('form');
+const say = (text) => (dialog.querySelector('p').textContent = text);
+
+const pathOf = ({ queue, type }) => `policies/${encodeURIComponent(queue)}/${encodeURIComponent(type)}`;
+
+export async function pause(name) {
+  if (confirm(`Pause ${name.type} in ${name.queue}? Its jobs will wait until it is resumed.`)) {
+    await call('PUT', pathOf(name), { paused: true });
+  }
+}
+
+/** Clearing, where that is enough, lets a later pause of the whole queue cover this type too. */
+export async function resume(name) {
+  const { paused } = await call('PUT', pathOf(name), { paused: null });
+  if (paused && confirm(`All of ${name.queue} is paused. Exempt ${name.type} from that pause, and from later ones?`)) {
+    await call('PUT', pathOf(name), { paused: false });
+  }
+}
+
+export async function editLimits(name) {
+  const policy = await call('GET', pathOf(name));
+  dialog.querySelector('h2').textContent = `Limits of ${name.type} in ${name.queue}`;
+  say("An empty field takes the queue's default.");
+  for (const field of FIELDS) {
+    Object.assign(form[field], { value: policy.own[field] ?? '', placeholder: policy.own[field] ? '' : (policy[field] ?? 'none') });
+  }
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const change = Object.fromEntries(FIELDS.map((field) => [field, form[field].value ? form[field].valueAsNumber : null]));
+    call('PUT', pathOf(name), change).then(() => dialog.close(), ({ message }) => say(message));
+  };
+  dialog.showModal();
+}
+
+$('#limits-close').onclick = () => dialog.close();
