@@ -151,6 +151,16 @@ public final class Connection implements Link {
     }
   }
 
+  /** Runs the check twice a second while a handshake or a sign of life is overdue. */
+  void whileUnanswered(Runnable check) {
+    pulse.whileUnanswered(check);
+  }
+
+  /** Ends it from any thread. */
+  void abort(TransportException cause) {
+    onLoop(() -> end(cause));
+  }
+
   void moveTo(EventLoop loop) {
     onLoop(() -> moveOnceWritten(loop));
   }

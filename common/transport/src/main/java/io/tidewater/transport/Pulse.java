@@ -17,9 +17,13 @@ final class Pulse {
 
   private static final int NOT_COUNTING = -1;
 
+  /** A beat takes the other side up to this long. */
+  private static final int OVERDUE_TICKS = 2;
+
   private final Connection connection;
   private final Home home;
   private final Settings settings;
+  private Runnable whileUnanswered = () -> {};
   private boolean armed;
   private boolean owesBeat;
   private boolean wroteThisTick;
@@ -32,6 +36,10 @@ final class Pulse {
     this.connection = connection;
     this.home = home;
     this.settings = settings;
+  }
+
+  void whileUnanswered(Runnable check) {
+    whileUnanswered = check;
   }
 
   void wrote() {
@@ -76,6 +84,9 @@ final class Pulse {
     armed = false;
     if (connection.hasEnded()) {
       return;
+    }
+    if (!connection.isOpen() || (!paused && silentTicks >= OVERDUE_TICKS)) {
+      whileUnanswered.run();
     }
     if (!connection.isOpen()) {
       if (++handshakeTicks * TICK_MILLIS > settings.silenceMillis()) {

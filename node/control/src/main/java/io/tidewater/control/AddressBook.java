@@ -1,6 +1,14 @@
 package io.tidewater.control;
 
+import io.tidewater.control.ControlMessage.Heartbeat;
+import io.tidewater.control.ControlMessage.Introduction;
+import io.tidewater.control.ControlMessage.Probe;
+import io.tidewater.control.ControlMessage.Probed;
+import io.tidewater.control.ControlMessage.StillHere;
+import io.tidewater.control.ControlMessage.Unwelcome;
+import io.tidewater.control.ControlMessage.WhoIsThere;
 import io.tidewater.platform.Disk;
+import io.tidewater.protocol.message.Message;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +65,32 @@ public final class AddressBook {
 
   public @Nullable String addressOf(int node) {
     return addresses.get(node);
+  }
+
+  /**
+   * What to deliver for a message from a node that says it is at this address. If the book has
+   * another for it, the sender may be a copy of that node, and is not heard until it is verified.
+   */
+  public Message screen(int node, String address, Message message) {
+    String known = addresses.get(node);
+    if (known == null || known.equals(address)) {
+      return message;
+    }
+    return switch (message) {
+      case Heartbeat heartbeat when isForeign(heartbeat.clusterId()) -> message;
+      case Heartbeat heartbeat -> new Introduction(address, heartbeat.boot());
+      // These are between addresses, whichever nodes are there.
+      case Probe _, Probed _, Unwelcome _, WhoIsThere _, StillHere _ -> message;
+      default -> new Introduction(address, 0);
+    };
+  }
+
+  public String ownAddress() {
+    return Objects.requireNonNull(addressOf(self));
+  }
+
+  boolean isForeign(long cluster) {
+    return cluster != 0 && clusterId != 0 && cluster != clusterId;
   }
 
   /** The numbers of the seeds, other than this node. */

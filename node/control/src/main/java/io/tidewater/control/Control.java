@@ -36,6 +36,7 @@ public final class Control implements Component {
   private final Deputies deputies;
   private final Heartbeats heartbeats;
   private final Reception reception;
+  private final AddressClaims addressClaims;
   private final Founding founding;
   private final Witnesses witnesses;
   private final Forwarder forwarder;
@@ -62,6 +63,7 @@ public final class Control implements Component {
     deputies = new Deputies(platform, book, cache, pacing.circles());
     heartbeats = new Heartbeats(platform, book, cache, replicas, tiers, deputies, self, boot);
     reception = new Reception(platform, book, cache, heartbeats, boot);
+    addressClaims = new AddressClaims(platform, book, cache);
     founding = new Founding(platform, book, cache, replicas, self, reception::inviteLater);
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
     forwarder = new Forwarder(platform, cache, heartbeats);
@@ -116,6 +118,9 @@ public final class Control implements Component {
           throw new CannotServeException(unwelcome.reason());
         }
       }
+      case ControlMessage.Introduction introduction -> addressClaims.receive(from, introduction);
+      case ControlMessage.WhoIsThere question -> addressClaims.receive(question);
+      case ControlMessage.StillHere answer -> addressClaims.receive(from, answer);
       case ControlMessage.Probe probe -> founding.receive(probe);
       case ControlMessage.Probed probed -> {
         founding.receive(probed);
@@ -149,7 +154,7 @@ public final class Control implements Component {
     switch (beat) {
       case Heartbeat heartbeat -> {
         witnesses.receive(heartbeat);
-        reception.answer(origin, heartbeat, controller());
+        reception.answer(heartbeat, controller());
       }
       case Update update -> {
         // A founder that has yet to apply its first entry must not join another cluster.
@@ -199,6 +204,7 @@ public final class Control implements Component {
       witnesses.tick(control);
       discardIfRolledBack(control);
     }
+    addressClaims.tick();
     founding.tick();
     Controller leading = controller();
     if (leading != null) {

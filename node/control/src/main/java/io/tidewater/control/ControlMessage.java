@@ -77,6 +77,22 @@ public sealed interface ControlMessage extends Message {
   @Tag(77)
   record Unwelcome(long boot, String reason) implements ControlMessage {}
 
+  /**
+   * Where the sender is. It opens each connection, and stands in for what the sender says on it
+   * while the receiver knows that node at another address.
+   *
+   * @param boot of the sender's life, or 0 if that is not known
+   */
+  @Tag(140)
+  record Introduction(String address, long boot) implements ControlMessage {}
+
+  /** Another claims the receiver's ID. Is it still there? The answer goes to {@code replyTo}. */
+  @Tag(141)
+  record WhoIsThere(long nonce, String replyTo) implements ControlMessage {}
+
+  @Tag(142)
+  record StillHere(long nonce, String address) implements ControlMessage {}
+
   /** Before founding a cluster: does this seed know of one? */
   @Tag(78)
   record Probe(long attempt, int seed, String address) implements ControlMessage {}

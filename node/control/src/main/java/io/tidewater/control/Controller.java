@@ -79,25 +79,12 @@ final class Controller {
 
   void receive(Heartbeat heartbeat) {
     ClusterMap.Member sender = heartbeat.member();
-    switch (roster.record(heartbeat, cache.topology(), platform.clock().monotonicMillis())) {
-      case WELCOME -> {
-        book.learn(sender.id(), sender.address());
-        heartbeats.update(
-            sender.id(), heartbeat.mapVersion(), platform.self(), /* wantsHeartbeat= */ false);
-      }
-      case UNDECIDED -> {}
-      case IMPOSTOR ->
-          platform
-              .network()
-              .send(
-                  book.aliasOf(sender.address()),
-                  new ControlMessage.Unwelcome(
-                      heartbeat.boot(),
-                      "ID "
-                          + sender.id()
-                          + " is in use by the node at "
-                          + book.addressOf(sender.id())));
-    }
+    roster.record(heartbeat, cache.topology(), platform.clock().monotonicMillis());
+    heartbeats.update(
+        book.routeTo(sender.id(), sender.address()),
+        heartbeat.mapVersion(),
+        platform.self(),
+        /* wantsHeartbeat= */ false);
   }
 
   void receive(int from, Forward forward) {

@@ -87,9 +87,7 @@ final class Heartbeats {
   }
 
   void receive(int from, Update update) {
-    if (cache.topology().member(from) == null) {
-      book.learn(from, update.address());
-    }
+    int route = book.routeTo(from, update.address());
     long versionBefore = cache.version();
     cache.offer(update.whole(), update.deltas());
     boolean behind = cache.version() < update.version();
@@ -107,7 +105,7 @@ final class Heartbeats {
       leader = 0;
     }
     if (behind || update.wantsHeartbeat() || (fromLeader && cache.version() > versionBefore)) {
-      sendTo(book.routeTo(from, update.address()));
+      sendTo(route);
     } else if (leader == 0 && update.leader() != 0 && !fromLeader) {
       sendTo(update.leader());
     }

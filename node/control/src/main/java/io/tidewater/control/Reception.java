@@ -40,29 +40,18 @@ final class Reception {
     }
   }
 
-  void answer(int from, Heartbeat heartbeat, @Nullable Controller leading) {
+  void answer(Heartbeat heartbeat, @Nullable Controller leading) {
     ClusterMap.Member sender = heartbeat.member();
     int leader = knownLeader(leading);
-    if (heartbeat.clusterId() != 0
-        && book.clusterId() != 0
-        && heartbeat.clusterId() != book.clusterId()) {
+    if (book.isForeign(heartbeat.clusterId())) {
       if (leader != 0) {
         turnAway(heartbeat);
       }
       return;
     }
-    ClusterMap.Member listed = cache.topology().member(sender.id());
-    boolean moved = listed != null && !listed.address().equals(sender.address());
     if (leading != null) {
       leading.receive(heartbeat);
-    } else if (moved && leader != 0) {
-      // Only the leader can tell a new address from a second node with the same ID.
-      if (from == sender.id()) {
-        platform.network().send(leader, heartbeat);
-      }
-      return;
     } else if (heartbeat.boot() != boot) {
-      book.learn(sender.id(), sender.address());
       int route = book.routeTo(sender.id(), sender.address());
       if (!cache.isKept()) {
         inviteLater(route);
@@ -80,7 +69,7 @@ final class Reception {
         "the data directory belongs to cluster "
             + Long.toHexString(stranger.clusterId())
             + ", but the node at "
-            + book.addressOf(platform.self())
+            + book.ownAddress()
             + " belongs to cluster "
             + Long.toHexString(book.clusterId());
     platform

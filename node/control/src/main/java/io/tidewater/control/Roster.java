@@ -23,20 +23,11 @@ final class Roster {
   private static final double RATE_RISE_MILLIS = 1_000;
   private static final double RATE_FALL_MILLIS = 60_000;
 
-  /** {@code UNDECIDED}: the ID has turned up at a new address, and may yet be heard at the old. */
-  enum Reception {
-    WELCOME,
-    UNDECIDED,
-    IMPOSTOR
-  }
-
   private static final class Entry {
     @Nullable Heartbeat last;
     long heardAtMillis;
     long toldVersion;
     long toldAtMillis;
-    long rivalBoot;
-    long rivalSinceMillis;
 
     Entry(long nowMillis) {
       heardAtMillis = nowMillis;
@@ -94,26 +85,15 @@ final class Roster {
         && nowMillis - entry.heardAtMillis < MISSES_MAX * Heartbeats.intervalMillis(map);
   }
 
-  Reception record(Heartbeat heartbeat, Topology topology, long nowMillis) {
+  void record(Heartbeat heartbeat, Topology topology, long nowMillis) {
     int node = heartbeat.member().id();
     if (topology.map().removed().contains(node)
         || heartbeat.formatVersionMax() < topology.map().formatVersion()) {
       // The map that it gets in return makes it stop.
-      return Reception.WELCOME;
+      return;
     }
     Entry entry = entries.computeIfAbsent(node, _ -> new Entry(nowMillis));
     Heartbeat before = entry.last;
-    if (before != null
-        && isResponsive(node, topology.map(), nowMillis)
-        && !before.member().address().equals(heartbeat.member().address())) {
-      if (entry.rivalBoot != heartbeat.boot()) {
-        entry.rivalBoot = heartbeat.boot();
-        entry.rivalSinceMillis = nowMillis;
-      }
-      boolean bothAlive =
-          entry.heardAtMillis - entry.rivalSinceMillis > Heartbeats.intervalMillis(topology.map());
-      return bothAlive ? Reception.IMPOSTOR : Reception.UNDECIDED;
-    }
     news |=
         before == null
             || before.boot() != heartbeat.boot()
@@ -125,7 +105,6 @@ final class Roster {
     entry.heardAtMillis = nowMillis;
     entry.toldVersion = topology.map().version();
     entry.toldAtMillis = nowMillis;
-    return Reception.WELCOME;
   }
 
   void proposed(Draft draft, long nowMillis) {

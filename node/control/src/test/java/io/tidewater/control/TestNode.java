@@ -52,6 +52,7 @@ final class TestNode implements Program, Tiers {
   private final int id;
   private final TestCluster cluster;
   private final Disk disk;
+  private final AddressBook book;
   private final Consensus consensus;
   private final Control control;
 
@@ -60,7 +61,7 @@ final class TestNode implements Program, Tiers {
     disk = machine.disk();
     String address = TestCluster.addressOf(machine.self());
     machine.disk().syncAll();
-    AddressBook book = AddressBook.open(machine.disk(), id, address, seeds, machine.random());
+    book = AddressBook.open(machine.disk(), id, address, seeds, machine.random());
     this.id = book.self();
     Platform platform =
         new Platform(
@@ -76,6 +77,10 @@ final class TestNode implements Program, Tiers {
         new ClusterMap.Member(book.self(), address, "", "zone" + machine.self() % 3, true, true);
     control = new Control(platform, consensus, book, member, cluster.pacing, this);
     control.flush();
+  }
+
+  @Nullable String addressOf(int node) {
+    return book.addressOf(node);
   }
 
   int id() {
@@ -103,8 +108,9 @@ final class TestNode implements Program, Tiers {
   }
 
   @Override
-  public void receive(int machine, Message message) {
+  public void receive(int machine, Message sent) {
     int from = cluster.idOn(machine);
+    Message message = book.screen(from, TestCluster.addressOf(machine), sent);
     run(() -> {
       if (message instanceof ControlMessage each) {
         control.receive(from, each);

@@ -5,6 +5,7 @@ import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The connection that carries one class of traffic to one node. Guarded by its {@link Peers}. */
@@ -18,6 +19,7 @@ final class PeerChannel {
   private final Peers.Peer peer;
   private final Message.Traffic traffic;
   private @Nullable Connection connection;
+  private @Nullable String dialled;
   private int sentWhileDialling;
   private long usedAtMillis;
   private long redialAtMillis;
@@ -43,9 +45,15 @@ final class PeerChannel {
   /** The present connection, or a new one if it is time to try. */
   @Nullable Connection dial(long nowMillis) {
     usedAtMillis = nowMillis;
-    if (connection == null && nowMillis >= redialAtMillis) {
+    String address = peers.addressOf(peer.id);
+    if (!Objects.equals(address, dialled)) {
+      dialled = address;
+      close();
+      allowRedial();
+    }
+    if (address != null && connection == null && nowMillis >= redialAtMillis) {
       sentWhileDialling = 0;
-      connection = peers.connect(peer.id, traffic, new Events());
+      connection = peers.connect(peer.id, address, traffic, new Events());
     }
     return connection;
   }
@@ -61,11 +69,17 @@ final class PeerChannel {
   /** Returns whether it is idle. */
   boolean closeIfIdle(long nowMillis) {
     boolean idle = nowMillis - usedAtMillis > IDLE_MILLIS_MAX;
-    if (idle && connection != null) {
+    if (idle) {
+      close();
+    }
+    return idle;
+  }
+
+  private void close() {
+    if (connection != null) {
       connection.close();
       connection = null;
     }
-    return idle;
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -1,6 +1,7 @@
 package io.tidewater.server.net;
 
 import io.tidewater.control.AddressBook;
+import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.Message;
@@ -134,6 +135,7 @@ public final class Peers implements Network {
     onLoop(() -> heardFrom(from));
     return new Receiver() {
       private long unhandledBytes;
+      private @Nullable String address;
 
       @Override
       public void opened(Connection connection) {
@@ -151,7 +153,14 @@ public final class Peers implements Network {
                 account(connection, -bytes);
               }
             };
-        messages.forEach(message -> deliver(from, message, handled));
+        for (Message message : messages) {
+          if (message instanceof Introduction introduction) {
+            address = introduction.address();
+            handled.run();
+          } else {
+            deliver(from, address == null ? message : book.screen(from, address, message), handled);
+          }
+        }
       }
 
       private synchronized void account(Connection connection, int bytes) {
@@ -173,12 +182,12 @@ public final class Peers implements Network {
     }
   }
 
-  /** Null while the node's address is unknown. A negative number is a seed, whatever its ID. */
-  @Nullable Connection connect(int node, Message.Traffic traffic, Receiver receiver) {
-    String address = book.addressOf(node);
-    if (address == null) {
-      return null;
-    }
+  @Nullable String addressOf(int node) {
+    return book.addressOf(node);
+  }
+
+  /** A negative number is a seed, whatever its ID. */
+  Connection connect(int node, String address, Message.Traffic traffic, Receiver receiver) {
     var hello =
         new Handshake.Hello(
             Handshake.PROTOCOL_VERSION,
@@ -188,7 +197,9 @@ public final class Peers implements Network {
             Math.max(node, 0),
             traffic,
             secret);
-    return transport.connect(address, hello, settings, receiver);
+    Connection connection = transport.connect(address, hello, settings, receiver);
+    connection.send(new Introduction(book.ownAddress(), 0));
+    return connection;
   }
 
   boolean hasRoomBehind(long queuedBytes) {

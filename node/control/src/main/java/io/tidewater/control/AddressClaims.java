@@ -1,0 +1,141 @@
+package io.tidewater.control;
+
+import io.tidewater.control.ControlMessage.Introduction;
+import io.tidewater.control.ControlMessage.StillHere;
+import io.tidewater.control.ControlMessage.Unwelcome;
+import io.tidewater.control.ControlMessage.WhoIsThere;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a node that has moved from a second process with the same ID, such as one started on a copy
+ * of its directory. The new address is learned only if the node no longer answers at the old. Each
+ * node finds that out for itself, since a cluster whose nodes have all moved has no leader to ask.
+ */
+final class AddressClaims {
+  private static final Logger LOG = LoggerFactory.getLogger(AddressClaims.class);
+  private static final long ASK_MILLIS = 200;
+
+  /** Counted, not timed, so that a pause of this node blames nobody else. */
+  private static final int ASKS = 5;
+
+  private static final long LISTED_WITHIN_MILLIS = 10_000;
+
+  private static final class Claim {
+    final String address;
+    final long nonce;
+    long boot;
+    int asks;
+    long askAtMillis = Long.MIN_VALUE;
+
+    Claim(String address, long nonce) {
+      this.address = address;
+      this.nonce = nonce;
+    }
+  }
+
+  private final Platform platform;
+  private final AddressBook book;
+  private final MapCache cache;
+  private final Map<Integer, Claim> claims = new TreeMap<>();
+
+  /** When each address was learned that the map has yet to list. */
+  private final Map<Integer, Long> learnedAtMillis = new TreeMap<>();
+
+  AddressClaims(Platform platform, AddressBook book, MapCache cache) {
+    this.platform = platform;
+    this.book = book;
+    this.cache = cache;
+  }
+
+  void receive(int node, Introduction introduction) {
+    String address = introduction.address();
+    ClusterMap.Member listed = cache.topology().member(node);
+    if (node == platform.self()) {
+      turnAway(node, address, introduction.boot());
+    } else if (listed != null && listed.address().equals(address)) {
+      book.learn(node, address);
+    } else if (!address.equals(book.addressOf(node))) {
+      Claim claim =
+          claims.computeIfAbsent(node, _ -> new Claim(address, platform.random().nextLong()));
+      if (claim.address.equals(address) && introduction.boot() != 0) {
+        claim.boot = introduction.boot();
+      }
+    }
+  }
+
+  void receive(WhoIsThere question) {
+    platform
+        .network()
+        .send(book.aliasOf(question.replyTo()), new StillHere(question.nonce(), book.ownAddress()));
+  }
+
+  void receive(int node, StillHere answer) {
+    Claim claim = claims.get(node);
+    if (claim == null || claim.nonce != answer.nonce()) {
+      return;
+    }
+    claims.remove(node);
+    if (claim.address.equals(answer.address())) {
+      // The old address and the new are two names for one process.
+      learn(node, claim.address);
+    } else {
+      turnAway(node, claim.address, claim.boot);
+    }
+  }
+
+  void tick() {
+    claims.entrySet().removeIf(each -> pursue(each.getKey(), each.getValue()));
+    learnedAtMillis.entrySet().removeIf(each -> review(each.getKey(), each.getValue()));
+  }
+
+  /** Returns whether the claim has been granted. */
+  private boolean pursue(int node, Claim claim) {
+    if (now() < claim.askAtMillis) {
+      return false;
+    }
+    if (claim.asks++ == ASKS || claim.address.equals(book.addressOf(node))) {
+      learn(node, claim.address);
+      return true;
+    }
+    claim.askAtMillis = now() + ASK_MILLIS;
+    platform.network().send(node, new WhoIsThere(claim.nonce, book.ownAddress()));
+    return false;
+  }
+
+  /** The real node may merely have been cut off from this one. Returns whether that is settled. */
+  private boolean review(int node, long sinceMillis) {
+    ClusterMap.Member listed = cache.topology().member(node);
+    if (listed == null || listed.address().equals(book.addressOf(node))) {
+      return true;
+    }
+    if (now() - sinceMillis >= LISTED_WITHIN_MILLIS && platform.network().isBroken(node)) {
+      book.learn(node, listed.address());
+    }
+    return false;
+  }
+
+  private void learn(int node, String address) {
+    if (!Objects.equals(address, book.addressOf(node))) {
+      LOG.info("Node {} has moved from {} to {}", node, book.addressOf(node), address);
+      book.learn(node, address);
+      learnedAtMillis.put(node, now());
+    }
+  }
+
+  private void turnAway(int node, String address, long boot) {
+    if (boot != 0) {
+      String reason = "ID " + node + " is in use by the node at " + book.addressOf(node);
+      platform.network().send(book.aliasOf(address), new Unwelcome(boot, reason));
+    }
+  }
+
+  private long now() {
+    return platform.clock().monotonicMillis();
+  }
+}
