@@ -30,8 +30,7 @@ final class Engine {
   /** With many more, a caller's whole window goes as one batch, and each stage waits for it. */
   private static final int TASKS_PER_FLUSH_MAX = 512;
 
-  /** Timers fall on a common grid, so that many clients on one thread share their wake-ups. */
-  private static final long GRID_MILLIS = 10;
+  private static final long GRID_MILLIS = ClientCore.TIMER_GRID_MILLIS;
 
   private static final Clock CLOCK =
       new Clock() {

@@ -31,6 +31,9 @@ public final class ClientCore {
 
   public static final int CONNECTIONS_DEFAULT = 512;
 
+  /** A driver may tick this much later than it is asked to, so that clients share wake-ups. */
+  public static final long TIMER_GRID_MILLIS = 10;
+
   /** Hears the result of one enqueue, once. */
   public interface EnqueueListener {
     /** The result is {@code SAVED} or {@code DUPLICATE}. */

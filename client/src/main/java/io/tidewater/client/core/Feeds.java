@@ -29,7 +29,7 @@ final class Feeds {
   private static final String MEMORY_FULL = "dispatch_memory_full";
 
   interface Owner {
-    void delivered(List<WorkerReply.Delivery> jobs);
+    void delivered(WorkerReply.Deliveries deliveries);
 
     /** A dispatcher has taken the subscription in. */
     void accepted();
@@ -267,7 +267,7 @@ final class Feeds {
           feeds.forEach(feed -> feed.peer.probeIfQuiet());
         }
         lastReceived = List.of(got.jobs().get(got.jobs().size() - 1).lease());
-        owner.delivered(got.jobs());
+        owner.delivered(got);
         busyUntilMillis = cluster.scheduler.now() + IDLE_AFTER_MILLIS;
         boolean first = !hasDelivered;
         hasDelivered = true;

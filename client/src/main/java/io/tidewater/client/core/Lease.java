@@ -7,6 +7,7 @@ import io.tidewater.protocol.message.WorkerReply;
 public final class Lease {
   private final WorkerReply.Delivery delivery;
   final long receivedAtMillis;
+  long slackEndsAtMillis = Long.MIN_VALUE;
   long renewAtMillis;
   boolean renewing;
   boolean overran;

@@ -44,6 +44,7 @@ public final class Subscription implements Part {
   private final Listener listener;
   private final Feeds feeds;
   private final Scheduler.Alarm upkeep;
+  private final HeldOutcomes held;
   private final Set<Lease> running = new LinkedHashSet<>();
   private final ArrayDeque<Lease> excess = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
@@ -59,6 +60,7 @@ public final class Subscription implements Part {
     scheduler = cluster.scheduler;
     slots = demand.count();
     upkeep = scheduler.alarm(this::upkeep);
+    held = new HeldOutcomes(scheduler, this::settle);
     feeds = new Feeds(cluster, demand, new Intake());
   }
 
@@ -75,7 +77,7 @@ public final class Subscription implements Part {
   /** Frees the slot and reports the outcome, as often as it takes. Repeats are ignored. */
   public void finish(Lease lease, Outcome.Action action, String error, long millis) {
     if (running.remove(lease)) {
-      settle(lease, new Outcome(lease.delivery().lease(), action, error, millis));
+      held.add(lease, new Outcome(lease.delivery().lease(), action, error, millis), running);
       startExcess();
       feeds.slotFreed();
     } else if (lease.writtenOff && action == Outcome.Action.COMPLETE && !ended) {
@@ -101,6 +103,7 @@ public final class Subscription implements Part {
   public void stop() {
     if (!stopping) {
       stopping = true;
+      held.release();
       feeds.stop();
       while (!excess.isEmpty()) {
         release(excess.remove());
@@ -128,7 +131,12 @@ public final class Subscription implements Part {
 
   @Override
   public void flush() {
-    if (stopping && !ended && running.isEmpty() && unconfirmed == 0 && feeds.haveEnded()) {
+    if (stopping
+        && !ended
+        && running.isEmpty()
+        && held.isEmpty()
+        && unconfirmed == 0
+        && feeds.haveEnded()) {
       end(stopCause);
     }
   }
@@ -231,13 +239,15 @@ public final class Subscription implements Part {
 
   private final class Intake implements Feeds.Owner {
     @Override
-    public void delivered(List<WorkerReply.Delivery> jobs) {
+    public void delivered(WorkerReply.Deliveries deliveries) {
       long now = scheduler.now();
-      for (WorkerReply.Delivery job : jobs) {
+      for (WorkerReply.Delivery job : deliveries.jobs()) {
+        Lease lease = new Lease(job, now);
+        lease.slackEndsAtMillis = now + deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS;
         if (stopping) {
-          release(new Lease(job, now));
+          release(lease);
         } else {
-          excess.add(new Lease(job, now));
+          excess.add(lease);
         }
       }
       startExcess();

@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.NullUnmarked;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @NullUnmarked
 final class SubscriptionTest implements Subscription.Listener {
@@ -61,6 +63,35 @@ final class SubscriptionTest implements Subscription.Listener {
     assertThat(confirmed).isEmpty();
     settle(report, Status.OK, Status.STALE);
     assertThat(confirmed).containsExactly("COMPLETE OK", "COMPLETE STALE");
+  }
+
+  @Test
+  void givenSlackACompletionWaitsForTheOtherYoungJobs() {
+    subscribe();
+    deliver(first, 2, 35);
+    complete(started.get(0));
+    cluster.run(10);
+    assertThat(cluster.take(Report.class)).isEmpty();
+    complete(started.get(1));
+    assertThat(cluster.expect(Report.class, 1).message().outcomes()).hasSize(2);
+  }
+
+  @Test
+  void aCompletionWaitsNoLongerThanItsSlack() {
+    subscribe();
+    deliver(first, 2, 35);
+    complete(started.get(0));
+    long millis = 35 - ClientCore.TIMER_GRID_MILLIS;
+    assertThat(cluster.expect(Report.class, millis).message().outcomes()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 35", "2, 0"})
+  void aLoneJobAndOneWithoutSlackAreReportedAtOnce(int jobs, int slackMillis) {
+    subscribe();
+    deliver(first, jobs, slackMillis);
+    complete(started.get(0));
+    assertThat(cluster.expect(Report.class, 1).message().outcomes()).hasSize(1);
   }
 
   @Test
@@ -372,10 +403,14 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   private void deliver(int dispatcher, int count) {
+    deliver(dispatcher, count, 0);
+  }
+
+  private void deliver(int dispatcher, int count, int slackMillis) {
     Arrival<Subscribe> feed = feeds.get(dispatcher);
     List<WorkerReply.Delivery> jobs =
         Stream.generate(() -> FakeCluster.delivery(dispatcher, ++delivered)).limit(count).toList();
-    feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), jobs));
+    feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), jobs, slackMillis));
     cluster.run(1);
   }
 

@@ -4,7 +4,6 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
-import org.jspecify.annotations.Nullable;
 
 /** An I/O thread's handler that lets events gather between its rounds, as its {@link Pace} says. */
 final class PacedIo implements IoHandler {
@@ -13,11 +12,10 @@ final class PacedIo implements IoHandler {
   private final boolean setsPace;
   private long roundStartNanos;
 
-  /** With no pace to follow, the thread sets its own. */
-  PacedIo(IoHandler handler, @Nullable Pace followed) {
+  PacedIo(IoHandler handler, Pace pace, boolean setsPace) {
     this.handler = handler;
-    pace = followed != null ? followed : new Pace();
-    setsPace = followed == null;
+    this.pace = pace;
+    this.setsPace = setsPace;
   }
 
   @Override

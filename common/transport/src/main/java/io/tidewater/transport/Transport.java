@@ -70,12 +70,13 @@ public final class Transport implements AutoCloseable {
    * The threads follow the given pace, for an owner that knows their load better than each does.
    */
   public Transport(String threadName, int threads, @Nullable Pace pace) {
+    Pace kept = pace != null ? pace : new Pace(Pace.CLIENT_ROUND_NANOS);
     IoHandlerFactory plain = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     group =
         new MultiThreadIoEventLoopGroup(
             threads,
             new DefaultThreadFactory(threadName, true),
-            executor -> new PacedIo(plain.newHandler(executor), pace));
+            executor -> new PacedIo(plain.newHandler(executor), kept, pace == null));
   }
 
   /** For other servers, such as HTTP, that share these threads. */

@@ -37,6 +37,7 @@ final class Outbox {
       taker.jobsInTurn = taker.jobsInTurn < Taker.TURN_JOBS ? taker.jobsInTurn : 0;
     }
     taker.jobsInTurn++;
+    taker.hasLimitedJob |= job.type.isLimited();
     List<Delivery> jobs = taker.outbox;
     jobs.add(
         new Delivery(
@@ -61,11 +62,13 @@ final class Outbox {
   /** Calls {@code answered} for each poll that got jobs. */
   void send(Consumer<Taker> answered, long now) {
     for (Taker taker : filled) {
-      var deliveries = new Deliveries(taker.id, Objects.requireNonNull(taker.outbox));
+      List<Delivery> jobs = Objects.requireNonNull(taker.outbox);
+      var deliveries = new Deliveries(taker.id, jobs, Slack.millisOf(taker, jobs));
       Worker worker = taker.worker;
       int bytes = taker.outboxBytes;
       taker.outbox = null;
       taker.outboxBytes = 0;
+      taker.hasLimitedJob = false;
       if (taker.pool.key.polled()) {
         answered.accept(taker);
       } else {

@@ -45,6 +45,9 @@ final class Taker extends Tenant {
 
   int outboxBytes;
 
+  /** Whether one of those counts against a limit on concurrency for as long as it is unreported. */
+  boolean hasLimitedJob;
+
   int jobsInTurn;
   private int offeredSlots;
 

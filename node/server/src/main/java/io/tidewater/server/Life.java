@@ -25,7 +25,6 @@ import io.tidewater.server.security.Tls;
 import io.tidewater.server.storage.DataDirectory;
 import io.tidewater.server.storage.RocksIndex;
 import io.tidewater.transport.Addresses;
-import io.tidewater.transport.Pace;
 import io.tidewater.transport.Settings;
 import io.tidewater.transport.Transport;
 import java.io.IOException;
@@ -42,8 +41,7 @@ final class Life implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Life.class);
 
   private final int cores = Runtime.getRuntime().availableProcessors();
-  private final Pace pace = new Pace();
-  private final Loops loops = new Loops(pace, cores);
+  private final Loops loops = new Loops(cores);
   private final NodeLoop loop = loops.main();
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
   private final Security security;
@@ -68,11 +66,13 @@ final class Life implements AutoCloseable {
     try {
       // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
       int ioThreads = Math.clamp(cores / 3, 1, 4);
-      Transport transport = open(new Transport("log-io", ioThreads, pace));
+      Transport transport = open(new Transport("log-io", ioThreads, loop.pace()));
       // A drain, or a crowd that connects at once, must not hold up enqueues or consensus. So every
       // connection starts on these threads, and only peers and producers move to the others.
       Transport front =
-          loops.areApart() ? open(new Transport("front-io", ioThreads, pace)) : transport;
+          loops.areApart()
+              ? open(new Transport("front-io", ioThreads, loops.dispatch().pace()))
+              : transport;
       Strand log = new Strand(loop, () -> node().logSide());
       Strand dispatch = new Strand(loops.dispatch(), () -> node().dispatchSide());
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class NodeLoopTest {
   @Test
   void aRestingNodeIsWokenLessOften() {
-    NodeLoop loop = new NodeLoop(new Pace());
+    NodeLoop loop = new NodeLoop(new Pace(Pace.SERVER_ROUND_NANOS));
     long startNanos = System.nanoTime();
 
     loop.run(

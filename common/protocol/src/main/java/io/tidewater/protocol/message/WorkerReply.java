@@ -8,9 +8,19 @@ import java.util.List;
 
 /** What a dispatcher sends to a worker. */
 public sealed interface WorkerReply extends Reply {
-  /** {@code requestId} is that of the poll, or the subscription's number. */
+  /**
+   * Jobs for a poll or a subscription.
+   *
+   * @param requestId that of the poll, or the subscription's number
+   * @param slackMillis how long these jobs may hold their slots without keeping another waiting.
+   *     Until then the worker may keep a completion, to report it with the others
+   */
   @Tag(40)
-  record Deliveries(long requestId, List<Delivery> jobs) implements WorkerReply {}
+  record Deliveries(long requestId, List<Delivery> jobs, int slackMillis) implements WorkerReply {
+    public Deliveries(long requestId, List<Delivery> jobs) {
+      this(requestId, jobs, 0);
+    }
+  }
 
   @Tag(41)
   record Settled(long requestId, List<Outcome.Status> results) implements WorkerReply {}

@@ -31,9 +31,10 @@ public final class Loops {
   private final NodeLoop main;
   private final NodeLoop dispatch;
 
-  public Loops(Pace pace, int cores) {
+  public Loops(int cores) {
+    Pace pace = new Pace(Pace.SERVER_ROUND_NANOS);
     main = new NodeLoop(pace);
-    dispatch = cores >= CORES_FOR_TWO_THREADS ? new NodeLoop(pace) : main;
+    dispatch = cores >= CORES_FOR_TWO_THREADS ? new NodeLoop(pace.sibling()) : main;
   }
 
   public NodeLoop main() {

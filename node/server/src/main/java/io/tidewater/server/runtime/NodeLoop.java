@@ -25,7 +25,6 @@ public final class NodeLoop implements Executor {
   private volatile @Nullable Thread thread;
   private volatile boolean stopped;
 
-  /** All of a node's threads keep one pace. */
   public NodeLoop(Pace pace) {
     this.pace = pace;
   }

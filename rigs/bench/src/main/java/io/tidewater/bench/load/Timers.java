@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * and no system call, however many handlers are asleep.
  */
 final class Timers implements Time, Runnable {
-  static final long QUANTUM_NANOS = 200_000;
+  static final long QUANTUM_NANOS = 500_000;
 
   private record Timer(long atNanos, Runnable task) {}
 

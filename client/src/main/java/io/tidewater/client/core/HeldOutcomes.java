@@ -1,0 +1,58 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.Outcome;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Completions that wait for a worker's other young jobs, so that one message reports them all. The
+ * dispatcher allows that only while it has slots to spare, and a lone job never waits.
+ */
+final class HeldOutcomes {
+  private record Held(Lease lease, Outcome outcome) {}
+
+  private final Scheduler scheduler;
+  private final BiConsumer<Lease, Outcome> report;
+  private final Scheduler.Alarm alarm;
+  private final List<Held> held = new ArrayList<>();
+
+  HeldOutcomes(Scheduler scheduler, BiConsumer<Lease, Outcome> report) {
+    this.scheduler = scheduler;
+    this.report = report;
+    alarm = scheduler.alarm(this::release);
+  }
+
+  /** Reports the outcome, now or by the end of its lease's slack. */
+  void add(Lease lease, Outcome outcome, Collection<Lease> running) {
+    held.add(new Held(lease, outcome));
+    long now = scheduler.now();
+    if (outcome.action() == Outcome.Action.COMPLETE
+        && lease.slackEndsAtMillis > now
+        && anyHasSlack(running, now)) {
+      alarm.ringBy(lease.slackEndsAtMillis);
+    } else {
+      release();
+    }
+  }
+
+  void release() {
+    alarm.cancel();
+    held.forEach(each -> report.accept(each.lease, each.outcome));
+    held.clear();
+  }
+
+  boolean isEmpty() {
+    return held.isEmpty();
+  }
+
+  private static boolean anyHasSlack(Collection<Lease> running, long now) {
+    for (Lease lease : running) {
+      if (lease.slackEndsAtMillis > now) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
