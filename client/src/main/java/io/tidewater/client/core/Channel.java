@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One link to a node, and the calls that are open on it. */
 final class Channel implements Dialer.Listener {
+  /** The node through which it goes, if any. */
+  final @Nullable Peer proxy;
+
   private final Peer peer;
   private final Cluster cluster;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -20,7 +23,8 @@ final class Channel implements Dialer.Listener {
   private boolean passesOn;
   private int promptCalls;
 
-  Channel(Peer peer, Cluster cluster) {
+  Channel(Peer peer, @Nullable Peer proxy, Cluster cluster) {
+    this.proxy = proxy;
     this.peer = peer;
     this.cluster = cluster;
   }
@@ -44,7 +48,10 @@ final class Channel implements Dialer.Listener {
     }
     if (link == null) {
       cluster.channels.makeRoom();
-      link = cluster.dial(peer, this);
+      link = cluster.dial(proxy == null ? peer : proxy, this);
+      if (proxy != null) {
+        link.send(new Routing.Proxy(peer.id));
+      }
       cluster.channels.dialled(this);
     }
     link.send(message);
@@ -96,7 +103,7 @@ final class Channel implements Dialer.Listener {
     if (ended || !(message instanceof Reply reply)) {
       return;
     }
-    peer.heard();
+    peer.heard(this);
     Call call = calls.get(reply.requestId());
     if (call == null) {
       cluster.unclaimed(reply);
@@ -121,7 +128,7 @@ final class Channel implements Dialer.Listener {
   private void broke(@Nullable String denial, String reason) {
     if (!ended) {
       end(opened);
-      peer.broke(denial, reason);
+      peer.broke(this, denial, reason);
     }
   }
 

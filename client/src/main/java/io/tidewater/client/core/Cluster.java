@@ -6,6 +6,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Reply;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class Cluster {
   final RandomGenerator random;
   final Leaders leaders;
   final Entrances entrances;
+  final Helpers helpers;
   final ChannelPool channels = new ChannelPool();
   private final Dialer dialer;
   private final Consumer<Reply> unclaimed;
@@ -39,6 +41,7 @@ final class Cluster {
   private Topology topology = new Topology(ClusterMap.NONE);
   private long requestCount;
   private int turn;
+  private int seeks;
   private boolean changed;
   private boolean closed;
 
@@ -56,8 +59,9 @@ final class Cluster {
     turn = random.nextInt(1 << 20);
     // A dispatcher knows a subscription by its number alone once the connection has gone.
     requestCount = random.nextLong(1L << 47);
-    leaders = new Leaders(this);
     entrances = new Entrances(this, turn);
+    helpers = new Helpers(this, turn);
+    leaders = new Leaders(this, entrances);
     addresses.forEach(address -> seeds.add(new Peer(0, address, this)));
   }
 
@@ -78,6 +82,11 @@ final class Cluster {
       peers.put(node, peer);
     }
     return peer;
+  }
+
+  /** The members that it has had to do with. */
+  Collection<Peer> peers() {
+    return peers.values();
   }
 
   /** A node that is up as far as is known, by preference one that is in use already. */
@@ -113,7 +122,8 @@ final class Cluster {
   void seekMap() {
     if (!nextSeed.isSet()) {
       nextSeed.ringWithin(SEED_PATIENCE_MILLIS);
-      Peer peer = anotherPeer();
+      Peer peer = helpers.pick(null, seeks++ & Integer.MAX_VALUE);
+      peer = peer == null ? anotherPeer() : peer;
       if (peer != null) {
         peer.probe();
       }

@@ -33,6 +33,7 @@ abstract class Courier<T extends Errand> implements Part {
 
   final Cluster cluster;
   final Ledger<T> ledger;
+  private final Leaders leaders;
   private final Call.Kind kind;
   private final long searchRoundMillis;
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
@@ -45,12 +46,18 @@ abstract class Courier<T extends Errand> implements Part {
   private boolean mayHaveWork;
 
   Courier(Cluster cluster, Ledger<T> ledger, Call.Kind kind, long searchRoundMillis) {
+    this(cluster, cluster.leaders, ledger, kind, searchRoundMillis);
+  }
+
+  Courier(
+      Cluster cluster, Leaders routes, Ledger<T> ledger, Call.Kind kind, long searchRoundMillis) {
+    leaders = routes;
     this.cluster = cluster;
     this.ledger = ledger;
     this.kind = kind;
     this.searchRoundMillis = searchRoundMillis;
     routedBy = cluster.topology();
-    cluster.leaders.listen(this::stir);
+    leaders.listen(this::stir);
   }
 
   abstract long hashOf(T errand);
@@ -166,7 +173,7 @@ abstract class Courier<T extends Errand> implements Part {
 
     void send() {
       ClusterMap.Shard shard = routedBy.shard(shardId);
-      Peer leader = shard == null ? null : cluster.leaders.find(shard, searchRoundMillis);
+      Peer leader = shard == null ? null : leaders.find(shard, searchRoundMillis);
       if ((shard == null || leader != null) && !inFlight.isEmpty()) {
         recallAllBut(leader);
       }
@@ -193,7 +200,7 @@ abstract class Courier<T extends Errand> implements Part {
 
     private boolean hasRoom(ClusterMap.Shard shard) {
       return inFlight.isEmpty()
-          || (!cluster.leaders.isInDoubt(shard)
+          || (!leaders.isInDoubt(shard)
               && inFlightBytes < WINDOW_BYTES
               && (inFlight.size() < WINDOW_BATCHES || queuedBytes >= BATCH_BYTES / 4));
     }
@@ -235,7 +242,7 @@ abstract class Courier<T extends Errand> implements Part {
 
     @Override
     boolean isPassedOn() {
-      return cluster.entrances.areInUse();
+      return leaders.areProxied();
     }
 
     @Override
@@ -256,7 +263,7 @@ abstract class Courier<T extends Errand> implements Part {
         if (isPassedOn()) {
           errands.forEach(errand -> errand.lost(true));
         }
-        cluster.leaders.turnedAway(lane.shardId, peer.id, redirect.leader());
+        leaders.turnedAway(lane.shardId, peer.id, redirect.leader());
         if (redirect.mapVersion() > routedBy.map().version()) {
           peer.probe();
         }
@@ -266,9 +273,9 @@ abstract class Courier<T extends Errand> implements Part {
       } else {
         unpack(reply, errands);
         if (errands.stream().allMatch(errand -> errand.done)) {
-          cluster.leaders.served(lane.shardId);
+          leaders.served(lane.shardId);
         } else {
-          cluster.leaders.turnedAway(lane.shardId, peer.id, peer.id);
+          leaders.turnedAway(lane.shardId, peer.id, peer.id);
         }
       }
       end();

@@ -112,11 +112,8 @@ final class Enqueues extends Courier<Enqueues.Pending> {
 
   private void conclude(Pending pending, EnqueueResult result) {
     switch (result.status()) {
-      case INVALID -> {
-        boolean forbidden = result.message().startsWith(Failure.FORBIDDEN + ":");
-        pending.failed(
-            new Failure(forbidden ? Failure.FORBIDDEN : Failure.INVALID, result.message(), false));
-      }
+      case INVALID -> pending.failed(new Failure(Failure.INVALID, result.message(), false));
+      case FORBIDDEN -> pending.failed(new Failure(Failure.FORBIDDEN, result.message(), false));
       // Room may free up before a copy that is still on its way arrives.
       case QUOTA_EXHAUSTED ->
           pending.failed(new Failure(Failure.QUOTA_EXHAUSTED, result.message(), pending.astray));

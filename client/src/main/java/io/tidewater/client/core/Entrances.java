@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The nodes that pass this client's requests on, once there are more leaders than it may have
  * connections. Each shard is entered through one circle, so a node passes on to few leaders too.
  */
-final class Entrances {
+final class Entrances implements Proxies {
   /** For requests and probes, at an entrance and at the one that stands in for it. */
   private static final int CONNECTIONS_A_CIRCLE = 4;
 
@@ -36,15 +36,16 @@ final class Entrances {
   }
 
   /** Once they are they stay so, as the connections to them do. */
-  boolean areInUse() {
+  @Override
+  public boolean areInUse() {
     ClusterMap map = cluster.topology().map();
-    inUse |=
-        Math.min(map.shards().size(), map.members().size()) > leadersMax && map.passesMessagesOn();
+    inUse |= Math.min(map.shards().size(), map.members().size()) > leadersMax;
     return inUse;
   }
 
   /** {@code detours} is how many of the circle's nodes have failed to reach this shard. */
-  @Nullable Peer of(int shard, int detours) {
+  @Override
+  public @Nullable Peer of(int shard, int detours) {
     int count = Math.max(1, Math.min(Topology.CIRCLES, leadersMax / CONNECTIONS_A_CIRCLE));
     List<Integer> circle =
         circles.computeIfAbsent(shard % count, key -> cluster.topology().circleOf(key, count));

@@ -1,7 +1,6 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
@@ -208,22 +207,14 @@ final class Feeds {
     peer.start(feed);
     // A subscription has no reply, but one to the next request shows that it has been read.
     peer.start(
-        new Call(Call.Kind.PROMPT) {
-          @Override
-          Message request(long requestId) {
-            return new ControlRequest.FetchMap(requestId, cluster.topology().map().version(), 0);
-          }
-
+        new MapFetch(cluster) {
           @Override
           void answered(Reply reply) {
             if (feeds.contains(feed)) {
               owner.accepted();
             }
-            cluster.learn(reply);
+            super.answered(reply);
           }
-
-          @Override
-          void lost(boolean mayHaveArrived) {}
         });
   }
 

@@ -44,11 +44,18 @@ final class Leaders {
   }
 
   private final Cluster cluster;
+  private final Proxies proxies;
   private final Map<Integer, Route> routes = new HashMap<>();
   private final List<IntConsumer> listeners = new ArrayList<>();
 
-  Leaders(Cluster cluster) {
+  Leaders(Cluster cluster, Proxies proxies) {
     this.cluster = cluster;
+    this.proxies = proxies;
+  }
+
+  /** Whether the nodes that it finds are to pass requests on. */
+  boolean areProxied() {
+    return proxies.areInUse();
   }
 
   /** The listener hears of each shard for which {@link #find} is worth another try. */
@@ -67,8 +74,7 @@ final class Leaders {
       route.nextRound.ringBy(route.pausedUntilMillis);
       return null;
     }
-    Peer entrance =
-        cluster.entrances.areInUse() ? cluster.entrances.of(shard.id(), route.detours) : null;
+    Peer entrance = proxies.areInUse() ? proxies.of(shard.id(), route.detours) : null;
     if (entrance != null) {
       route.leader = entrance.id;
     }
@@ -90,7 +96,8 @@ final class Leaders {
 
   /** The leader if nothing speaks against sending it a job. */
   @Nullable Peer healthyLeader(ClusterMap.Shard shard) {
-    return find(shard, IDLE_ROUND_MILLIS);
+    Peer leader = find(shard, IDLE_ROUND_MILLIS);
+    return leader == null || leader.isSuspected() ? null : leader;
   }
 
   /** Whether the last request was turned away, so that one should try the way before the rest. */

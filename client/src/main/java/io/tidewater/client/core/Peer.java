@@ -1,20 +1,21 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node as this client sees it: up to two connections, and whether it responds.
  *
  * <p>A node that owes an answer and has been quiet is probed with a map fetch, on the connection
- * that it never stops reading. So a slow or back-pressuring node stays up, and a paused one does
- * not.
+ * that it never stops reading. If that goes unanswered too, a {@link Suspicion} finds out why. A
+ * node that only this client cannot reach is then reached through another, until the direct way
+ * works again.
  */
 final class Peer {
   /** {@code SILENT} keeps its connections; {@code DOWN} has lost one. */
@@ -38,6 +39,8 @@ final class Peer {
   private static final long FAILURES_FORGOTTEN_MILLIS = 10_000;
   private static final long UPKEEP_MILLIS = 30_000;
 
+  private static final String NO_ANSWER = "it does not answer";
+
   /** A seed's is 0. */
   final int id;
 
@@ -48,6 +51,12 @@ final class Peer {
   private final Scheduler.Alarm nextProbe;
   private final Scheduler.Alarm upkeep;
   private final List<Message> lossNotices = new ArrayList<>(0);
+  private final Suspicion suspicion;
+  private @Nullable Peer proxy;
+
+  /** A connection by another way, which replaces the present ones if it is answered. */
+  private @Nullable Channel trial;
+
   private Channel general;
   private Channel bulk;
   private Health health = Health.UP;
@@ -71,8 +80,9 @@ final class Peer {
     watch = scheduler.alarm(this::watch);
     nextProbe = scheduler.alarm(this::probe);
     upkeep = scheduler.alarm(this::upkeep);
-    general = new Channel(this, cluster);
-    bulk = new Channel(this, cluster);
+    suspicion = new Suspicion(this, cluster);
+    general = new Channel(this, null, cluster);
+    bulk = new Channel(this, null, cluster);
     quietSinceMillis = scheduler.now();
   }
 
@@ -84,8 +94,23 @@ final class Peer {
   boolean isUsable() {
     if (health != Health.UP) {
       probe();
+      suspicion.raiseSoon();
     }
     return health == Health.UP;
+  }
+
+  /** Whether it is up, not even suspected, and reached directly. */
+  boolean isSound() {
+    return health == Health.UP && !isSuspected() && proxy == null;
+  }
+
+  boolean isSuspected() {
+    return suspicion.isRaised();
+  }
+
+  /** Whether anything waits to hear from it. */
+  boolean isAwaited() {
+    return awaitsPromptAnswer() || nextProbe.isSet();
   }
 
   /** Whether the connection that carries subscriptions is open. */
@@ -100,7 +125,10 @@ final class Peer {
 
   /** What was last wrong with it; empty while it is up. */
   String problem() {
-    return health == Health.UP ? "" : address + ": " + problem;
+    if (health == Health.UP) {
+      return isSuspected() ? address + ": " + NO_ANSWER : "";
+    }
+    return address + ": " + problem;
   }
 
   /** The code with which it turned this client away, if it did. */
@@ -118,8 +146,8 @@ final class Peer {
     if (!upkeep.isSet()) {
       upkeep.ringWithin(UPKEEP_MILLIS);
     }
-    general = general.hasEnded() ? new Channel(this, cluster) : general;
-    bulk = bulk.hasEnded() ? new Channel(this, cluster) : bulk;
+    general = general.hasEnded() ? new Channel(this, proxy, cluster) : general;
+    bulk = bulk.hasEnded() ? new Channel(this, proxy, cluster) : bulk;
     (call.kind == Call.Kind.BULK ? bulk : general).start(call);
   }
 
@@ -149,8 +177,53 @@ final class Peer {
     lossNotices.add(WorkerRequest.Subscribe.lossOf(call.id(), queue, lastReceived));
   }
 
-  void heard() {
+  /** It has failed, as far as can be told. */
+  void fallSilent() {
+    if (health == Health.UP) {
+      health = Health.SILENT;
+      denial = null;
+      problem = NO_ANSWER;
+      cluster.changed();
+    }
+  }
+
+  /** Tries to reach it through that node, or directly for null, unless such a try is under way. */
+  void tryThrough(@Nullable Peer other) {
+    boolean underWay = trial != null && !trial.hasEnded() && Objects.equals(trial.proxy, other);
+    if (!underWay && !Objects.equals(proxy, other) && denial() == null) {
+      endTrial();
+      trial = new Channel(this, other, cluster);
+      trial.start(new MapFetch(cluster));
+    }
+  }
+
+  private void endTrial() {
+    if (trial != null) {
+      trial.close();
+      trial = null;
+    }
+  }
+
+  private void switchTo(Channel answered) {
+    List<Channel> old = List.of(general, bulk);
+    trial = null;
+    proxy = answered.proxy;
+    general = answered;
+    bulk = new Channel(this, proxy, cluster);
+    old.forEach(Channel::close);
+    cluster.changed();
+  }
+
+  void heard(Channel channel) {
     everHeard = true;
+    if (channel.equals(trial)) {
+      switchTo(channel);
+    }
+    if (suspicion.isRaised()) {
+      endTrial();
+      suspicion.drop();
+      watch.ringWithin(QUIET_MILLIS);
+    }
     if (!lossNotices.isEmpty() && general.isOpen()) {
       lossNotices.forEach(general::send);
       lossNotices.clear();
@@ -163,7 +236,15 @@ final class Peer {
     }
   }
 
-  void broke(@Nullable String code, String reason) {
+  void broke(Channel channel, @Nullable String code, String reason) {
+    if (channel.equals(trial)) {
+      trial = null;
+      return;
+    }
+    if (proxy != null) {
+      // The proxy may be what has failed.
+      switchToDirect();
+    }
     long now = scheduler.now();
     failures = now - failedAtMillis > FAILURES_FORGOTTEN_MILLIS ? 0 : Math.min(failures + 1, 10);
     failedAtMillis = now;
@@ -173,6 +254,12 @@ final class Peer {
     denial = code;
     problem = reason;
     cluster.changed();
+  }
+
+  private void switchToDirect() {
+    proxy = null;
+    general.close();
+    bulk.close();
   }
 
   /** Returns whether no connection is left. */
@@ -189,6 +276,8 @@ final class Peer {
   void close() {
     general.close();
     bulk.close();
+    endTrial();
+    suspicion.drop();
     watch.cancel();
     nextProbe.cancel();
     upkeep.cancel();
@@ -199,7 +288,7 @@ final class Peer {
   }
 
   private void watch() {
-    if (health != Health.UP || !awaitsPromptAnswer()) {
+    if (health != Health.UP || isSuspected() || !awaitsPromptAnswer()) {
       return;
     }
     probeIfQuiet();
@@ -218,10 +307,7 @@ final class Peer {
     if (now < silentAtMillis) {
       watch.ringBy(Math.min(silentAtMillis, now + QUIET_MILLIS));
     } else {
-      health = Health.SILENT;
-      denial = null;
-      problem = "it does not answer";
-      cluster.changed();
+      suspicion.raiseNow();
     }
   }
 
@@ -234,20 +320,22 @@ final class Peer {
       if (!general.isIdle()) {
         probeIfQuiet();
       }
+      if (proxy != null) {
+        endTrial();
+        tryThrough(null);
+      }
+    } else {
+      endTrial();
+      switchToDirect();
     }
   }
 
-  private final class Probe extends Call {
+  private final class Probe extends MapFetch {
     private final long sentAtMillis;
 
     Probe(long sentAtMillis) {
-      super(Kind.PROMPT);
+      super(cluster);
       this.sentAtMillis = sentAtMillis;
-    }
-
-    @Override
-    Message request(long requestId) {
-      return new ControlRequest.FetchMap(requestId, cluster.topology().map().version(), 0);
     }
 
     @Override
@@ -255,7 +343,7 @@ final class Peer {
       probe = null;
       long took = Math.min(scheduler.now() - sentAtMillis, 1_000);
       roundTripMillisMin = roundTripMillisMin < 0 ? took : Math.min(roundTripMillisMin, took);
-      cluster.learn(reply);
+      super.answered(reply);
     }
 
     @Override

@@ -19,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reports outcomes: to the lease's dispatcher, and to the job's shard if the dispatcher is gone,
- * silent, or no longer holds the lease.
+ * silent, or no longer holds the lease. One other node takes those to all the shards, or thousands
+ * of workers would each dial every leader when their dispatcher fails.
  */
 final class Settlements extends Courier<Settlements.Pending> {
   /** Thousands of workers may be searching at once, and no job waits for them. */
@@ -43,7 +44,12 @@ final class Settlements extends Courier<Settlements.Pending> {
   private final Set<Report> reports = new LinkedHashSet<>();
 
   Settlements(Cluster cluster, long timeoutMillis) {
-    super(cluster, new Ledger<>(cluster, timeoutMillis), Call.Kind.PROMPT, SEARCH_ROUND_MILLIS);
+    super(
+        cluster,
+        new Leaders(cluster, cluster.helpers),
+        new Ledger<>(cluster, timeoutMillis),
+        Call.Kind.PROMPT,
+        SEARCH_ROUND_MILLIS);
   }
 
   /** The result is {@code OK} or {@code STALE}. */

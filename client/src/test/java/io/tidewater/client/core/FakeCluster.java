@@ -13,6 +13,7 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ final class FakeCluster implements Dialer, Clock {
   }
 
   final class FakeLink implements Link {
-    private final int node;
+    private int node;
     private final Listener listener;
     private final ArrayDeque<Message> toNode = new ArrayDeque<>();
     private final ArrayDeque<Message> toClient = new ArrayDeque<>();
@@ -77,10 +78,15 @@ final class FakeCluster implements Dialer, Clock {
   final List<FakeLink> links = new ArrayList<>();
   final Set<Integer> dead = new HashSet<>();
   final Set<Integer> paused = new HashSet<>();
+
+  /** Nodes that answer their peers, but not this client. */
+  final Set<Integer> busy = new HashSet<>();
+
   final Map<Integer, Integer> leaders = new TreeMap<>();
   @Nullable String denial;
   int format = 1;
   int probes;
+  int checks;
   int dials;
   private final List<Arrival<?>> arrivals = new ArrayList<>();
   private ClusterMap map = ClusterMap.NONE;
@@ -190,10 +196,15 @@ final class FakeCluster implements Dialer, Clock {
     } else if (link.broken || dead.contains(link.node)) {
       links.remove(link);
       link.listener.closed("connection refused");
-    } else if (!paused.contains(link.node)) {
+    } else if (!paused.contains(link.node) && !busy.contains(link.node)) {
       if (!link.opened) {
         link.opened = true;
         link.listener.opened();
+      }
+      if (link.toNode.peek() instanceof Routing.Proxy proxy) {
+        link.toNode.remove();
+        link.node = proxy.node();
+        return;
       }
       while (!link.toNode.isEmpty()) {
         read(link, link.toNode.remove());
@@ -205,7 +216,11 @@ final class FakeCluster implements Dialer, Clock {
   }
 
   private void read(FakeLink link, Message message) {
-    if (!(message instanceof ControlRequest.FetchMap fetch)) {
+    if (message instanceof Routing.CheckNode check) {
+      checks++;
+      boolean failed = dead.contains(check.node()) || paused.contains(check.node());
+      link.toClient.add(new Routing.NodeChecked(check.requestId(), !failed));
+    } else if (!(message instanceof ControlRequest.FetchMap fetch)) {
       arrivals.add(new Arrival<>(link.node, message, link));
     } else if (fetch.waitMillis() == 0) {
       probes++;

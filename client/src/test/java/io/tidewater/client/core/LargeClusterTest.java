@@ -24,6 +24,7 @@ final class LargeClusterTest implements ClientCore.EnqueueListener {
     cluster.grow(NODES);
     cluster.publish(NODES, Map.of());
     cluster.core.limitConnections(CONNECTIONS);
+    cluster.core.limitLeaders(NODES);
   }
 
   @Override

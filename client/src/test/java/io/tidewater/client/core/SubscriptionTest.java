@@ -170,6 +170,24 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aBusyDispatcherKeepsItsWorkerWhichAsksOneOtherNodeAFewTimes() {
+    cluster.grow(30);
+    cluster.publish(30, Map.of());
+    subscribe();
+    int dispatcher = cluster.dispatcher(0);
+    deliver(dispatcher, 2);
+    cluster.busy.add(dispatcher);
+    int dials = cluster.dials;
+    started.forEach(this::complete);
+    cluster.run(4_000);
+
+    assertThat(cluster.take(Settle.class)).isEmpty();
+    assertThat(cluster.take(Subscribe.class)).isEmpty();
+    assertThat(cluster.checks).isBetween(3, 5);
+    assertThat(cluster.dials - dials).as("the try through the witness").isEqualTo(1);
+  }
+
+  @Test
   void aNewWorkerWaitsForADispatcherThatIsSlowToGreetItButNotForEver() {
     cluster.paused.add(first);
     worker = cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 2, 0), this);

@@ -16,7 +16,9 @@ public record EnqueueResult(Status status, String queue, String type, String mes
     DUPLICATE,
     QUOTA_EXHAUSTED,
     INVALID,
-    UNKNOWN
+    UNKNOWN,
+    /** Not saved either: the token has no right on its queue. */
+    FORBIDDEN
   }
 
   public static EnqueueResult duplicateOf(String queue, String type) {

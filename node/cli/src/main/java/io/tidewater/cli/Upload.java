@@ -72,7 +72,7 @@ final class Upload implements AutoCloseable {
     String problem =
         switch (result.status()) {
           case SAVED, DUPLICATE -> null;
-          case INVALID, QUOTA_EXHAUSTED -> result.message();
+          case INVALID, FORBIDDEN, QUOTA_EXHAUSTED -> result.message();
           case UNKNOWN -> "may or may not be saved as " + id + ": " + result.message();
         };
     if (problem != null) {

@@ -2,6 +2,7 @@ package io.tidewater.world;
 
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Routing;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,19 +34,7 @@ public final class Connection implements Link {
     this.world = world;
     Consumer<Runnable> onServer = server.isUp() ? server.adopt(this) : _ -> {};
     toClient = new Pipe(server.id(), clientId, onServer, onClient, client);
-    Listener program =
-        new Listener() {
-          @Override
-          public void receive(Message message) {
-            server.program().receive(toClient, message);
-          }
-
-          @Override
-          public void closed() {
-            server.program().closed(toClient);
-          }
-        };
-    toServer = new Pipe(clientId, server.id(), onClient, onServer, program);
+    toServer = new Pipe(clientId, server.id(), onClient, onServer, new ServerEnd(server));
     if (!server.isUp()) {
       severAfter(server.isKnownDown() ? World.MILLI : 1_000 * World.MILLI);
     }
@@ -91,6 +80,44 @@ public final class Connection implements Link {
       ended = true;
       toServer.end();
       toClient.end();
+    }
+  }
+
+  /** As a node's sockets do, it serves {@link Routing.Proxy} without troubling the program. */
+  private final class ServerEnd implements Listener {
+    private final Host<?> server;
+    private @Nullable Connection onward;
+
+    ServerEnd(Host<?> server) {
+      this.server = server;
+    }
+
+    @Override
+    public void receive(Message message) {
+      if (onward != null) {
+        onward.send(message);
+      } else if (message instanceof Routing.Proxy proxy) {
+        carryOnTo(world.host(proxy.node()));
+      } else {
+        server.program().receive(toClient, message);
+      }
+    }
+
+    @Override
+    public void closed() {
+      if (onward != null) {
+        onward.close();
+      }
+      server.program().closed(toClient);
+    }
+
+    private void carryOnTo(@Nullable Host<?> member) {
+      if (member == null) {
+        toClient.close();
+      } else {
+        world.count("connection through another node");
+        onward = server.dial(member, () -> {}, toClient::send, _ -> toClient.close());
+      }
     }
   }
 

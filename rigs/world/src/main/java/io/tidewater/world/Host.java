@@ -33,6 +33,7 @@ public final class Host<P extends Program> {
   private Consumer<Throwable> onStop = _ -> {};
   private Predicate<RuntimeException> expectedStop = _ -> false;
   private List<Connection> orphaned = List.of();
+  private long eventCostNanos;
   private long wallOffsetMillis;
   private long noticedDownAtNanos;
 
@@ -122,9 +123,14 @@ public final class Host<P extends Program> {
       world.trace("n" + id + " resumes");
       resumed.paused = false;
       while (!resumed.backlog.isEmpty()) {
-        resumed.execute(resumed.backlog.remove());
+        resumed.run(resumed.backlog.remove());
       }
     }
+  }
+
+  /** From now on each event takes the program this long, and the rest wait their turn. */
+  public void setEventCostMicros(long micros) {
+    eventCostNanos = micros * 1_000;
   }
 
   public void jumpWallClock(long millis) {
@@ -179,7 +185,7 @@ public final class Host<P extends Program> {
   Consumer<Runnable> adopt(Connection connection) {
     life().connections.removeIf(other -> !other.isOpen());
     life().connections.add(connection);
-    return life()::execute;
+    return life()::executeForClient;
   }
 
   boolean isKnownDown() {
@@ -213,6 +219,8 @@ public final class Host<P extends Program> {
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
     private final List<Connection> connections = new ArrayList<>();
     private final Pools pools = new Pools(world, drive, this::guarded, this::execute);
+    private final Processor processor =
+        new Processor(world, () -> eventCostNanos, this::run, this::endBatch);
     private @Nullable P program;
     private boolean paused;
     private boolean flushDue;
@@ -241,11 +249,19 @@ public final class Host<P extends Program> {
     }
 
     void execute(Runnable event) {
+      processor.submit(event, false);
+    }
+
+    void executeForClient(Runnable event) {
+      processor.submit(event, true);
+    }
+
+    void run(Runnable event) {
       if (paused) {
         backlog.add(event);
       } else if (life == this) {
         guarded(event);
-        if (!flushDue) {
+        if (!flushDue && !processor.isInRound()) {
           flushDue = true;
           world.afterNanos(world.latencyNanos(BATCH_NANOS), this::endBatch);
         }

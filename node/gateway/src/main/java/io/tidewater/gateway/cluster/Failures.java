@@ -56,10 +56,7 @@ public final class Failures {
       return new HttpError(503, "unknown", message);
     }
     return switch (code) {
-      case "invalid" ->
-          message.startsWith("forbidden: ")
-              ? of("forbidden", message, false)
-              : HttpError.invalid(message);
+      case "invalid" -> HttpError.invalid(message);
       case "unauthorized", "unauthenticated" -> new HttpError(401, "unauthenticated", message);
       case "forbidden" -> new HttpError(403, code, message);
       case "ambiguous" -> new HttpError(409, code, message);

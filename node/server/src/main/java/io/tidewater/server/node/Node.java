@@ -11,6 +11,7 @@ import io.tidewater.log.LogTier;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.platform.Disk;
+import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
@@ -60,6 +61,8 @@ public final class Node implements Side {
   private final DispatchSide dispatcher;
   private final Side logSide = new LogSide();
   private final Control control;
+  private final Network network;
+  private final Witness witness;
   private final Router router;
   private final RoutedCalls routedCalls;
   private final GracefulStop stop;
@@ -92,7 +95,9 @@ public final class Node implements Side {
             settings.dispatch());
     var tiers = new LocalTiers(log, relays, dispatcher, this::stats);
     control = new Control(platform, consensus, book, member, settings.pacing(), tiers);
-    router = new Router(platform, control::topology);
+    network = platform.network();
+    witness = new Witness(platform, control::topology);
+    router = new Router(platform, control::topology, witness);
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
     stop =
         new GracefulStop(
@@ -224,7 +229,7 @@ public final class Node implements Side {
   private final class LogSide implements Side {
     @Override
     public boolean isAtRest() {
-      return !stop.hasBegun() && consensus.isAtRest() && relays.isAtRest();
+      return !stop.hasBegun() && consensus.isAtRest() && relays.isAtRest() && witness.isAtRest();
     }
 
     @Override
@@ -243,6 +248,8 @@ public final class Node implements Side {
         case RouteMessage.Answer each -> router.receive(each);
         case RouteMessage.WrongEpoch each -> router.receive(each);
         case RouteMessage.Holding each -> router.receive(each);
+        case RouteMessage.Ping _ -> network.send(from, new RouteMessage.Pong());
+        case RouteMessage.Pong _ -> witness.answered(from);
         default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
       }
     }
@@ -263,6 +270,7 @@ public final class Node implements Side {
     public void receive(Link client, Message message) {
       switch (message) {
         case Routing.PassOn _ -> router.serve(client);
+        case Routing.CheckNode request -> witness.check(client, request);
         case ShardRequest request when router.serves(client) -> router.passOn(client, request);
         case ShardRequest request -> log.receive(client, request);
         case ControlRequest request -> control.receive(client, request);
@@ -289,6 +297,7 @@ public final class Node implements Side {
       log.tick();
       control.tick();
       relays.tick();
+      witness.tick();
       router.tick();
     }
 

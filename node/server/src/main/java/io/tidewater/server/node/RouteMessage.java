@@ -61,4 +61,21 @@ public sealed interface RouteMessage extends Message {
   /** Those of the requests asked after that will yet be answered. */
   @Tag(26)
   record Holding(long boot, List<Long> numbers) implements RouteMessage {}
+
+  /** Asks for a {@link Pong}, on behalf of clients that do not hear the receiver. */
+  @Tag(28)
+  record Ping() implements RouteMessage {
+    @Override
+    public Traffic traffic() {
+      return Traffic.URGENT;
+    }
+  }
+
+  @Tag(29)
+  record Pong() implements RouteMessage {
+    @Override
+    public Traffic traffic() {
+      return Traffic.URGENT;
+    }
+  }
 }

@@ -51,6 +51,7 @@ final class Router {
 
   private final Platform platform;
   private final Supplier<Topology> topology;
+  private final Witness witness;
   private final long boot;
   private final Set<Link> clients = new HashSet<>();
   private final Map<Long, Trip> trips = new LinkedHashMap<>();
@@ -59,7 +60,8 @@ final class Router {
   private long lastNumber;
   private long checkAtMillis = Long.MIN_VALUE;
 
-  Router(Platform platform, Supplier<Topology> topology) {
+  Router(Platform platform, Supplier<Topology> topology, Witness witness) {
+    this.witness = witness;
     this.platform = platform;
     this.topology = topology;
     boot = platform.random().nextLong();
@@ -79,13 +81,14 @@ final class Router {
 
   void passOn(Link client, ShardRequest request) {
     ClusterMap.Shard shard = topology.get().shard(request.shard());
-    if (shard == null || !topology.get().map().passesMessagesOn()) {
+    if (shard == null) {
       client.send(tryAgain(request.requestId(), 0));
       return;
     }
     Integer known = leaders.get(shard.id());
     int node = known != null && shard.replicas().contains(known) ? known : shard.preferredLeader();
-    send(client, request, node);
+    boolean failed = witness.hasFailed(node) || platform.network().isBroken(node);
+    send(client, request, failed ? replicaAfter(node, shard) : node);
   }
 
   private void send(Link client, ShardRequest request, int node) {
@@ -163,11 +166,14 @@ final class Router {
   private void turnBack(Trip trip, int named, long mapVersion) {
     ClusterMap.Shard shard = topology.get().shard(trip.shard);
     if (shard != null) {
-      List<Integer> replicas = shard.replicas();
-      int next = replicas.get((replicas.indexOf(trip.node) + 1) % replicas.size());
-      leaders.put(trip.shard, named != 0 ? named : next);
+      leaders.put(trip.shard, named != 0 ? named : replicaAfter(trip.node, shard));
     }
     trip.client.send(tryAgain(trip.requestId, mapVersion));
+  }
+
+  private static int replicaAfter(int node, ClusterMap.Shard shard) {
+    List<Integer> replicas = shard.replicas();
+    return replicas.get((replicas.indexOf(node) + 1) % replicas.size());
   }
 
   private Refusal tryAgain(long requestId, long mapVersion) {

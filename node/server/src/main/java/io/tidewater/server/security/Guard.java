@@ -146,8 +146,8 @@ public final class Guard implements Link {
 
   private EnqueueResult forbidden(NewJob job) {
     return EnqueueResult.failed(
-        EnqueueResult.Status.INVALID,
-        FORBIDDEN + ": " + Rules.need(token, Right.PRODUCE, job.queue()));
+        EnqueueResult.Status.FORBIDDEN,
+        String.valueOf(Rules.need(token, Right.PRODUCE, job.queue())));
   }
 
   private void settle(

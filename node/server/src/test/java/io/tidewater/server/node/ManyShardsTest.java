@@ -2,9 +2,7 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.RelayMessage;
-import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.List;
@@ -13,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes in simulated time. */
@@ -104,14 +101,8 @@ class ManyShardsTest {
   }
 
   private List<Node> form(int count) {
-    List<Host<HostedNode>> hosts =
-        IntStream.rangeClosed(1, count)
-            .mapToObj(id -> world.addHost(id, machine -> HostedNode.in("", 6 << 20, machine)))
-            .toList();
-    hosts.forEach(Host::start);
-    hosts.getFirst().connect(_ -> {}).send(new ControlRequest.Init(1, 3, count));
-    Node first = hosts.getFirst().program().node();
-    world.await("it forms", () -> first.topology().map().coversAllHashes(), 120_000);
-    return hosts.stream().map(host -> host.program().node()).toList();
+    return LargeCluster.form(world, count, 6 << 20).stream()
+        .map(host -> host.program().node())
+        .toList();
   }
 }

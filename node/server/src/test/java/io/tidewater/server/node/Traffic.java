@@ -22,20 +22,24 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One job a millisecond from one producer to four workers, all with the real client's core. */
+/** Jobs from producers to workers, all with the real client's core. At first one a millisecond. */
 final class Traffic {
   final List<Long> enqueueMillis = new ArrayList<>();
   final List<Long> waitMillis = new ArrayList<>();
   final Map<String, Long> unstarted = new HashMap<>();
+  final List<Host<?>> clients = new ArrayList<>();
   int dials;
+  int completed;
   private final World world;
   private final List<String> seeds;
   private final int types;
-  private final Host<Client> producer;
+  private final List<Host<Client>> producers = new ArrayList<>();
   private final int slots;
   private long stalledUntilMillis;
   private boolean producing = true;
   private int sent;
+  private int jobsPerSecond = 1_000;
+  private long owedThousandths;
 
   /** Takes five host IDs from {@code firstHost} up. */
   Traffic(World world, int firstHost, List<String> seeds) {
@@ -43,20 +47,35 @@ final class Traffic {
   }
 
   Traffic(World world, int firstHost, List<String> seeds, int types, int slots) {
+    this(world, firstHost, seeds, types, slots, 1, slots > 0 ? 4 : 0);
+  }
+
+  Traffic(
+      World world,
+      int firstHost,
+      List<String> seeds,
+      int types,
+      int slots,
+      int producerCount,
+      int workers) {
     this.types = types;
     this.slots = slots;
     this.world = world;
     this.seeds = seeds;
-    producer = startClient(firstHost);
-    IntStream.range(firstHost + 1, firstHost + (slots > 0 ? 5 : 1))
-        .forEach(id -> startClient(id).execute(Client::work));
+    IntStream.range(0, producerCount).forEach(i -> producers.add(startClient(firstHost + i)));
+    IntStream.range(0, workers)
+        .forEach(i -> startClient(firstHost + producerCount + i).execute(Client::work));
     world.runFor(500);
     produce();
   }
 
   /** The producer then goes through other nodes among more leaders than that. */
   void limitConnections(int count) {
-    producer.execute(client -> client.core.limitConnections(count));
+    producers.forEach(producer -> producer.execute(client -> client.core.limitConnections(count)));
+  }
+
+  void setRate(int perSecond) {
+    jobsPerSecond = perSecond;
   }
 
   void stopProducing() {
@@ -86,12 +105,15 @@ final class Traffic {
   private Host<Client> startClient(int id) {
     Host<Client> host = world.addHost(id, Client::new);
     host.start();
+    clients.add(host);
     return host;
   }
 
   private void produce() {
     if (producing) {
-      producer.execute(Client::enqueue);
+      for (owedThousandths += jobsPerSecond; owedThousandths >= 1_000; owedThousandths -= 1_000) {
+        producers.get(sent % producers.size()).execute(Client::enqueue);
+      }
       world.afterMillis(1, () -> produce());
     }
   }
@@ -142,6 +164,11 @@ final class Traffic {
               host.execute(_ ->
                   Objects.requireNonNull(subscription)
                       .finish(lease, Outcome.Action.COMPLETE, "", Outcome.BY_POLICY)));
+    }
+
+    @Override
+    public void confirmed(Lease lease, Outcome outcome, Outcome.Status status) {
+      completed += outcome.action() == Outcome.Action.COMPLETE ? 1 : 0;
     }
 
     @Override

@@ -107,8 +107,7 @@ class GuardTest {
     assertThat(((ShardReply.Enqueued) client.heard.getFirst()).results())
         .containsExactly(
             EnqueueResult.failed(
-                EnqueueResult.Status.INVALID,
-                "forbidden: token t has no produce right on queue pay"),
+                EnqueueResult.Status.FORBIDDEN, "token t has no produce right on queue pay"),
             EnqueueResult.duplicateOf("mail", "send"));
   }
 

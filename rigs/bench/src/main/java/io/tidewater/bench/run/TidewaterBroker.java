@@ -149,7 +149,7 @@ final class TidewaterBroker implements Broker {
             switch (receipt.result().status()) {
               case SAVED -> answered.accept(Answer.SAVED);
               case DUPLICATE -> answered.accept(Answer.DUPLICATE);
-              case QUOTA_EXHAUSTED, INVALID -> answered.accept(Answer.REFUSED);
+              case QUOTA_EXHAUSTED, INVALID, FORBIDDEN -> answered.accept(Answer.REFUSED);
               case UNKNOWN -> {
                 if (!receipt.code().equals("closed")) {
                   submit(job, answered);

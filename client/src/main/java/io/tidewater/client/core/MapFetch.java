@@ -1,0 +1,28 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+
+/** Asks a node for its map and leaders. The answer also shows that it has read all before this. */
+class MapFetch extends Call {
+  private final Cluster cluster;
+
+  MapFetch(Cluster cluster) {
+    super(Kind.PROMPT);
+    this.cluster = cluster;
+  }
+
+  @Override
+  final Message request(long requestId) {
+    return new ControlRequest.FetchMap(requestId, cluster.topology().map().version(), 0);
+  }
+
+  @Override
+  void answered(Reply reply) {
+    cluster.learn(reply);
+  }
+
+  @Override
+  void lost(boolean mayHaveArrived) {}
+}

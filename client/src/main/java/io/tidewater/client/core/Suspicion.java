@@ -1,0 +1,139 @@
+package io.tidewater.client.core;
+
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.message.Routing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client does about a node that it does not hear: it asks another node, as a witness. One
+ * that does not answer its peers either has failed. One that does is busy, or is cut off from this
+ * client alone, which a connection through the witness will tell.
+ *
+ * <p>One question is open at a time, and they grow rarer, so a busy cluster is given little to do.
+ */
+final class Suspicion {
+  /** A witness answers well within this, even about a dead node. */
+  private static final long PAUSE_MILLIS_MIN = 300;
+
+  private static final long PAUSE_MILLIS_MAX = 1_200;
+
+  /** By now the shards have given up on its dispatcher, whatever else of the node still runs. */
+  private static final long SILENCE_MILLIS_MAX = 5_000;
+
+  /** A busy node answers sooner as a rule, and a second connection would only add to its work. */
+  private static final long PROXY_AFTER_MILLIS = 2_000;
+
+  private final Peer suspect;
+  private final Cluster cluster;
+  private final Scheduler.Alarm nextRound;
+  private @Nullable Check check;
+  private long sinceMillis = Scheduler.NEVER;
+  private boolean vouchedFor;
+  private long pauseMillis;
+  private int witnessTurn;
+
+  Suspicion(Peer suspect, Cluster cluster) {
+    this.suspect = suspect;
+    this.cluster = cluster;
+    nextRound = cluster.scheduler.alarm(this::ask);
+  }
+
+  boolean isRaised() {
+    return sinceMillis != Scheduler.NEVER;
+  }
+
+  void raiseNow() {
+    if (begin()) {
+      ask();
+    }
+  }
+
+  /** For a connection that has broken, which is most often made again at once. */
+  void raiseSoon() {
+    if (begin()) {
+      nextRound.ringWithin(PAUSE_MILLIS_MIN);
+    }
+  }
+
+  void drop() {
+    sinceMillis = Scheduler.NEVER;
+    vouchedFor = false;
+    nextRound.cancel();
+    forgetCheck();
+  }
+
+  private boolean begin() {
+    if (isRaised()) {
+      return false;
+    }
+    sinceMillis = cluster.scheduler.now();
+    pauseMillis = PAUSE_MILLIS_MIN;
+    return true;
+  }
+
+  private void ask() {
+    if (!suspect.isAwaited()) {
+      drop();
+      return;
+    }
+    witnessTurn += check == null ? 0 : 1;
+    forgetCheck();
+    Peer witness = suspect.id == 0 ? null : cluster.helpers.pick(suspect, witnessTurn);
+    if (witness == null || cluster.scheduler.now() - sinceMillis >= SILENCE_MILLIS_MAX) {
+      suspect.fallSilent();
+    }
+    if (witness != null) {
+      check = new Check(witness);
+      witness.start(check);
+    }
+    nextRound.ringWithin(pauseMillis);
+    pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX);
+  }
+
+  private void forgetCheck() {
+    if (check != null) {
+      check.forget();
+      check = null;
+    }
+  }
+
+  /** Patient, or a witness that is as busy would be suspected in its turn, and so on. */
+  private final class Check extends Call {
+    private final Peer witness;
+
+    Check(Peer witness) {
+      super(Kind.PATIENT);
+      this.witness = witness;
+    }
+
+    @Override
+    Message request(long requestId) {
+      return new Routing.CheckNode(requestId, suspect.id);
+    }
+
+    @Override
+    void answered(Reply reply) {
+      check = null;
+      if (reply instanceof Routing.NodeChecked checked && checked.answers()) {
+        // The first good word may be of a node that has only just come back.
+        boolean hasWaited = cluster.scheduler.now() - sinceMillis >= PROXY_AFTER_MILLIS;
+        if (vouchedFor && (hasWaited || !suspect.isConnected())) {
+          suspect.tryThrough(witness);
+        }
+        vouchedFor = true;
+      } else {
+        vouchedFor = false;
+        suspect.fallSilent();
+      }
+    }
+
+    @Override
+    void lost(boolean mayHaveArrived) {
+      if (equals(check)) {
+        check = null;
+        nextRound.ringWithin(0);
+      }
+    }
+  }
+}

@@ -1,0 +1,41 @@
+# Telling a busy node from a dead one, at the client
+
+## The problem
+
+Thirty nodes collapsed at a load that ten separate three-node clusters carried on the same machines. After 300 ms of silence each worker took its outcomes to
+the jobs' shards, probed their replicas and subscribed elsewhere. Verdicts of silence reached 24,000 a second, and a node had 6,790 connections. A client's probe
+waits in the same line as every other client's request, so it cannot tell a long line from a dead node.
+
+## Options
+
+- **More patience.** It delays every failover, and the collapse only moves to a higher load.
+- **Answer probes on the I/O thread.** Those are the threads that fall behind first ([slow-nodes.md](slow-nodes.md)), and a node whose state machines hang would seem well.
+- **Ask another node**, as SWIM's indirect probe does. Built. Peers' messages have their own threads and go before clients', and the witness sends ten pings a second however many ask.
+  A dead node is known 150 ms later than before, at 450 ms, which is before its shards have a new leader and long before its dispatcher is written off.
+
+A wrong verdict must be cheap too, since a node can be too busy even for its peers. So a client only ever turns to two nodes that it is connected to and three more,
+and outcomes that bypass a dispatcher go through one of those. They used to go to every shard's leader.
+
+The same question finds a node that only the client cannot reach. The witness then carries the connection. That is done with a second client connection and not with messages
+between nodes, which may be lost or reordered: order, back-pressure and the token's rights then need no new code.
+
+## Measurements
+
+The simulator could not show the loop, as work took no time in it. Hosts now have a cost for each event. `PastCapacityTest` has 400 workers and events of 0.5 ms, finds the highest rate
+whose p99 wait is under 100 ms, and offers twice that for 20 s. One seed each:
+
+| Nodes | Client | Capacity, jobs/s | Completed at twice that | New connections |
+|---|---|---|---|---|
+| 3 | Before | 450 | 590 | 426 |
+| 3 | With a witness | 450 | 567 | 380 |
+| 12 | Before | 500 | 844 | 3,987 |
+| 12 | With a witness | 550 | 709 | 1,669 |
+
+So the model shows the spread of connections, which grew with the cluster, but not the collapse: a connection costs it nothing, and the old client even gained by taking its outcomes
+past the one busy dispatcher. The evidence about throughput has to come from real processes.
+
+## Wrong guesses
+
+- The first version tried the way through the witness after 600 ms of silence, and doubled that after each needless try. Every worker of a busy node still made one or two
+  more connections to it. The try now waits 2 s, unless the direct connection is not open at all.
+- My first model of a busy host took peers' and clients' events strictly in turn, and flushed after each. That starved the peers as no real node does, and nothing was batched.

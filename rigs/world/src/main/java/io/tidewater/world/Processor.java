@@ -1,0 +1,66 @@
+package io.tidewater.world;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * A host's CPU. While work has no cost, events run at once. Otherwise they run in rounds, as on a
+ * real node: all that has come from peers and the disk, then as many of the clients', then a flush.
+ */
+final class Processor {
+  private final World world;
+  private final LongSupplier costNanos;
+  private final Consumer<Runnable> program;
+  private final Runnable flush;
+  private final ArrayDeque<Runnable> ofClients = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> others = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> round = new ArrayDeque<>();
+  private boolean inRound;
+
+  Processor(World world, LongSupplier costNanos, Consumer<Runnable> program, Runnable flush) {
+    this.world = world;
+    this.costNanos = costNanos;
+    this.program = program;
+    this.flush = flush;
+  }
+
+  boolean isInRound() {
+    return inRound;
+  }
+
+  void submit(Runnable event, boolean isFromClient) {
+    if (!inRound && costNanos.getAsLong() == 0) {
+      program.accept(event);
+      return;
+    }
+    (isFromClient ? ofClients : others).add(event);
+    if (!inRound) {
+      startRound();
+    }
+  }
+
+  private void startRound() {
+    int clientsShare = Math.min(ofClients.size(), Math.max(1, others.size()));
+    round.addAll(others);
+    others.clear();
+    for (int i = 0; i < clientsShare; i++) {
+      round.add(ofClients.remove());
+    }
+    inRound = !round.isEmpty();
+    if (inRound) {
+      runNext();
+    }
+  }
+
+  private void runNext() {
+    Runnable event = round.poll();
+    if (event == null) {
+      flush.run();
+      startRound();
+    } else {
+      world.afterNanos(costNanos.getAsLong(), this::runNext);
+      program.accept(event);
+    }
+  }
+}
