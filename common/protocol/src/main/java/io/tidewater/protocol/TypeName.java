@@ -4,6 +4,9 @@ package io.tidewater.protocol;
 public record TypeName(String queue, String type) implements Comparable<TypeName> {
   public static final String ANY = "*";
 
+  /** In stats, stands for all the types that are too many to list. */
+  public static final TypeName OTHERS = new TypeName(ANY, ANY);
+
   @Override
   public int compareTo(TypeName other) {
     int byQueue = queue.compareTo(other.queue);

@@ -7,6 +7,7 @@ import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.FilterBudget;
+import io.tidewater.log.store.NameBudget;
 import io.tidewater.log.store.Scribe;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Storage;
@@ -84,6 +85,7 @@ public final class LogTier implements Component {
             sizes.fileBytes(),
             quota,
             new FilterBudget(memoryBytes / 2),
+            new NameBudget(Long.MAX_VALUE / 4),
             new Scribe(platform.disk(), consensus.walReader(), sizes.fileBytes()),
             () -> policies.topology().map().hasFormat(3));
     context = new Replica.Context(platform, sizes, quota, () -> policies, relays);
@@ -103,6 +105,7 @@ public final class LogTier implements Component {
     Replica replica =
         new Replica(shard, group, store != null ? store : new ShardStore(storage, shard), context);
     replicas.put(shard, replica);
+    storage.names().shareAmong(replicas.size() + unopened.size());
     return replica;
   }
 
@@ -112,6 +115,7 @@ public final class LogTier implements Component {
     unopened.remove(shard);
     erasing.merge(shard, 1, Integer::sum);
     Replica replica = replicas.remove(shard);
+    storage.names().shareAmong(replicas.size() + unopened.size());
     if (replica == null) {
       erase(shard, () -> {});
     } else {

@@ -143,7 +143,7 @@ final class Quota implements Storage.Space, Cargo {
             statusBytes + flushedBytes - flushedBytesAtMeasure,
             Math.min(used.jobs() * SPARE_INDEX_BYTES_PER_JOB, sizes.reserveBytes()));
     // The index sheds deleted rows at its own pace, which the reserve covers up to a point.
-    long usualBytes = used.jobs() * INDEX_BYTES_PER_JOB;
+    long usualBytes = usualIndexBytes(used);
     long swollenBytes = Math.max(0, measured.indexBytes() - sizes.reserveBytes() / 4 - usualBytes);
     // An index that errors have swollen shrinks only if it has room for a copy of them.
     spareBytes += swollenBytes;
@@ -242,9 +242,13 @@ final class Quota implements Storage.Space, Cargo {
     return measured.usableBytes() - Math.max(0, used.fileBytes() - fileBytesAtMeasure);
   }
 
+  private static long usualIndexBytes(Usage used) {
+    return used.jobs() * INDEX_BYTES_PER_JOB + used.nameBytes();
+  }
+
   private long leftOfQuota(Usage used) {
     // A catch-up can add more to the index between two measurements than its room holds.
-    long indexBytes = Math.max(measured.indexBytes(), used.jobs() * INDEX_BYTES_PER_JOB);
+    long indexBytes = Math.max(measured.indexBytes(), usualIndexBytes(used));
     return sizes.quotaBytes()
         - used.fileBytes()
         - indexBytes

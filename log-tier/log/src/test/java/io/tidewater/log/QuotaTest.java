@@ -31,9 +31,9 @@ class QuotaTest {
               return node;
             })
         .start();
-    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 1_000, 0);
+    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 1_000, 0, 0);
     assertThat(quotas.getFirst().canWrite(50_000)).isTrue();
-    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 20_000, 0);
+    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 20_000, 0, 0);
     assertThat(quotas.getFirst().canWrite(50_000)).isFalse();
   }
 }

@@ -15,6 +15,7 @@ final class QueueQuotas {
 
   private final ShardLeader leader;
   private final Map<String, Long> usedBytes = new HashMap<>();
+  private final Map<String, Long> coldBytes = new HashMap<>();
   private long recountAtMillis = Long.MIN_VALUE;
 
   QueueQuotas(ShardLeader leader) {
@@ -41,12 +42,14 @@ final class QueueQuotas {
     if (now >= recountAtMillis) {
       recountAtMillis = now + RECOUNT_MILLIS;
       usedBytes.clear();
-      leader.store.forEachTally(
+      coldBytes.clear();
+      leader.store.forEachHotType(
           (name, tally) -> usedBytes.merge(name.queue(), tally.bytes(), Long::sum));
     }
     Changes.Range range = Objects.requireNonNull(leader.proposals.range());
     double share = (double) (range.lastHash() - range.firstHash()) / (double) Long.MAX_VALUE;
     return usedBytes.getOrDefault(queue, 0L)
+            + coldBytes.computeIfAbsent(queue, leader.store::coldBytesOf)
         >= (long) Math.ceil(share * (double) leader.policies().quotaBytes(queue));
   }
 }

@@ -169,7 +169,7 @@ public final class ShardLeader {
   public void tick() {
     admission.tick();
     hashRange.tick();
-    counters.tick(clock.monotonicMillis());
+    counters.tick(clock.monotonicMillis(), store.nameBytesMax() / 2);
     if (relay != null && store.hasRemembered()) {
       forgetters.forEach(forgetter -> forgetter.tick(() -> {}));
     }

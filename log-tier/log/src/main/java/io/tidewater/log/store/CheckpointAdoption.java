@@ -37,8 +37,7 @@ final class CheckpointAdoption {
   void adopt(CheckpointWriter written) {
     store.durable = written.shardRow;
     store.damaged.addAll(written.damaged);
-    written.lanes.values().forEach(cold::putLane);
-    cold.recount();
+    written.lanes.publish();
     plan.due().publish();
     for (CheckpointPlan.Touched touched : plan.touched()) {
       SpillFile file = touched.file();

@@ -4,17 +4,11 @@ import io.tidewater.log.store.HotJobs.HotJob;
 import io.tidewater.log.store.RecordReader.Extent;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
-import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointWriter {
   final List<Index.Change> changes = new ArrayList<>();
-  final Map<Integer, Rows.Lane> lanes = new TreeMap<>();
+  final ColdLanes.Step lanes;
   final CheckpointPlan plan;
   final List<SpillFile> dropped = new ArrayList<>();
   final List<Long> damaged = new ArrayList<>();
@@ -34,12 +28,9 @@ final class CheckpointWriter {
   private final ShardStore store;
   private final ShardIndex index;
 
-  private final Map<TypeName, Integer> newLanes = new HashMap<>();
-  private final Int2ObjectHashMap<RunningTally> tallyChanges = new Int2ObjectHashMap<>();
   private final List<IdEntries.Listed> spilledIds = new ArrayList<>();
   private List<Rows.Slot> spilledSlots = List.of();
   private long nextFile;
-  private int nextLane;
 
   CheckpointWriter(ShardStore store, CheckpointPlan plan) {
     this.store = store;
@@ -47,7 +38,7 @@ final class CheckpointWriter {
     index = store.index;
     shardRow = plan.shard();
     nextFile = shardRow.nextFile();
-    nextLane = shardRow.nextLane();
+    lanes = store.cold.lanes.nextStep(shardRow.nextLane());
   }
 
   CheckpointWriter prepare() throws IOException {
@@ -70,13 +61,8 @@ final class CheckpointWriter {
     }
     plan.slots().deleteReplaced(changes);
     plan.ids().write(spilledSlots, spilledIds, changes);
-    tallyChanges.forEachInt((number, change) -> {
-      Rows.Lane lane = lanes.getOrDefault(number, store.cold.lanesByNumber.get(number));
-      Tally tally = Objects.requireNonNull(lane).tally().plus(change.tally());
-      lanes.put(number, new Rows.Lane(number, lane.name(), tally));
-    });
-    lanes.values().forEach(lane -> changes.add(index.put(lane)));
-    shardRow = shardRow.next(nextFile, nextLane);
+    shardRow = shardRow.next(nextFile, lanes.nextNumber());
+    lanes.write(shardRow, changes);
     changes.add(index.put(shardRow));
     return this;
   }
@@ -86,7 +72,7 @@ final class CheckpointWriter {
         new Rows.Slot(
             job.sequence(),
             job.hash(),
-            laneOf(job.name()),
+            lanes.numberOf(job.name()),
             0,
             job.length(),
             job.enqueuedAtMillis(),
@@ -200,7 +186,7 @@ final class CheckpointWriter {
       }
       int hotLane = jobs.hotLaneOf(i);
       if (lanesByHotLane[hotLane] == 0) {
-        lanesByHotLane[hotLane] = laneOf(ref.name());
+        lanesByHotLane[hotLane] = lanes.numberOf(ref.name());
       }
       writer.add(
           Extent.of(job),
@@ -220,21 +206,8 @@ final class CheckpointWriter {
     spilledSlots = slots;
   }
 
-  private int laneOf(TypeName name) {
-    Rows.Lane known = store.cold.lanesByName.get(name);
-    if (known != null) {
-      return known.number();
-    }
-    return newLanes.computeIfAbsent(
-        name,
-        _ -> {
-          lanes.put(nextLane, new Rows.Lane(nextLane, name, Tally.ZERO));
-          return nextLane++;
-        });
-  }
-
   private void count(Rows.Slot slot, @Nullable Status status) {
-    tally(slot.lane(), slot.length(), status, 1);
+    lanes.count(slot.lane(), slot.length(), status, 1);
     if (status != null) {
       index.putStatus(slot, status, changes);
       plan.due().note(slot, status, 1);
@@ -243,14 +216,10 @@ final class CheckpointWriter {
 
   private void uncount(int lane, int length, Rows.@Nullable Stored statusRow) {
     Status status = statusRow == null ? null : statusRow.status();
-    tally(lane, length, status, -1);
+    lanes.count(lane, length, status, -1);
     if (statusRow != null && status != null) {
       index.deleteStatus(statusRow.slot(), status, changes);
       plan.due().note(statusRow.slot(), status, -1);
     }
-  }
-
-  private void tally(int lane, int length, @Nullable Status status, int sign) {
-    tallyChanges.computeIfAbsent(lane, (int _) -> new RunningTally()).add(status, length, sign);
   }
 }

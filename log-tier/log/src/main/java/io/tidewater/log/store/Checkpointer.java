@@ -125,6 +125,7 @@ public final class Checkpointer {
     if (wanted
         || !rewrite.isEmpty()
         || !store.cold.dirty.isEmpty()
+        || store.cold.lanes.wantsStep()
         || !slots.isEmpty()
         || !ids.isEmpty()
         || !due.isEmpty()) {
@@ -227,6 +228,7 @@ public final class Checkpointer {
     Runnable cleanUp =
         () -> {
           adoption.forgetLooseRecords();
+          store.cold.lanes.trim();
           release(written.shardRow.checkpoint(), installing);
           if (droppedBytes > 0) {
             delete(written.dropped, droppedBytes);

@@ -4,7 +4,6 @@ import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,18 +23,18 @@ final class ColdJobs {
   /** Statuses that the index does not have yet. Only this class changes it. */
   final Map<Long, JobRef> unflushed = new LinkedHashMap<>();
 
-  // A checkpoint's background task reads these two, so they change only between checkpoints.
-  final Map<Integer, Rows.Lane> lanesByNumber = new LinkedHashMap<>();
-  final Map<TypeName, Rows.Lane> lanesByName = new HashMap<>();
+  final ColdLanes lanes;
 
   // The same as filesByFirst, for the search that each cold job needs several times.
   private final List<SpillFile> ordered = new ArrayList<>();
   private long[] firsts = new long[8];
 
-  private List<Rows.Lane> lanes = List.of();
   private long fileBytes;
   private long unflushedErrorBytes;
-  private Tally total = Tally.ZERO;
+
+  ColdJobs(ColdLanes lanes) {
+    this.lanes = lanes;
+  }
 
   /** The file that has this job, unless the job has finished or is not cold. */
   @Nullable SpillFile fileOf(long sequence) {
@@ -120,39 +119,19 @@ final class ColdJobs {
     return unflushedErrorBytes;
   }
 
-  void putLane(Rows.Lane lane) {
-    if (lane.tally().isEmpty()) {
-      lanesByNumber.remove(lane.number());
-      lanesByName.remove(lane.name());
-    } else {
-      lanesByNumber.put(lane.number(), lane);
-      lanesByName.put(lane.name(), lane);
-    }
-  }
-
-  void recount() {
-    lanes = List.copyOf(lanesByNumber.values());
-    total = lanes.stream().map(Rows.Lane::tally).reduce(Tally.ZERO, Tally::plus);
-  }
-
-  /** As of the last checkpoint. Any thread may keep the list. */
-  List<Rows.Lane> lanes() {
-    return lanes;
-  }
-
   /** As of the last checkpoint. */
   Tally total() {
-    return total;
+    return lanes.total();
   }
 
   long fileBytes() {
     return fileBytes;
   }
 
-  List<JobRef> current(List<Rows.Stored> rows) {
+  List<JobRef> current(List<Rows.Stored> rows, ColdLanes.Names names) {
     List<JobRef> jobs = new ArrayList<>(rows.size());
     for (Rows.Stored row : rows) {
-      JobRef job = current(row);
+      JobRef job = current(row, names.of(row.slot().lane()));
       if (job != null) {
         jobs.add(job);
       }
@@ -161,7 +140,7 @@ final class ColdJobs {
   }
 
   /** The job as it stands now, given what the index said during a read; null if it is not cold. */
-  @Nullable JobRef current(Rows.Stored stored) {
+  @Nullable JobRef current(Rows.Stored stored, @Nullable TypeName name) {
     Rows.Slot slot = stored.slot();
     if (fileOf(slot.sequence()) == null) {
       return null;
@@ -170,11 +149,11 @@ final class ColdJobs {
     if (newer != null) {
       return newer;
     }
-    TypeName name = Objects.requireNonNull(lanesByNumber.get(slot.lane())).name();
+
     return new JobRef(
         slot.sequence(),
         slot.hash(),
-        name,
+        Objects.requireNonNull(name),
         slot.length(),
         slot.enqueuedAtMillis(),
         stored.status(),

@@ -34,10 +34,11 @@ final class DueCounts {
     private final long nowMillis = store.storage.platform().clock().wallMillis();
 
     Step() {
-      for (Rows.Lane lane : store.cold.lanes()) {
-        if (before != null
-            && lane.tally().timed() > 0
-            && markOf(lane.number()).nextMillis() <= nowMillis) {
+      if (before == null || store.cold.total().timed() == 0) {
+        return;
+      }
+      for (Rows.Lane lane : store.cold.lanes.cached()) {
+        if (lane.tally().timed() > 0 && markOf(lane.number()).nextMillis() <= nowMillis) {
           ripe.add(lane.number());
         }
       }
@@ -96,7 +97,7 @@ final class DueCounts {
     void publish() {
       if (before != null) {
         before.putAll(after);
-        before.keySet().retainAll(store.cold.lanesByNumber.keySet());
+        before.keySet().removeIfInt(lane -> store.cold.lanes.cached(lane) == null);
       }
     }
   }
@@ -117,7 +118,7 @@ final class DueCounts {
   }
 
   void forEach(ObjLongConsumer<TypeName> visitor) {
-    for (Rows.Lane lane : store.cold.lanes()) {
+    for (Rows.Lane lane : store.cold.lanes.cached()) {
       Mark mark = marks == null ? null : marks.get(lane.number());
       if (mark != null && mark.count() > 0) {
         visitor.accept(lane.name(), mark.count());

@@ -15,8 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class HotLanes {
   private static final int IDLE_LANES_MIN = 8_192;
 
+  /** With the relay's lane, which any replica may come to need. */
+  private static final int BYTES_PER_LANE = 700;
+
+  /** Spilling cannot be what a handful of types waits for. */
+  private static final int LANES_UNCOUNTED = 64;
+
   private static final class Counts extends RunningTally {
     final int number;
+    int nameBytes;
+    int jobs;
 
     Counts(int number) {
       this.number = number;
@@ -28,6 +36,8 @@ final class HotLanes {
   private final List<@Nullable TypeName> names = new ArrayList<>();
   private final IntArrayList freeNumbers = new IntArrayList();
   private final RunningTally total = new RunningTally();
+  private int inUse;
+  private long inUseNameBytes;
   private int forgetAtSize = IDLE_LANES_MIN;
 
   /** The number is good until its lane has no jobs. */
@@ -45,6 +55,7 @@ final class HotLanes {
       lane = byNumber.get(freeNumbers.removeAt(freeNumbers.size() - 1));
       byName.put(name, lane);
       names.set(lane.number, name);
+      lane.nameBytes = NameBudget.bytesOf(name);
     }
     return lane.number;
   }
@@ -52,7 +63,7 @@ final class HotLanes {
   private void forgetIdle() {
     for (Iterator<Counts> lanes = byName.values().iterator(); lanes.hasNext(); ) {
       Counts lane = lanes.next();
-      if (lane.tally().isEmpty()) {
+      if (lane.jobs == 0) {
         lanes.remove();
         names.set(lane.number, null);
         freeNumbers.addInt(lane.number);
@@ -70,8 +81,24 @@ final class HotLanes {
   }
 
   void count(int number, @Nullable Status status, int length, int sign) {
-    byNumber.get(number).add(status, length, sign);
+    Counts lane = byNumber.get(number);
+    lane.add(status, length, sign);
+    lane.jobs += sign;
+    if (lane.jobs == (sign > 0 ? 1 : 0)) {
+      inUse += sign;
+      inUseNameBytes += (long) sign * lane.nameBytes;
+    }
     total.add(status, length, sign);
+  }
+
+  long memoryBytes() {
+    return inUse <= LANES_UNCOUNTED
+        ? 0
+        : (long) (inUse - LANES_UNCOUNTED) * BYTES_PER_LANE + inUseNameBytes;
+  }
+
+  long diskBytes() {
+    return LaneRows.bytesFor(inUse, inUseNameBytes);
   }
 
   Tally total() {

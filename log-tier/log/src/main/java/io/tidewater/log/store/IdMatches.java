@@ -3,6 +3,7 @@ package io.tidewater.log.store;
 import io.tidewater.log.store.IdFilters.Filtered;
 import io.tidewater.log.store.IdFilters.Probe;
 import io.tidewater.log.store.RecordReader.Extent;
+import io.tidewater.platform.Background;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.JobKey;
 import java.io.IOException;
@@ -15,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -30,8 +30,11 @@ public final class IdMatches {
   /** Jobs that have one of the hashes, and whose IDs could not be read. */
   private final List<Rows.Stored> damaged = new ArrayList<>();
 
+  private final ColdLanes.Names names;
+
   private IdMatches(ShardStore store) {
     this.store = store;
+    names = store.cold.lanes.names();
   }
 
   static void find(ShardStore store, List<ScopedId> ids, Consumer<IdMatches> done) {
@@ -54,12 +57,12 @@ public final class IdMatches {
     }
     // Hot jobs count too, since a table lists them shortly before their lanes turn cold.
     Set<String> queues = store.hot.queues();
-    List<Rows.Lane> lanes = store.cold.lanes();
+
     matches.read(
         Pool.PROMPT_READ,
         () -> {
           long hash = JobKey.hashOf(id);
-          lanes.forEach(lane -> queues.add(lane.name().queue()));
+          store.index.lanes.forEachQueue(queues::add);
           return probesFor(
               tables, queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList());
         },
@@ -72,10 +75,17 @@ public final class IdMatches {
     return probes;
   }
 
-  private void read(Pool pool, Supplier<List<Probe>> probes, Consumer<IdMatches> done) {
+  private void read(Pool pool, Background.Task<List<Probe>> probes, Consumer<IdMatches> done) {
     store.gate.run(
         pool,
-        () -> read(probes.get()),
+        () -> {
+          List<Long> unreadable = read(probes.run());
+          names.read(damaged);
+          for (List<Match> matches : coldByHash.values()) {
+            names.read(matches.stream().map(Match::row).toList());
+          }
+          return unreadable;
+        },
         unreadable -> {
           store.damaged.addAll(unreadable);
           done.accept(this);
@@ -167,7 +177,10 @@ public final class IdMatches {
 
     List<JobRef> jobs = new ArrayList<>(matches.size() + hot.size());
     for (Match match : matches) {
-      JobRef job = match.id().equals(id) ? store.cold.current(match.row()) : null;
+      JobRef job =
+          match.id().equals(id)
+              ? store.cold.current(match.row(), names.of(match.row().slot().lane()))
+              : null;
       if (job != null && queues.test(job.name().queue())) {
         jobs.add(job);
       }
@@ -198,6 +211,7 @@ public final class IdMatches {
                 coldByHash.getOrDefault(hash, List.of()).stream()
                     .map(Match::row)
                     .filter(row -> store.damaged.contains(row.slot().sequence())))
-            .toList());
+            .toList(),
+        names);
   }
 }

@@ -17,6 +17,9 @@ record Keys(int shard) {
   static final byte SLOT_BLOB = 13;
   static final byte ID_TABLE = 14;
   static final byte ID_BLOB = 15;
+  static final byte LANE_NAME = 30;
+  static final byte ALARM = 31;
+  static final byte LANE_STAMP = 32;
 
   byte[] of(byte kind, long... parts) {
     ByteBuffer key =
@@ -25,6 +28,13 @@ record Keys(int shard) {
       key.putLong(part);
     }
     return key.array();
+  }
+
+  /** The numbers that {@link #of} was given. */
+  static long[] partsOf(byte[] key) {
+    long[] parts = new long[(key.length - Integer.BYTES - 1) / Long.BYTES];
+    ByteBuffer.wrap(key).position(Integer.BYTES + 1).asLongBuffer().get(parts);
+    return parts;
   }
 
   /** Past every key of the kind. */

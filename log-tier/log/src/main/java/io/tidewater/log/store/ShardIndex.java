@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** One shard's rows in the node's index. Its reads block, so only background tasks make them. */
 final class ShardIndex {
   private static final Codec<Rows.Shard> SHARD_ROW = Codec.of(Rows.Shard.class);
-  private static final Codec<Rows.Lane> LANE_ROW = Codec.of(Rows.Lane.class);
+
   private static final Codec<Rows.File> FILE_ROW = Codec.of(Rows.File.class);
   private static final Codec<Rows.Stored> STORED_ROW = Codec.of(Rows.Stored.class);
   private static final long STATUS_ROW_BYTES = 80;
+  private static final long ALARM_ROW_BYTES = 32;
 
   final IdRows ids;
+  final LaneRows lanes;
   final SlotTables slots;
 
   private final Index index;
@@ -30,6 +32,7 @@ final class ShardIndex {
     this.index = index;
     keys = new Keys(shard);
     ids = new IdRows(index, keys);
+    lanes = new LaneRows(index, keys);
     slots = new SlotTables(index, keys);
   }
 
@@ -47,7 +50,7 @@ final class ShardIndex {
 
   /** What the rows of so many statuses take, when their errors have so many bytes in all. */
   static long bytesForStatuses(long count, long errorBytes) {
-    return 2 * (count * STATUS_ROW_BYTES + errorBytes);
+    return 2 * (count * STATUS_ROW_BYTES + errorBytes) + count * ALARM_ROW_BYTES;
   }
 
   Rows.@Nullable Shard readShard() throws IOException {
@@ -63,10 +66,6 @@ final class ShardIndex {
               + Rows.FORMAT);
     }
     return value == null ? null : SHARD_ROW.decode(value);
-  }
-
-  void forEachLane(Consumer<Rows.Lane> visitor) throws IOException {
-    scanAll(Keys.LANE, LANE_ROW, visitor);
   }
 
   void forEachFile(Consumer<Rows.File> visitor) throws IOException {
@@ -99,11 +98,6 @@ final class ShardIndex {
     return new Index.Put(keys.of(Keys.SHARD), SHARD_ROW.encode(row));
   }
 
-  Index.Change put(Rows.Lane row) {
-    byte[] key = keys.of(Keys.LANE, row.number());
-    return row.tally().isEmpty() ? new Index.Delete(key) : new Index.Put(key, LANE_ROW.encode(row));
-  }
-
   Index.Change put(Rows.File row) {
     return new Index.Put(keys.of(Keys.FILE, row.id()), FILE_ROW.encode(row));
   }
@@ -111,10 +105,16 @@ final class ShardIndex {
   void putStatus(Rows.Slot slot, Status status, List<Index.Change> changes) {
     byte[] value = STORED_ROW.encode(new Rows.Stored(slot, 0, status));
     statusKeys(slot, status).forEach(key -> changes.add(new Index.Put(key, value)));
+    if (status.isUnfinished()) {
+      changes.add(lanes.putAlarm(LaneRows.Alarm.of(slot, status)));
+    }
   }
 
   void deleteStatus(Rows.Slot slot, Status status, List<Index.Change> changes) {
     statusKeys(slot, status).forEach(key -> changes.add(new Index.Delete(key)));
+    if (status.isUnfinished()) {
+      changes.add(lanes.deleteAlarm(LaneRows.Alarm.of(slot, status)));
+    }
   }
 
   Index.Change deleteFile(long file) {

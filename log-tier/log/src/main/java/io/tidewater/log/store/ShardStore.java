@@ -24,7 +24,7 @@ public final class ShardStore {
   final int shard;
   final ShardIndex index;
   final HotJobs hot;
-  final ColdJobs cold = new ColdJobs();
+  final ColdJobs cold;
   final LooseRecords loose = new LooseRecords();
   final TreeSet<Long> damaged = new TreeSet<>();
   final ReadGate gate;
@@ -52,6 +52,7 @@ public final class ShardStore {
     this.storage = storage;
     this.shard = shard;
     index = new ShardIndex(storage.platform().index(), shard);
+    cold = new ColdJobs(new ColdLanes(index.lanes, storage.names()));
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
     marks = new SenderMarks(Math.max(256, storage.fileBytesMax() >> 10));
     gate = new ReadGate(storage.platform().background());
@@ -70,9 +71,9 @@ public final class ShardStore {
             durable.range(),
             durable.coldBelow()),
         0);
-    index.forEachLane(cold::putLane);
+    cold.lanes.recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
-    cold.recount();
+
     new FormatOne(this).upgrade();
     ids.recover();
   }
@@ -192,18 +193,49 @@ public final class ShardStore {
     hot.forEach(visitor);
   }
 
-  /** As of the last checkpoint, which is also when resident jobs last left memory. */
+  /**
+   * As of the last checkpoint, which is also when resident jobs last left memory. It visits only
+   * those that changed last, unless {@link #listsAllColdTypes}.
+   */
   public void forEachColdType(BiConsumer<TypeName, Tally> visitor) {
-    cold.lanes().forEach(lane -> visitor.accept(lane.name(), lane.tally()));
+    cold.lanes.cached().forEach(lane -> visitor.accept(lane.name(), lane.tally()));
+  }
+
+  public boolean listsAllColdTypes() {
+    return cold.lanes.isWhole();
+  }
+
+  public long coldTypeCount() {
+    return cold.lanes.count();
+  }
+
+  /** The memory for this shard's types. */
+  public long nameBytesMax() {
+    return storage.names().shareBytes();
+  }
+
+  /** Of the queue's cold jobs. The first call for a queue looks at every type. */
+  public long coldBytesOf(String queue) {
+    return cold.lanes.bytesOf(queue);
+  }
+
+  public void forEachHotType(BiConsumer<TypeName, Tally> visitor) {
+    hot.lanes.forEach(visitor);
   }
 
   /**
    * A type's cold and hot jobs come apart. Changes to cold jobs show here after the next
-   * checkpoint, about a second later.
+   * checkpoint, about a second later. Cold types that memory lacks come summed, as {@link
+   * TypeName#OTHERS}.
    */
   public void forEachTally(BiConsumer<TypeName, Tally> visitor) {
     forEachColdType(visitor);
-    hot.lanes.forEach(visitor);
+    forEachHotType(visitor);
+    if (!listsAllColdTypes()) {
+      visitor.accept(
+          TypeName.OTHERS,
+          cold.lanes.cached().stream().map(Rows.Lane::tally).reduce(cold.total(), Tally::minus));
+    }
   }
 
   /** How many timed jobs have fallen due, in parts likewise. Only a leader counts the cold ones. */
@@ -241,14 +273,15 @@ public final class ShardStore {
     Tally unspilled = hot.lanes.total();
     long errorBytes = hot.errorBytes() + cold.unflushedErrorBytes();
     return new Usage(
-        hot.memoryBytes() + errorBytes,
+        hot.memoryBytes() + hot.lanes.memoryBytes() + errorBytes,
         loose.bytes(),
         unspilled.bytes(),
         cold.fileBytes(),
         writingBytes + deletingBytes,
         cold.fileBytes() - spilled.bytes(),
         unspilled.jobs() + spilled.jobs(),
-        ShardIndex.bytesForStatuses(unspilled.jobs() + spilled.plain(), errorBytes));
+        ShardIndex.bytesForStatuses(unspilled.jobs() + spilled.plain(), errorBytes),
+        cold.lanes.diskBytes() + hot.lanes.diskBytes());
   }
 
   public SenderMarks marks() {

@@ -4,7 +4,11 @@ import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,6 +19,10 @@ import org.roaringbitmap.RoaringBitmap;
 /** Lists the jobs of some types by number, without describing the many that it passes over. */
 public final class Sieve {
   private static final int FILES_PER_CALL = 64;
+
+  /** Where each type that is met takes a read. */
+  private static final int FILES_PER_CALL_UNCACHED = 2;
+
   private static final int HOT_JOBS_PER_CALL = 4_096;
 
   /** Every such job below {@code next} is listed. Some may have changed or gone since. */
@@ -39,9 +47,10 @@ public final class Sieve {
   /** Lists a bounded stretch from the start of a range. To be called once. */
   public void list(long from, long to, Consumer<Listed> done) {
     List<Candidates> files = new ArrayList<>();
+    boolean cached = store.cold.lanes.isWhole();
     long coldEnd = from;
     for (SpillFile file : store.cold.filesFrom(from)) {
-      if (file.first >= to || files.size() == FILES_PER_CALL) {
+      if (file.first >= to || files.size() == (cached ? FILES_PER_CALL : FILES_PER_CALL_UNCACHED)) {
         break;
       }
       RoaringBitmap bits = kind.in(file);
@@ -54,8 +63,10 @@ public final class Sieve {
     long end = coldEnd;
     if (files.isEmpty()) {
       done.accept(listHot(end, to));
+    } else if (!cached) {
+      store.gate.run(Pool.READ, () -> listUncached(files, end), done);
     } else {
-      List<Rows.Lane> lanes = store.cold.lanes();
+      List<Rows.Lane> lanes = store.cold.lanes.cached();
       long afterCold = Math.min(to, store.cold.filesByFirst.lastEntry().getValue().last + 1);
       store.gate.run(
           Pool.READ,
@@ -81,6 +92,33 @@ public final class Sieve {
           });
     }
     return upTo(end);
+  }
+
+  private Listed listUncached(List<Candidates> files, long end) throws IOException {
+    Map<Integer, Boolean> wanted = new HashMap<>();
+    for (Candidates each : files) {
+      long[] sequences = each.file().sequencesOf(each.bits());
+      for (int from = 0; from < sequences.length && found.size() < countMax; from += countMax) {
+        Map<Long, Integer> lanes = new LinkedHashMap<>();
+        store.index.slots.visitBrief(
+            Arrays.copyOfRange(sequences, from, Math.min(sequences.length, from + countMax)),
+            (row, at) -> lanes.put(row.sequenceAt(at), row.laneAt(at)));
+        for (var job : lanes.entrySet()) {
+          if (found.size() < countMax && isWanted(job.getValue(), wanted)) {
+            found.addLong(job.getKey());
+          }
+        }
+      }
+    }
+    return upTo(end);
+  }
+
+  private boolean isWanted(int number, Map<Integer, Boolean> known) throws IOException {
+    if (!known.containsKey(number)) {
+      Rows.Lane lane = store.index.lanes.read(number);
+      known.put(number, lane != null && types.test(lane.name()));
+    }
+    return known.getOrDefault(number, false);
   }
 
   private Listed listHot(long from, long to) {

@@ -92,7 +92,7 @@ final class SpillWriter {
 
   /** Types share the workers, so one with a longer line ahead of its jobs gets to them later. */
   private Run startRun(Rows.Slot slot) {
-    Rows.Lane lane = store.cold.lanesByNumber.get(slot.lane());
+    Rows.Lane lane = store.cold.lanes.cached(slot.lane());
     Run run = new Run();
     run.plain = slot.plain();
     run.jobsToFinish = lane == null ? 0 : lane.tally().unfinished();

@@ -5,6 +5,7 @@ import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ public record Storage(
     int fileBytesMax,
     Space space,
     FilterBudget filterBudget,
+    NameBudget names,
     Scribe scribe,
     BooleanSupplier mayWriteNewest) {
   static final String SPILL_FOLDER = "spill";
@@ -51,7 +53,9 @@ public record Storage(
   public Map<Integer, ShardStore> recover() throws IOException {
     Map<Integer, ShardStore> stores = new TreeMap<>();
     Set<String> listed = new HashSet<>();
-    for (int shard : ShardIndex.shardsIn(platform.index())) {
+    List<Integer> shards = ShardIndex.shardsIn(platform.index());
+    names.shareAmong(shards.size());
+    for (int shard : shards) {
       ShardStore store = new ShardStore(this, shard);
       store.recover();
       stores.put(shard, store);

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
@@ -66,6 +67,7 @@ public final class StoreReads {
     }
     // These may leave memory before the read ends, so it must cover them too.
     long[] residents = found.keySet().stream().mapToLong(Long::longValue).toArray();
+    ColdLanes.Names names = store.cold.lanes.names();
     store.gate.run(
         pool,
         () -> {
@@ -81,11 +83,12 @@ public final class StoreReads {
             }
           }
           rows.addAll(store.index.slots.locate(sorted(plain)));
+          names.read(rows);
           return rows;
         },
         rows -> {
           found.clear();
-          store.cold.current(rows).forEach(job -> found.put(job.sequence(), job));
+          store.cold.current(rows, names).forEach(job -> found.put(job.sequence(), job));
           addResidents(sequences, found);
           done.accept(found);
         });
@@ -115,7 +118,25 @@ public final class StoreReads {
       Position timedFrom,
       int count,
       BiConsumer<Stretch, Stretch> done) {
-    Rows.Lane lane = store.cold.lanesByName.get(name);
+    Rows.Lane cached = store.cold.lanes.cached(name);
+    if (cached != null
+        || store.cold.lanes.isWhole()
+        || plainFrom.min(timedFrom).equals(Position.END)) {
+      scan(cached, plainFrom, timedFrom, count, done);
+    } else {
+      store.gate.run(
+          pool,
+          () -> Optional.ofNullable(store.index.lanes.read(name)),
+          lane -> scan(lane.orElse(null), plainFrom, timedFrom, count, done));
+    }
+  }
+
+  private void scan(
+      Rows.@Nullable Lane lane,
+      Position plainFrom,
+      Position timedFrom,
+      int count,
+      BiConsumer<Stretch, Stretch> done) {
     long now = store.storage.platform().clock().wallMillis();
     boolean readPlain = lane != null && lane.tally().plain() > 0 && !plainFrom.equals(Position.END);
     boolean hasTimed = lane != null && lane.tally().timed() + lane.tally().leased() > 0;
@@ -130,7 +151,7 @@ public final class StoreReads {
     List<Rows.Stored> ahead =
         readPlain ? store.readAhead.take(lane.number(), from, count, store.nowMillis()) : null;
     if (ahead != null && !readTimed) {
-      done.accept(stretch(ahead, count, now), noTimed);
+      done.accept(stretch(lane.name(), ahead, count, now), noTimed);
       return;
     }
     int countToRead = readTimed ? count : store.readAhead.countToRead(count);
@@ -151,12 +172,12 @@ public final class StoreReads {
             store.readAhead.keep(lane.number(), new ReadAhead.Run(from, rows.ahead()));
           }
           done.accept(
-              readPlain ? stretch(rows.plain(), count, now) : noPlain,
-              readTimed ? stretch(rows.timed(), count, now) : noTimed);
+              readPlain ? stretch(lane.name(), rows.plain(), count, now) : noPlain,
+              readTimed ? stretch(lane.name(), rows.timed(), count, now) : noTimed);
         });
   }
 
-  private Stretch stretch(List<Rows.Stored> rows, int count, long nowMillis) {
+  private Stretch stretch(TypeName name, List<Rows.Stored> rows, int count, long nowMillis) {
     List<JobRef> jobs = new ArrayList<>(rows.size());
     Position next = Position.END;
     for (Rows.Stored row : rows) {
@@ -172,7 +193,7 @@ public final class StoreReads {
                   ? !file.withStatus.contains(file.bit(sequence))
                   : !store.cold.unflushed.containsKey(sequence));
       if (belongs) {
-        jobs.add(Objects.requireNonNull(store.cold.current(row)));
+        jobs.add(Objects.requireNonNull(store.cold.current(row, name)));
       }
       next = new Position(position.atMillis(), sequence + 1);
     }

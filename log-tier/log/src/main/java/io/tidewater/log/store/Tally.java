@@ -27,6 +27,16 @@ public record Tally(long plain, long timed, long leased, long dead, long remembe
         bytes + other.bytes);
   }
 
+  Tally minus(Tally other) {
+    return new Tally(
+        plain - other.plain,
+        timed - other.timed,
+        leased - other.leased,
+        dead - other.dead,
+        remembered - other.remembered,
+        bytes - other.bytes);
+  }
+
   public long unfinished() {
     return plain + timed + leased;
   }

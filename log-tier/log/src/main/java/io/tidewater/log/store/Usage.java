@@ -9,6 +9,7 @@ package io.tidewater.log.store;
  * @param writingBytes files that are being written or deleted
  * @param garbageBytes the part of {@code fileBytes} that finished jobs take
  * @param statusBytes what the index will gain if every job fails
+ * @param nameBytes what the names of queues and types take in the index, or will when spilled
  */
 public record Usage(
     long hotMemoryBytes,
@@ -18,12 +19,13 @@ public record Usage(
     long writingBytes,
     long garbageBytes,
     long jobs,
-    long statusBytes) {
-  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0, 0);
+    long statusBytes,
+    long nameBytes) {
+  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   /** What a store that will spill and compact no more takes until it is erased. */
   public Usage onDisk() {
-    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, jobs, 0);
+    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, jobs, 0, nameBytes);
   }
 
   public Usage plus(Usage other) {
@@ -35,6 +37,7 @@ public record Usage(
         writingBytes + other.writingBytes,
         garbageBytes + other.garbageBytes,
         jobs + other.jobs,
-        statusBytes + other.statusBytes);
+        statusBytes + other.statusBytes,
+        nameBytes + other.nameBytes);
   }
 }

@@ -1,0 +1,110 @@
+package io.tidewater.log.store;
+
+import io.tidewater.platform.Background.Pool;
+import io.tidewater.protocol.TypeName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the types that have cold jobs due, from the index alone. An answer misses none that were
+ * due at the call, and may name some whose jobs have since been taken.
+ */
+public final class LaneReads {
+  /** {@code lastType} is where to go on; null at the queue's end. */
+  public record Page(List<TypeName> due, @Nullable String lastType) {}
+
+  private final ShardStore store;
+  private final LaneRows rows;
+
+  public LaneReads(ShardStore store) {
+    this.store = store;
+    rows = store.index.lanes;
+  }
+
+  /** Those of these types that have jobs due. */
+  public void findDue(List<TypeName> names, Consumer<List<TypeName>> done) {
+    if (names.isEmpty()) {
+      done.accept(names);
+      return;
+    }
+    long now = nowMillis();
+    store.gate.run(
+        Pool.PROMPT_READ,
+        () -> {
+          List<TypeName> due = new ArrayList<>();
+          for (TypeName name : names) {
+            addIfDue(rows.read(name), now, due);
+          }
+          return due;
+        },
+        done);
+  }
+
+  /** Looks at a queue's next types, in an order of the index's own. All follow the empty type. */
+  public void listDue(TypeName after, int count, Consumer<Page> done) {
+    long now = nowMillis();
+    store.gate.run(
+        Pool.PROMPT_READ,
+        () -> {
+          LaneRows.Page page = rows.listAfter(after, count);
+          List<TypeName> due = new ArrayList<>();
+          for (int number : page.numbers()) {
+            addIfDue(rows.read(number), now, due);
+          }
+          return new Page(due, page.last());
+        },
+        done);
+  }
+
+  /**
+   * Visits the cold jobs of all types that have fallen due from a place on, up to {@code count},
+   * and then gives the place of the next.
+   */
+  public void scanDueTimes(
+      Position from, int count, BiConsumer<TypeName, Position> visitor, Consumer<Position> done) {
+    long now = nowMillis();
+    ColdLanes.Names names = store.cold.lanes.names();
+    store.gate.run(
+        Pool.PROMPT_READ,
+        () -> {
+          List<LaneRows.Alarm> alarms = rows.readAlarms(from, now, count + 1);
+          for (LaneRows.Alarm alarm : alarms) {
+            names.read(alarm.lane());
+          }
+          return alarms;
+        },
+        alarms -> {
+          int next = 0;
+          for (;
+              next < Math.min(count, alarms.size()) && alarms.get(next).at().atMillis() <= now;
+              next++) {
+            TypeName name = names.of(alarms.get(next).lane());
+            if (name != null) {
+              visitor.accept(name, alarms.get(next).at());
+            }
+          }
+          done.accept(next < alarms.size() ? alarms.get(next).at() : Position.END);
+        });
+  }
+
+  private void addIfDue(Rows.@Nullable Lane lane, long nowMillis, List<TypeName> due)
+      throws IOException {
+    if (lane != null && (lane.tally().plain() > 0 || hasTimedDue(lane, nowMillis))) {
+      due.add(lane.name());
+    }
+  }
+
+  private boolean hasTimedDue(Rows.Lane lane, long nowMillis) throws IOException {
+    return lane.tally().unfinished() > 0
+        && store.index.readTimed(lane.number(), Position.START, nowMillis, 1).stream()
+            .anyMatch(row -> Position.of(row.status(), 0).atMillis() <= nowMillis);
+  }
+
+  private long nowMillis() {
+    return store.storage.platform().clock().wallMillis();
+  }
+}
