@@ -31,6 +31,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.transport.TransportException.Kind;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,6 +61,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private final EventLoopGroup group;
+  private final Resolver resolver;
 
   /** Its threads are daemons, and each starts when first used. */
   public Transport(int threads) {
@@ -70,6 +72,11 @@ public final class Transport implements AutoCloseable {
    * The threads follow the given pace, for an owner that knows their load better than each does.
    */
   public Transport(String threadName, int threads, @Nullable Pace pace) {
+    this(threadName, threads, pace, Resolver.SYSTEM);
+  }
+
+  Transport(String threadName, int threads, @Nullable Pace pace, Resolver resolver) {
+    this.resolver = resolver;
     Pace kept = pace != null ? pace : new Pace(Pace.CLIENT_ROUND_NANOS);
     IoHandlerFactory plain = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     group =
@@ -96,6 +103,7 @@ public final class Transport implements AutoCloseable {
   }
 
   /** Connects on one of {@link #group}'s threads. The receiver hears nothing within the call. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the receiver.
   public Connection connect(
       EventLoop loop, String address, Handshake.Hello hello, Settings settings, Receiver receiver) {
     InetSocketAddress remote = Addresses.parse(address);
@@ -122,15 +130,42 @@ public final class Transport implements AutoCloseable {
                     connection.attach(channel);
                   }
                 });
-    loop.execute(() ->
-        bootstrap
-            .connect(remote)
-            .addListener(dial -> {
-              if (!dial.isSuccess()) {
-                connection.end(TransportException.of(dial.cause()));
+    resolver
+        .resolve(remote.getHostString())
+        .whenCompleteAsync(
+            (found, failure) -> {
+              if (failure != null) {
+                connection.end(TransportException.of(failure));
+              } else if (!connection.hasEnded()) {
+                dial(connection, bootstrap, remote, found.get(0));
               }
-            }));
+            },
+            loop);
     return connection;
+  }
+
+  private void dial(
+      Connection connection, Bootstrap bootstrap, InetSocketAddress remote, InetAddress found) {
+    connection.whileUnanswered(() -> abortIfMoved(connection, remote.getHostString(), found));
+    bootstrap
+        .connect(found, remote.getPort())
+        .addListener(dial -> {
+          if (!dial.isSuccess()) {
+            connection.end(TransportException.of(dial.cause()));
+          }
+        });
+  }
+
+  /** An address that has been given up seldom refuses a connection. It just falls silent. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A name that has had an address cannot fail.
+  private void abortIfMoved(Connection connection, String host, InetAddress dialled) {
+    resolver
+        .resolve(host)
+        .thenAccept(found -> {
+          if (!found.contains(dialled)) {
+            connection.abort(new TransportException(Kind.BROKEN, host + " has a new address"));
+          }
+        });
   }
 
   /** Moves an open connection to one of this transport's threads. */

@@ -5,6 +5,7 @@ import io.tidewater.server.Server;
 import io.tidewater.server.ServerConfig;
 import io.tidewater.server.storage.DataDirectory;
 import java.io.IOException;
+import java.security.Security;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -41,6 +42,9 @@ final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     System.setProperty("org.slf4j.simpleLogger.log.io.tidewater", logLevel.name());
+    // The JVM would keep a name's old address for 30 s. The transport has a cache of its own.
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
     ServerConfig config = options.toConfig();
     if (printJvmFlags) {
       int cores = Runtime.getRuntime().availableProcessors();
