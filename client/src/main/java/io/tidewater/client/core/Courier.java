@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Courier<T extends Errand> implements Part {
   static final int BATCH_BYTES = 1 << 20;
-  private static final int BATCH_ERRANDS_MAX = 4_096;
+
+  /** A node takes a batch whole, so other senders wait for as long as one takes. */
+  private static final int BATCH_ERRANDS_MAX = 512;
+
   private static final int WINDOW_BYTES = 8 << 20;
 
   /** With this many out, a batch that is not full waits for company. */

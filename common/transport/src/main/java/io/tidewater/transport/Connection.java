@@ -85,6 +85,15 @@ public final class Connection implements Link {
     });
   }
 
+  /** Closes, and tells the other side why. On the connection's thread that happens at once. */
+  public void turnAway(TransportException cause) {
+    if (home.isCurrent()) {
+      deny(cause);
+    } else {
+      onLoop(() -> deny(cause));
+    }
+  }
+
   /** While false nothing more is read, which holds the sender back. It is not taken for dead. */
   public void setReading(boolean reading) {
     if (this.reading != reading) {

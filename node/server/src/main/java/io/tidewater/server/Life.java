@@ -167,11 +167,17 @@ final class Life implements AutoCloseable {
         loop.stop();
       }
       chores.tick();
+      clients.governDrain(node::unfinishedLed);
     }
 
     @Override
     public void flush() {
+      clients.serveEnqueues();
       node.logSide().flush();
+      // Answers have made room.
+      if (clients.serveEnqueues()) {
+        node.logSide().flush();
+      }
     }
 
     @Override

@@ -1,12 +1,15 @@
 package io.tidewater.server.net;
 
 import io.tidewater.platform.Component;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.Routing;
+import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -47,6 +50,11 @@ final class ClientLink implements Link {
   private final Long2LongHashMap unanswered = new Long2LongHashMap(NOT_OPEN);
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(0);
+
+  /** Made at the first enqueue. */
+  private EnqueueTurns.@Nullable Sender sender;
+
+  private boolean passesOn;
   private int largeReplies;
   private boolean subscribed;
   private int ticksToFlush;
@@ -76,6 +84,7 @@ final class ClientLink implements Link {
 
   void receive(Message message) {
     if (!(message instanceof Request request)) {
+      passesOn |= message instanceof Routing.PassOn;
       deliver(message);
     } else if (hasLargeReply(request)) {
       waiting.add(request);
@@ -117,8 +126,20 @@ final class ClientLink implements Link {
       close();
     } else {
       unanswered.put(request.requestId(), charge);
-      deliver(request);
+      // What is passed on waits for other nodes, which says nothing about the load of this one.
+      if (request instanceof ShardRequest.Enqueue enqueue && !passesOn) {
+        sender().add(enqueue, charge);
+      } else {
+        deliver(request);
+      }
     }
+  }
+
+  private EnqueueTurns.Sender sender() {
+    if (sender == null) {
+      sender = desk.turns.new Sender(this::deliver, this::readOnIfCaughtUp);
+    }
+    return sender;
   }
 
   private void admit(Link from, Message message) {
@@ -157,6 +178,9 @@ final class ClientLink implements Link {
 
   @Override
   public void send(Message message, Runnable gone) {
+    if (message instanceof WorkerReply.Deliveries deliveries && !deliveries.jobs().isEmpty()) {
+      desk.delivered(deliveries.slackMillis());
+    }
     sendThen(message, gone);
     release(answer(message));
   }
@@ -168,7 +192,19 @@ final class ClientLink implements Link {
   }
 
   private long answer(Message message) {
-    return message instanceof Reply reply ? unanswered.remove(reply.requestId()) : NOT_OPEN;
+    if (!(message instanceof Reply reply)) {
+      return NOT_OPEN;
+    }
+    if (sender != null) {
+      sender.answered(reply.requestId(), isSaved(reply));
+    }
+    return unanswered.remove(reply.requestId());
+  }
+
+  private static boolean isSaved(Reply reply) {
+    return reply instanceof ShardReply.Enqueued enqueued
+        && !enqueued.results().isEmpty()
+        && enqueued.results().getFirst().status() == EnqueueResult.Status.SAVED;
   }
 
   private void largeReplyGone() {
@@ -194,6 +230,9 @@ final class ClientLink implements Link {
     ended = true;
     stalledTicks = 0;
     waiting.clear();
+    if (sender != null) {
+      sender.leave().forEach(request -> release(unanswered.remove(request.requestId())));
+    }
 
     desk.watch(this);
     desk.strand.side().closed(guard == null ? this : guard);
@@ -217,7 +256,15 @@ final class ClientLink implements Link {
   private boolean isBackedUp() {
     return connection.unsentBytes() > UNSENT_BYTES_MAX
         || unanswered.size() > UNANSWERED_MAX
-        || waiting.size() > WAITING_REQUESTS_MAX;
+        || waiting.size() > WAITING_REQUESTS_MAX
+        || (sender != null && sender.isBackedUp());
+  }
+
+  private void readOnIfCaughtUp() {
+    if (backedUp && !isBackedUp()) {
+      backedUp = false;
+      gate.setBackedUp(false);
+    }
   }
 
   /** Returns whether this link needs further ticks. */
@@ -226,6 +273,9 @@ final class ClientLink implements Link {
       // Its requests still fill memory, so reconnecting must not be a way around the budget.
       if (++stalledTicks > PATIENCE_TICKS) {
         List.copyOf(unanswered.values()).forEach(this::release);
+        if (sender != null) {
+          sender.forgetStarted();
+        }
         unanswered.clear();
       }
       return !unanswered.isEmpty();
@@ -241,10 +291,7 @@ final class ClientLink implements Link {
       LOG.warn("Closing {}, which does not read its replies", connection.remoteAddress());
       close();
     }
-    if (backedUp && !isBackedUp()) {
-      backedUp = false;
-      gate.setBackedUp(false);
-    }
+    readOnIfCaughtUp();
     return ticksToFlush > 0 || backedUp || largeReplies > 0 || !waiting.isEmpty();
   }
 }

@@ -24,6 +24,7 @@ final class ClientSession implements Receiver {
       Objects.requireNonNull(ShardRequest.Enqueue.class.getAnnotation(Tag.class)).value();
 
   private final Clients clients;
+  private final Seats.Seat seat;
   private final ReadGate gate;
   private final Function<Desk, ClientLink> links;
   private final ClientLink logLink;
@@ -33,8 +34,9 @@ final class ClientSession implements Receiver {
 
   private boolean isProducer;
 
-  ClientSession(Clients clients, ReadGate gate, Function<Desk, ClientLink> links) {
+  ClientSession(Clients clients, Seats.Seat seat, ReadGate gate, Function<Desk, ClientLink> links) {
     this.clients = clients;
+    this.seat = seat;
     this.gate = gate;
     this.links = links;
     logLink = links.apply(clients.logDesk);
@@ -50,6 +52,12 @@ final class ClientSession implements Receiver {
     long enqueueBytes = 0;
     int forDispatch = 0;
     for (Message message : messages) {
+      try {
+        seat.noteRequest(message);
+      } catch (TransportException e) {
+        connection.turnAway(e);
+        return;
+      }
       forDispatch += DispatchSide.takesFromClient(message) ? 1 : 0;
       enqueueBytes += ClientLink.chargeOf(message);
     }
@@ -90,6 +98,7 @@ final class ClientSession implements Receiver {
   @Override
   public void closed(Connection connection, TransportException cause) {
     LOG.debug("The client at {} has gone: {}", connection.remoteAddress(), cause.getMessage());
+    seat.leave();
     gate.close();
     inTurn(
         ClientLink::closed,

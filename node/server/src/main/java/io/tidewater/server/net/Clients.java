@@ -2,13 +2,16 @@ package io.tidewater.server.net;
 
 import io.tidewater.platform.Component;
 import io.tidewater.protocol.access.Tokens;
+import io.tidewater.server.runtime.DrainGovernor;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Receiver;
 import io.tidewater.transport.Transport;
+import io.tidewater.transport.TransportException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's clients and what they share. */
@@ -21,16 +24,21 @@ public final class Clients {
   final Desk dispatchDesk;
   private final Transport producerTransport;
   private final NetLimits limits;
+  private final Seats seats;
+  private final DrainGovernor governor = new DrainGovernor();
   private final ByteBudget enqueues;
   private final ByteBudget partialFrames;
   private final Set<ClientLink> open = ConcurrentHashMap.newKeySet();
 
+  private long ticks;
   private long stallTicksMax = STALL_TICKS_AT_FIRST;
 
   /** A connection moves to the threads of {@code producerTransport} at its first enqueue. */
   public Clients(Strand log, Strand dispatch, Transport producerTransport, NetLimits limits) {
-    logDesk = new Desk(log, limits.largeReplies());
-    dispatchDesk = new Desk(dispatch, 0);
+    logDesk = new Desk(log, limits.largeReplies(), null);
+    boolean apart = !dispatch.loop().equals(log.loop());
+    dispatchDesk = new Desk(dispatch, 0, apart ? new WorkerPace(dispatch.loop().pace()) : null);
+    seats = new Seats(limits.connectionsMax(), () -> System.nanoTime() / 1_000_000);
     this.producerTransport = producerTransport;
     this.limits = limits;
     enqueues = new ByteBudget(limits.unansweredEnqueueBytes());
@@ -38,18 +46,34 @@ public final class Clients {
   }
 
   /** Called on the connection's I/O thread. Without a pass the client may do everything. */
-  Receiver accept(Connection connection, Guard.@Nullable Pass pass) {
+  Receiver accept(Connection connection, Guard.@Nullable Pass pass) throws TransportException {
+    Seats.Seat seat = seats.take(connection::turnAway);
     connection.limitFrames(FRAME_BYTES_MAX);
-    int readBytes = limits.readBytesAmong(count());
+    int readBytes = limits.readBytesAmong(seats.taken());
     connection.limitReads(readBytes);
     ReadGate gate = new ReadGate(connection::setReading, readBytes, enqueues, partialFrames);
     return new ClientSession(
-        this, gate, desk -> new ClientLink(desk, enqueues, connection, gate, pass));
+        this, seat, gate, desk -> new ClientLink(desk, enqueues, connection, gate, pass));
   }
 
   public void tickLogSide() {
     closeStalledSenders();
     logDesk.tick();
+  }
+
+  /** Starts the enqueues whose turn has come, and returns whether there were any. */
+  public boolean serveEnqueues() {
+    return logDesk.turns.serve();
+  }
+
+  /** Call it at each tick. {@code unfinished} counts the jobs of the shards that are led here. */
+  public void governDrain(LongSupplier unfinished) {
+    if (++ticks % DrainGovernor.TICKS_PER_REVIEW != 0) {
+      return;
+    }
+    EnqueueTurns.Saved saved = logDesk.turns.takeSaved();
+    long pauseNanos = governor.review(saved.jobs(), saved.queuedNanos(), unfinished.getAsLong());
+    logDesk.strand.loop().pauseBetweenBacklogTurns(pauseNanos);
   }
 
   /** Whether no client's patience is being counted in ticks. */
@@ -86,11 +110,6 @@ public final class Clients {
   /** Closes the connections whose token was removed or changed. */
   public void tokensChanged(Tokens tokens) {
     open.forEach(link -> link.closeUnlessAmong(tokens));
-  }
-
-  /** Thread-safe. */
-  int count() {
-    return open.size();
   }
 
   void moveToProducerThreads(Connection connection) {

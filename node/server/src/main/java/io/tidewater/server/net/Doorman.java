@@ -51,11 +51,6 @@ public final class Doorman implements Acceptor {
       security.admitPeer(connection.tlsSession(), hello.token());
       return peers.accept(hello.fromNode());
     }
-    if (clients.count() >= connectionsMax) {
-      throw new TransportException(
-          TransportException.Kind.BUSY,
-          "the node has its limit of " + connectionsMax + " client connections");
-    }
     return clients.accept(connection, security.admitClient(hello.token()));
   }
 }

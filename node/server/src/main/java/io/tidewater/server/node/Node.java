@@ -182,6 +182,14 @@ public final class Node implements Side {
     return clock.wallMillis();
   }
 
+  /** The unfinished jobs of the shards that this node leads. */
+  public long unfinishedLed() {
+    return log.replicas().stream()
+        .filter(NodeStats.Replica::leading)
+        .mapToLong(NodeStats.Replica::unfinished)
+        .sum();
+  }
+
   public long dispatchBytes() {
     return dispatcher.usedBytes();
   }

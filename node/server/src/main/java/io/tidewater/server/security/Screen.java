@@ -18,7 +18,9 @@ final class Screen {
     return switch (reply) {
       case WorkerReply.Deliveries deliveries ->
           new WorkerReply.Deliveries(
-              reply.requestId(), deliveries.jobs().stream().map(d -> sealed(seals, d)).toList());
+              reply.requestId(),
+              deliveries.jobs().stream().map(d -> sealed(seals, d)).toList(),
+              deliveries.slackMillis());
       case ShardReply.Page page -> page(token, page);
       case ControlReply.Stats stats -> stats(token, stats);
       default -> reply;

@@ -1,0 +1,28 @@
+# A flood delays only itself
+
+## The problem
+
+A node held senders back with one budget of 64 MiB for all unanswered enqueues ([back-pressure.md](back-pressure.md)). That bounds memory, not time. One producer of 40-byte jobs filled it with
+some 200,000 of them, and every other sender stood in that line: quiet types had a p99 of 2 to 5 s on five cores. With the producer's own buffer cut to 1 MiB it was 245 ms, and the flood no slower. So the line was pure delay.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A smaller budget | A second's work on two cores is 5 ms on a large node, and a distant follower needs more in flight than a near one |
+| A window in the Java client | Other clients would not have it, and twenty floods would have twenty windows |
+| A fixed target for the delay | With followers 60 ms away every enqueue would be late, and the window would shut |
+| Turns inside admission alone | The flood's entries would still fill the rounds of the thread, the log and the relay, which all others share |
+| **One window a node, sized by delay, and turns at its door** | Chosen |
+
+The window keeps an enqueue's time under twice the quickest recent one plus 25 ms. As in TCP's BBR it runs empty once every 5 s while it is full, or the standing queue would become the
+quickest time and the target would double each epoch. A sender with under 64 KB unanswered skips the line, as a sparse flow does in FQ-CoDel, so ordinary producers never meet any of this.
+The others get 256 KB a turn, and their sockets are not read while they wait.
+
+Requests that a node passes on to another leader take no turn, since their time says nothing about this node. The leader's budget for them is still one of bytes.
+
+## Room for producers
+
+120 idle workers on nodes that take 100 clients let 7 of 30 enqueues through. A role in the handshake was the first idea. But one client may produce, work and administer, and much of the crowd is
+not yet anything: every client first asks its seed for the map, and then leaves that connection idle for up to a minute. So a connection's first real request gives it its role. Workers and producers
+may each take three quarters of the seats, and a connection that only follows the map gives way to a newcomer. Evicting workers instead was rejected, as each would dial again and evict another.

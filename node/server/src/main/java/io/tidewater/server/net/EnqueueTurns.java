@@ -1,0 +1,161 @@
+package io.tidewater.server.net;
+
+import io.tidewater.protocol.message.ShardRequest;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Lets senders' enqueues into the log tier in turns, within an {@link EnqueueWindow}. A sender that
+ * has little unanswered goes straight in, so a flood delays only itself. For the log's thread.
+ */
+final class EnqueueTurns {
+  private static final long LIGHT_BYTES_MAX = 64 << 10;
+  private static final long TURN_BYTES = 256 << 10;
+
+  /** With more than this waiting for its turn, a sender's socket is not read. */
+  private static final long WAITING_BYTES_MAX = 512 << 10;
+
+  private static final class Ticket {
+    final ShardRequest.Enqueue request;
+    final long bytes;
+    boolean inWindow;
+    long startedAtNanos;
+
+    Ticket(ShardRequest.Enqueue request, long bytes) {
+      this.request = request;
+      this.bytes = bytes;
+    }
+  }
+
+  /** The jobs that were saved since the last such count, and their total time in queues. */
+  record Saved(long jobs, long queuedNanos) {}
+
+  private final LongSupplier nanoTime;
+  private final EnqueueWindow window;
+  private final ArrayDeque<Sender> line = new ArrayDeque<>();
+  private long savedJobs;
+  private long queuedNanos;
+
+  EnqueueTurns(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+    window = new EnqueueWindow(nanoTime.getAsLong());
+  }
+
+  /** Starts what the window has room for, and returns whether there was any. */
+  boolean serve() {
+    boolean any = false;
+    while (!line.isEmpty() && window.hasRoom()) {
+      any = true;
+      Sender sender = line.element();
+      if (sender.turnBytes < TURN_BYTES) {
+        sender.turnBytes += sender.startNext();
+      } else {
+        // A request that overran its turn is paid for in the next ones.
+        sender.turnBytes -= TURN_BYTES;
+        line.add(line.remove());
+      }
+      if (sender.waiting.isEmpty()) {
+        sender.turnBytes = 0;
+        line.remove();
+      }
+    }
+    return any;
+  }
+
+  Saved takeSaved() {
+    Saved saved = new Saved(savedJobs, queuedNanos);
+    savedJobs = 0;
+    queuedNanos = 0;
+    return saved;
+  }
+
+  /** One connection's enqueues, which start in the order of their arrival. */
+  final class Sender {
+    private final Consumer<ShardRequest.Enqueue> start;
+    private final Runnable moved;
+    private final ArrayDeque<Ticket> waiting = new ArrayDeque<>(0);
+    private final Long2ObjectHashMap<Ticket> started = new Long2ObjectHashMap<>();
+    private long startedBytes;
+    private long waitingBytes;
+    private long turnBytes;
+
+    Sender(Consumer<ShardRequest.Enqueue> start, Runnable moved) {
+      this.start = start;
+      this.moved = moved;
+    }
+
+    void add(ShardRequest.Enqueue request, long bytes) {
+      Ticket ticket = new Ticket(request, bytes);
+      if (waitingBytes == 0 && startedBytes + bytes <= LIGHT_BYTES_MAX) {
+        start(ticket);
+        return;
+      }
+      if (waitingBytes == 0) {
+        line.add(this);
+      }
+      waiting.add(ticket);
+      waitingBytes += bytes;
+    }
+
+    /** Only the time of a request that went through the log says how long that takes. */
+    void answered(long requestId, boolean throughLog) {
+      Ticket ticket = started.remove(requestId);
+      if (ticket == null) {
+        return;
+      }
+      startedBytes -= ticket.bytes;
+      long windowBytes = ticket.inWindow ? ticket.bytes : 0;
+      window.release(windowBytes);
+      if (throughLog) {
+        long now = nanoTime.getAsLong();
+        long tookNanos = now - ticket.startedAtNanos;
+        int jobs = ticket.request.jobs().size();
+        savedJobs += jobs;
+        queuedNanos +=
+            jobs
+                * window.learn(
+                    ticket.request.shard(), tookNanos, line.isEmpty() ? 0 : windowBytes, now);
+      }
+    }
+
+    void forgetStarted() {
+      List.copyOf(started.keySet()).forEach(requestId -> answered(requestId, false));
+    }
+
+    boolean isBackedUp() {
+      return waitingBytes > WAITING_BYTES_MAX;
+    }
+
+    /** Gives up the requests that have not started, and returns them. */
+    List<ShardRequest.Enqueue> leave() {
+      List<ShardRequest.Enqueue> dropped = waiting.stream().map(each -> each.request).toList();
+      if (!dropped.isEmpty()) {
+        line.remove(this);
+      }
+      waiting.clear();
+      waitingBytes = 0;
+      return dropped;
+    }
+
+    /** Returns the bytes that it has started. */
+    private long startNext() {
+      Ticket ticket = waiting.remove();
+      waitingBytes -= ticket.bytes;
+      ticket.inWindow = true;
+      window.take(ticket.bytes);
+      start(ticket);
+      moved.run();
+      return ticket.bytes;
+    }
+
+    private void start(Ticket ticket) {
+      ticket.startedAtNanos = nanoTime.getAsLong();
+      startedBytes += ticket.bytes;
+      started.put(ticket.request.requestId(), ticket);
+      start.accept(ticket.request);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.tidewater.server.net;
+
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.transport.TransportException;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Shares a node's client connections, so that no crowd of one kind keeps the others out. Workers
+ * and producers may each have three quarters, and together seven eighths. A handshake does not say
+ * what a client is, so its requests do. Thread-safe.
+ */
+final class Seats {
+  /** A newcomer has this long to show what it is. */
+  private static final long BYSTANDER_MILLIS_MIN = 250;
+
+  enum Role {
+    /** It has sent nothing. */
+    UNKNOWN,
+    /** It follows the map or reports outcomes, and can as well dial again or elsewhere. */
+    BYSTANDER,
+    WORKER,
+    PRODUCER,
+    OPERATOR;
+
+    static Role of(Message message) {
+      return switch (message) {
+        case ShardRequest.Enqueue _ -> PRODUCER;
+        case WorkerRequest.Subscribe _, WorkerRequest.Poll _ -> WORKER;
+        case ControlRequest.FetchMap _, ShardRequest.Settle _ -> BYSTANDER;
+        case ControlRequest _, ShardRequest _ -> OPERATOR;
+        default -> BYSTANDER;
+      };
+    }
+  }
+
+  private final int seatsMax;
+  private final LongSupplier millis;
+  private final SequencedSet<Seat> bystanders = new LinkedHashSet<>();
+  private int taken;
+  private int workers;
+  private int producers;
+
+  Seats(int seatsMax, LongSupplier millis) {
+    this.seatsMax = seatsMax;
+    this.millis = millis;
+  }
+
+  synchronized int taken() {
+    return taken;
+  }
+
+  /** In a full node it takes the oldest bystander's. {@code evict} must not block. */
+  synchronized Seat take(Consumer<TransportException> evict) throws TransportException {
+    if (taken >= seatsMax) {
+      TransportException full = busy("its limit of " + seatsMax + " client connections");
+      if (bystanders.isEmpty()
+          || millis.getAsLong() - bystanders.getFirst().sinceMillis < BYSTANDER_MILLIS_MIN) {
+        throw full;
+      }
+      Seat oldest = bystanders.getFirst();
+      oldest.leave();
+      oldest.evict.accept(full);
+    }
+    taken++;
+    return new Seat(evict);
+  }
+
+  private static TransportException busy(String limit) {
+    return new TransportException(TransportException.Kind.BUSY, "the node has " + limit);
+  }
+
+  final class Seat {
+    private final Consumer<TransportException> evict;
+    private volatile Role role = Role.UNKNOWN;
+    private long sinceMillis;
+    private boolean left;
+
+    private Seat(Consumer<TransportException> evict) {
+      this.evict = evict;
+    }
+
+    /** The first request that is not a bystander's decides for good. */
+    void noteRequest(Message message) throws TransportException {
+      if (role == Role.UNKNOWN || role == Role.BYSTANDER) {
+        Role shown = Role.of(message);
+        if (shown != role) {
+          become(shown);
+        }
+      }
+    }
+
+    private void become(Role shown) throws TransportException {
+      synchronized (Seats.this) {
+        if (left) {
+          return;
+        }
+        if (shown == Role.WORKER || shown == Role.PRODUCER) {
+          int alike = shown == Role.WORKER ? workers : producers;
+          if (alike >= seatsMax - seatsMax / 4 || workers + producers >= seatsMax - seatsMax / 8) {
+            throw busy(
+                "%d workers and %d producers, and keeps the rest of its limit of %d for others"
+                    .formatted(workers, producers, seatsMax));
+          }
+        }
+        count(-1);
+        role = shown;
+        sinceMillis = millis.getAsLong();
+        count(1);
+      }
+    }
+
+    void leave() {
+      synchronized (Seats.this) {
+        if (!left) {
+          left = true;
+          taken--;
+          count(-1);
+        }
+      }
+    }
+
+    private void count(int change) {
+      switch (role) {
+        case WORKER -> workers += change;
+        case PRODUCER -> producers += change;
+        case BYSTANDER -> {
+          if (change > 0) {
+            bystanders.add(this);
+          } else {
+            bystanders.remove(this);
+          }
+        }
+        case UNKNOWN, OPERATOR -> {}
+      }
+    }
+  }
+}
