@@ -1,12 +1,33 @@
 package io.tidewater.platform;
 
 import java.io.IOException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The index failed a checksum. The node must discard its replicas and fetch them from its peers.
- */
+/** The index cannot be built on. The node must {@linkplain SetAside set its replicas aside}. */
 public final class DamagedIndexException extends IOException {
+  private final Set<Integer> diverged;
+
   public DamagedIndexException(String message) {
+    this(message, Set.of());
+  }
+
+  public DamagedIndexException(String message, Set<Integer> diverged) {
     super(message);
+    this.diverged = diverged;
+  }
+
+  /** The one that caused a failure, or null. */
+  public static @Nullable DamagedIndexException behind(@Nullable Throwable failure) {
+    return switch (failure) {
+      case null -> null;
+      case DamagedIndexException damage -> damage;
+      default -> behind(failure.getCause());
+    };
+  }
+
+  /** Shards that went on without this node after an accepted loss, so that its log is void too. */
+  public Set<Integer> diverged() {
+    return diverged;
   }
 }

@@ -19,7 +19,10 @@ public interface Disk {
     return open(name);
   }
 
-  /** The names of a folder's files, without the folder, sorted; empty if it does not exist. */
+  /**
+   * The names of a folder's files and folders, without the folder, sorted; empty if it does not
+   * exist.
+   */
   List<String> list(String folder) throws IOException;
 
   /** Does nothing if the file does not exist. */
@@ -27,6 +30,15 @@ public interface Disk {
 
   /** Atomically, replacing any file of the new name. */
   void rename(String from, String to) throws IOException;
+
+  /** Atomically and durably, to a name that is free. Does nothing if the folder does not exist. */
+  void moveFolder(String from, String to) throws IOException;
+
+  /** Atomically and durably, with all that is in it. Does nothing if it does not exist. */
+  void deleteFolder(String folder) throws IOException;
+
+  /** Opens, only to read it, an index that was moved. It is closed as its folder is deleted. */
+  Index openOldIndex(String folder) throws IOException;
 
   /** Makes the folder's creations, renames and deletions durable. */
   void syncFolder(String folder) throws IOException;

@@ -9,6 +9,9 @@ import java.nio.ByteBuffer;
  * at its end from a torn write; comparing it with this mark does.
  */
 public final class WriteMark implements Closeable {
+  /** After the name of the write-ahead log's folder, it names that log's mark. */
+  public static final String SUFFIX = ".synced";
+
   private final DiskFile file;
 
   public WriteMark(DiskFile file) {

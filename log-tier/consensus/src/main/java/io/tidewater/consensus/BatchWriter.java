@@ -22,7 +22,7 @@ final class BatchWriter {
   private long end;
 
   BatchWriter(Disk disk, int segmentBytes, long life, long end) throws IOException {
-    mark = new WriteMark(disk.open(SegmentFile.FOLDER + LogScan.MARK_SUFFIX));
+    mark = new WriteMark(disk.open(SegmentFile.FOLDER + WriteMark.SUFFIX));
     this.end = end;
     this.disk = disk;
     this.segmentBytes = segmentBytes;

@@ -52,6 +52,11 @@ final class Following {
     logReplaced();
   }
 
+  /** The state came from the present leader, though its last entry may be of an earlier epoch. */
+  void installed() {
+    matchedEpoch = Epochs.of(store.term());
+  }
+
   void logReplaced() {
     matched = 0;
     ackedDurable = 0;

@@ -23,9 +23,6 @@ import org.slf4j.LoggerFactory;
 final class LogScan {
   private static final Logger LOG = LoggerFactory.getLogger(LogScan.class);
 
-  /** After the folder's name, it names the {@link WriteMark} of the position that was synced. */
-  static final String MARK_SUFFIX = ".synced";
-
   /** Positions whose batches were synced, and cannot be read. */
   record Gap(long from, long to) {}
 
@@ -66,7 +63,7 @@ final class LogScan {
     } catch (MalformedException e) {
       throw new IOException("the write-ahead log holds a record that cannot be read", e);
     }
-    try (WriteMark mark = new WriteMark(disk.open(folder + MARK_SUFFIX))) {
+    try (WriteMark mark = new WriteMark(disk.open(folder + WriteMark.SUFFIX))) {
       long synced = mark.read();
       if (synced > end) {
         damage(folder, new Gap(end, synced), synced);

@@ -1,6 +1,7 @@
 package io.tidewater.consensus;
 
 import io.tidewater.platform.Disk;
+import io.tidewater.platform.SetAside;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,11 @@ final class Recovery {
     scan = new LogScan(disk, SegmentFile.FOLDER);
     segments = new ArrayList<>(scan.segments());
     unusedFiles = new ArrayList<>(scan.unusedFiles());
+    if (foundDamage()
+        && scan.replays().values().stream()
+            .anyMatch(each -> each.losesEntries(scan.damagedBefore()))) {
+      SetAside.copyOfLog(disk);
+    }
     while (!segments.isEmpty() && segments.getLast().sequence() > Segment.sequenceOf(end())) {
       // Its first batch was torn. The header goes, as its sequence number will be used again.
       SegmentFile file = segments.removeLast().file();

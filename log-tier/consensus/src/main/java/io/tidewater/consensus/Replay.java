@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Rebuilds one group's store from its records. Reused segments and damage leave holes among them,
@@ -94,6 +95,25 @@ final class Replay {
     boolean lost = !log.end().equals(end) || lastRecordPosition < damagedBefore;
     store.save(lost ? saved.standing().afterLoss() : saved.standing());
     return store;
+  }
+
+  long lastTerm() {
+    return end.term();
+  }
+
+  /** Visits the position of each proposal's record, and the length of its data. */
+  void forEachProposal(BiConsumer<Long, Integer> visitor) {
+    slots.stream()
+        .filter(slot -> slot.kind == Entry.Kind.PROPOSAL)
+        .forEach(slot -> visitor.accept(slot.position, slot.length));
+  }
+
+  /** Whether recovery gives up entries that the files hold, or that damage may hide. */
+  boolean losesEntries(long damagedBefore) {
+    List<Slot> run = firstRunAfterCheckpoint();
+    return lastRecordPosition < damagedBefore
+        || (!slots.isEmpty() && (run.isEmpty() || !endsLog(run.getLast())))
+        || (run.isEmpty() ? end.index() : run.getFirst().index - 1) > saved.checkpointed();
   }
 
   private void truncateAfter(long index) {

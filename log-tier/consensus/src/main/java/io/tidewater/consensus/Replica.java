@@ -388,6 +388,7 @@ final class Replica implements Group {
         stepDown();
       }
       startFrom(checkpoint);
+      following.installed();
     }
   }
 

@@ -6,6 +6,7 @@ import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.FilterBudget;
 import io.tidewater.log.store.NameBudget;
 import io.tidewater.log.store.Scribe;
@@ -42,9 +43,11 @@ public final class LogTier implements Component {
   private final Sizes sizes;
   private final Quota quota;
   private final Storage storage;
+  private final Salvage salvage;
   private final Replica.Context context;
   private final Map<Integer, ShardStore> unopened;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final Map<Integer, Group> groups = new TreeMap<>();
 
   /** Shards whose old files are being deleted. A new replica of one writes nothing meanwhile. */
   private final Map<Integer, Integer> erasing = new HashMap<>();
@@ -90,6 +93,7 @@ public final class LogTier implements Component {
             () -> policies.topology().map().hasFormat(3));
     context = new Replica.Context(platform, sizes, quota, () -> policies, relays);
     unopened = storage.recover();
+    salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
   }
 
   public Group open(int shard) {
@@ -105,6 +109,7 @@ public final class LogTier implements Component {
     Replica replica =
         new Replica(shard, group, store != null ? store : new ShardStore(storage, shard), context);
     replicas.put(shard, replica);
+    groups.put(shard, group);
     storage.names().shareAmong(replicas.size() + unopened.size());
     return replica;
   }
@@ -113,6 +118,7 @@ public final class LogTier implements Component {
   public void remove(int shard) {
     consensus.remove(shard);
     unopened.remove(shard);
+    groups.remove(shard);
     erasing.merge(shard, 1, Integer::sum);
     Replica replica = replicas.remove(shard);
     storage.names().shareAmong(replicas.size() + unopened.size());
@@ -167,14 +173,17 @@ public final class LogTier implements Component {
 
   public void receive(int from, LogMessage message) {
     Replica replica = replicas.get(message.shard());
-    if (replica != null) {
+    if (message instanceof LogMessage.ToSalvage answer) {
+      salvage.receive(answer);
+    } else if (replica != null) {
       replica.receive(from, message);
     }
   }
 
   public void receive(Link client, ShardRequest request) {
     Replica replica = replicas.get(request.shard());
-    if (replica != null) {
+    if (replica != null
+        && (request instanceof ShardRequest.Settle || !salvage.holdsUp(request.shard()))) {
       if (request instanceof ShardRequest.Enqueue enqueue) {
         enqueue.jobs().forEach(job -> intake += 1 + job.payload().length / BYTES_WORTH_A_JOB);
       }
@@ -188,6 +197,7 @@ public final class LogTier implements Component {
   @Override
   public void tick() {
     quota.tick();
+    salvage.tick(groups);
     Usage used = usage();
     boolean memoryIsTight =
         used.hotMemoryBytes() > sizes.memoryBytes() / 2 || used.looseBytes() > sizes.fileBytes();
@@ -203,13 +213,21 @@ public final class LogTier implements Component {
 
   @Override
   public void flush() {
+    salvage.flush();
     for (Replica replica : replicas.values()) {
       replica.flush();
     }
   }
 
   public List<NodeStats.Replica> replicas() {
-    return replicas.values().stream().map(Replica::stats).toList();
+    return replicas.entrySet().stream()
+        .map(each -> each.getValue().stats(salvage.describe(each.getKey())))
+        .toList();
+  }
+
+  /** Whether a shard takes no requests until the jobs of its only copy have been salvaged. */
+  public boolean awaitsSalvage() {
+    return salvage.holdsUpAny();
   }
 
   public NodeStats.Space space() {

@@ -11,6 +11,7 @@ import io.tidewater.log.copy.Repair;
 import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.Checkpointer;
 import io.tidewater.log.store.EntryBuilder;
 import io.tidewater.log.store.ShardStore;
@@ -153,6 +154,18 @@ final class Replica implements Machine {
       }
       case LogMessage.Fetch fetch -> repair.serve(from, fetch);
       case LogMessage.Fetched fetched -> repair.receive(fetched);
+      case LogMessage.Salvaged jobs ->
+          receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
+      case LogMessage.LossQuery query -> answer(from, query);
+      case LogMessage.LossAnswer _, LogMessage.Restored _ -> {}
+    }
+  }
+
+  private void answer(int asker, LogMessage.LossQuery query) {
+    if (leader != null) {
+      var answer =
+          new LogMessage.LossAnswer(shard, query.id(), group.acceptedLossSince(query.term()));
+      leader.afterCommit(() -> platform.network().send(asker, answer));
     }
   }
 
@@ -226,10 +239,13 @@ final class Replica implements Machine {
     return store.usage();
   }
 
-  NodeStats.Replica stats() {
+  NodeStats.Replica stats(String salvage) {
     String trouble = group.trouble();
     if (trouble.isEmpty() && repair.damagedJobs() > 0) {
       trouble = repair.damagedJobs() + " jobs are damaged on this disk, and wait for a peer's copy";
+    }
+    if (!salvage.isEmpty()) {
+      trouble = trouble.isEmpty() ? salvage : trouble + "; " + salvage;
     }
     return new NodeStats.Replica(
         shard,

@@ -69,6 +69,7 @@ final class LogCluster {
     node.log.topologyChanged(topology);
     groups.forEach(shard -> node.groups.put(shard, node.log.open(shard)));
     node.groups.values().forEach(group -> group.aimFor(nodes, preferredLeader));
+    node.groups.values().forEach(group -> group.placedOn(nodes));
     return node;
   }
 
@@ -243,6 +244,7 @@ final class LogCluster {
     // Full nodes pass the lead among them, and a dispatcher repeats its reports to each.
     for (int tries = 0; tries < 30 && !open.isEmpty(); tries++) {
       hosts.stream()
+          .filter(Host::isUp)
           .filter(host -> Objects.requireNonNull(host.program().groups.get(1)).canPropose())
           .forEach(host -> host.execute(node -> fail(node, open, error)));
       world.runUntil(open::isEmpty, 2_000);

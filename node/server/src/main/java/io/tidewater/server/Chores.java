@@ -18,8 +18,6 @@ final class Chores {
   private static final long INTERVAL_MILLIS = 2_000;
 
   private final Platform platform;
-  private final Node node;
-  private final DataDirectory disk;
   private final RocksIndex index;
   private final Security security;
   private final Clients clients;
@@ -34,8 +32,6 @@ final class Chores {
       Security security,
       Clients clients) {
     this.platform = platform;
-    this.node = node;
-    this.disk = disk;
     this.index = index;
     this.security = security;
     this.clients = clients;
@@ -48,20 +44,11 @@ final class Chores {
     }
     dueAtMillis = nowMillis + INTERVAL_MILLIS;
     running = true;
-    // Whatever damaged this node may have damaged the others, so each shard must show a leader.
-    boolean othersHaveCopies =
-        node.topology().map().copies() > 1
-            && node.stats(false).replicas().stream().allMatch(replica -> replica.leader() != 0);
-    platform
-        .background()
-        .run(Background.Pool.MAINTENANCE, () -> work(othersHaveCopies), this::done);
+    platform.background().run(Background.Pool.MAINTENANCE, this::work, this::done);
   }
 
   /** Returns whether the tokens have changed. */
-  private boolean work(boolean othersHaveCopies) throws IOException {
-    if (othersHaveCopies) {
-      disk.deleteDiscarded();
-    }
+  private boolean work() throws IOException {
     try {
       index.tidy();
     } catch (DiskFullException e) {

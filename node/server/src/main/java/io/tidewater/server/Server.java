@@ -1,14 +1,16 @@
 package io.tidewater.server;
 
 import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.Clock;
 import io.tidewater.server.runtime.SystemClock;
 import io.tidewater.server.security.Security;
 import io.tidewater.server.storage.DataDirectory;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,7 @@ public final class Server implements AutoCloseable {
   private final DataDirectory disk;
   private final Supplier<Clock> clocks;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final Set<String> mended = new HashSet<>();
   private volatile Life life;
   private volatile boolean stopping;
 
@@ -55,25 +58,25 @@ public final class Server implements AutoCloseable {
     try {
       return new Life(config, disk, security, clocks.get());
     } catch (IOException | RuntimeException e) {
-      if (!isDamagedIndex(e)) {
+      DamagedIndexException damage = DamagedIndexException.behind(e);
+      if (damage == null) {
         throw e;
       }
-      return startEmptied(e);
+      return startAfter(damage);
     }
   }
 
-  private Life startEmptied(Throwable damage) throws IOException {
+  private Life startAfter(DamagedIndexException damage) throws IOException {
+    // A disk that does not keep what is mended would otherwise hold the node in a loop.
+    if (mended.add(String.valueOf(damage.getMessage())) && disk.mendIndex(damage)) {
+      return recover();
+    }
     LOG.error(
-        "Moving this node's replicas to {}, to fetch them again from its peers: {}",
-        config.data().resolve("damaged"),
+        "Moving this node's replicas to {}, where they stay until their jobs are safe: {}",
+        config.data().resolve(SetAside.ALL),
         damage.getMessage());
-    disk.discardReplicas();
+    SetAside.begin(disk, damage.diverged());
     return new Life(config, disk, security, clocks.get());
-  }
-
-  private static boolean isDamagedIndex(@Nullable Throwable failure) {
-    return failure != null
-        && (failure instanceof DamagedIndexException || isDamagedIndex(failure.getCause()));
   }
 
   private void run() {
@@ -99,11 +102,12 @@ public final class Server implements AutoCloseable {
       life.close();
       return true;
     } catch (RuntimeException e) {
-      if (!isDamagedIndex(e)) {
+      DamagedIndexException damage = DamagedIndexException.behind(e);
+      if (damage == null) {
         throw e;
       }
       life.close();
-      life = startEmptied(e);
+      life = startAfter(damage);
       return false;
     }
   }

@@ -4,7 +4,10 @@ import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Index;
+import io.tidewater.platform.SetAside;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
@@ -16,6 +19,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A host's disk, with the faults that a test can give it. */
@@ -60,6 +65,7 @@ public final class Drive implements Disk {
 
   private final World world;
   private final MemoryIndex index = new MemoryIndex(this);
+  private final TreeMap<String, MemoryIndex> oldIndexes = new TreeMap<>();
   private final TreeMap<String, Inode> files = new TreeMap<>();
   private final TreeMap<String, Inode> syncedNames = new TreeMap<>();
   private final List<NameChange> unsyncedNames = new ArrayList<>();
@@ -84,13 +90,19 @@ public final class Drive implements Disk {
   /** The files and the index together. */
   public long usedBytes() {
     long bytes = index.sizeBytes();
+    for (MemoryIndex old : oldIndexes.values()) {
+      bytes += old.sizeBytes();
+    }
     for (Inode file : files.values()) {
       bytes += file.usedBytes();
     }
     return bytes;
   }
 
-  /** The most that any write has needed, an index write counting as wholly new bytes. */
+  /**
+   * The most that any write has needed, an index write counting as wholly new bytes. It leaves out
+   * the times when files were set aside, which the quota does not cover.
+   */
   public long peakBytes() {
     return peakBytes;
   }
@@ -163,12 +175,27 @@ public final class Drive implements Disk {
     index.restore(snapshot.tables);
   }
 
+  /** Does, while the host is down, what a server does between two lives when it meets damage. */
+  public void setAside(DamagedIndexException damage) {
+    disarmCrash();
+    boolean failsSync = failNextSync;
+    failNextSync = false;
+    try {
+      SetAside.begin(this, damage.diverged());
+      SetAside.finish(this);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    failNextSync = failsSync;
+  }
+
   /** Empties the data directory while the host is down. */
   public void wipe() {
     files.clear();
     syncedNames.clear();
     unsyncedNames.clear();
     index.clear();
+    oldIndexes.clear();
   }
 
   @Override
@@ -183,10 +210,59 @@ public final class Drive implements Disk {
 
   @Override
   public List<String> list(String folder) {
-    return files.keySet().stream()
-        .filter(name -> folderOf(name).equals(folder))
-        .map(name -> name.substring(name.lastIndexOf('/') + 1))
+    String prefix = folder.isEmpty() ? "" : folder + "/";
+    return Stream.of(files, oldIndexes)
+        .flatMap(names -> within(names, prefix).keySet().stream())
+        .map(name -> name.substring(prefix.length()).split("/", 2)[0])
+        .distinct()
+        .sorted()
         .toList();
+  }
+
+  private static <T> Map<String, T> within(NavigableMap<String, T> names, String prefix) {
+    return names.subMap(prefix, prefix + Character.MAX_VALUE);
+  }
+
+  @Override
+  public void moveFolder(String from, String to) {
+    beforeChange();
+    if (from.equals("index")) {
+      oldIndexes.put(to, index.moveOut());
+    } else {
+      changeFolder(from, to);
+    }
+  }
+
+  @Override
+  public void deleteFolder(String folder) {
+    if (!list(folder).isEmpty()) {
+      beforeChange();
+      changeFolder(folder, null);
+    }
+  }
+
+  private void changeFolder(String from, @Nullable String to) {
+    syncNames(name -> (name + "/").startsWith(from + "/"));
+    move(files, from, to);
+    move(syncedNames, from, to);
+    move(oldIndexes, from, to);
+  }
+
+  private static <T> void move(NavigableMap<String, T> names, String from, @Nullable String to) {
+    Map<String, T> moved = new TreeMap<>(within(names, from + "/"));
+    names.keySet().removeAll(moved.keySet());
+    if (to != null) {
+      moved.forEach((name, value) -> names.put(to + name.substring(from.length()), value));
+    }
+  }
+
+  @Override
+  public Index openOldIndex(String folder) throws IOException {
+    MemoryIndex old = oldIndexes.get(folder);
+    if (old == null) {
+      throw new NoSuchFileException(folder);
+    }
+    return old;
   }
 
   @Override
@@ -210,20 +286,23 @@ public final class Drive implements Disk {
   @Override
   public void syncFolder(String folder) {
     beforeChange();
+    syncNames(folder::equals);
+  }
+
+  private void syncNames(Predicate<String> folders) {
     for (NameChange change : unsyncedNames) {
-      if (change.folder.equals(folder)) {
+      if (folders.test(change.folder)) {
         change.applyTo(syncedNames);
       }
     }
-    unsyncedNames.removeIf(change -> change.folder.equals(folder));
+    unsyncedNames.removeIf(change -> folders.test(change.folder));
   }
 
   @Override
   public void syncAll() {
     beforeChange();
     files.values().forEach(Inode::sync);
-    unsyncedNames.forEach(change -> change.applyTo(syncedNames));
-    unsyncedNames.clear();
+    syncNames(_ -> true);
     index.sync();
   }
 
@@ -261,7 +340,9 @@ public final class Drive implements Disk {
       world.count("write refused by a full disk");
       throw new DiskFullException("No space left on device for " + name);
     }
-    peakBytes = Math.max(peakBytes, wantedBytes);
+    if (wantedBytes > peakBytes && !name.startsWith("copying/") && list(SetAside.ALL).isEmpty()) {
+      peakBytes = wantedBytes;
+    }
   }
 
   /** Each folder keeps its unsynced name changes up to some point. */

@@ -250,6 +250,15 @@ public final class MemoryIndex implements Index {
     return bytes;
   }
 
+  /** Leaves this one empty. Damage to one blob does not keep the rest from being read. */
+  MemoryIndex moveOut() {
+    MemoryIndex moved = new MemoryIndex(drive);
+    moved.restore(snapshot());
+    moved.damaged = damaged && keyWithDamagedEnd == null;
+    clear();
+    return moved;
+  }
+
   Tables snapshot() {
     return new Tables(new TreeMap<>(rows), bytes);
   }

@@ -1,6 +1,7 @@
 package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.wire.Tag;
@@ -85,6 +86,22 @@ public sealed interface ShardRequest extends Request {
       byte[] cursor,
       long lastHash)
       implements ShardRequest {}
+
+  /**
+   * Saves jobs that were saved before, with their times and states. Senders and serials are as in
+   * {@link Enqueue}. Answered by {@link ShardReply.Page}, whose count says how many of the first
+   * jobs were dealt with; the rest are sent again.
+   */
+  @Tag(220)
+  record Restore(
+      long requestId, int shard, long sender, long floor, long[] serials, List<JobView> jobs)
+      implements ShardRequest {
+    public Restore {
+      if (serials.length != jobs.size()) {
+        throw new IllegalArgumentException("each job needs one serial");
+      }
+    }
+  }
 
   /** {@code PURGE} and {@code RETRY_NOW} apply to unfinished jobs, the others to dead ones. */
   enum Operation {

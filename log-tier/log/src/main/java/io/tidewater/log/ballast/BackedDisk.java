@@ -2,6 +2,7 @@ package io.tidewater.log.ballast;
 
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.Index;
 import io.tidewater.platform.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -43,6 +44,22 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
   @Override
   public void syncFolder(String folder) throws IOException {
     disk.syncFolder(folder);
+  }
+
+  @Override
+  public void moveFolder(String from, String to) throws IOException {
+    disk.moveFolder(from, to);
+  }
+
+  @Override
+  public void deleteFolder(String folder) throws IOException {
+    disk.deleteFolder(folder);
+    ballast.level();
+  }
+
+  @Override
+  public Index openOldIndex(String folder) throws IOException {
+    return disk.openOldIndex(folder);
   }
 
   @Override

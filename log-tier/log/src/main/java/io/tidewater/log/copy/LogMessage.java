@@ -4,6 +4,7 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,4 +76,25 @@ public sealed interface LogMessage extends Message {
 
   @Tag(163)
   record Fetched(int shard, List<byte[]> records) implements LogMessage {}
+
+  /** Asks a shard's leader whether a loss was accepted since a set-aside replica's last term. */
+  @Tag(221)
+  record LossQuery(int shard, long id, long term) implements LogMessage {}
+
+  /** Jobs out of a set-aside replica. */
+  @Tag(222)
+  record Salvaged(int shard, ShardRequest.Restore request) implements LogMessage {}
+
+  /** Answers for the node that salvages, whether or not it still has a replica. */
+  sealed interface ToSalvage {
+    long id();
+  }
+
+  /** Sent after a commit, so with no loss a majority has every job. */
+  @Tag(223)
+  record LossAnswer(int shard, long id, boolean lossAccepted) implements LogMessage, ToSalvage {}
+
+  /** How many of the first jobs are saved. With none, {@code leader} may name whom to try. */
+  @Tag(224)
+  record Restored(int shard, long id, int count, int leader) implements LogMessage, ToSalvage {}
 }

@@ -83,6 +83,20 @@ public final class Proposals {
     return nextSequence++;
   }
 
+  /** Adds a job that has a past. A dead one does not hold its ID. */
+  void restore(Job job, long hash, Status status) {
+    Name id = new Name(job.queue(), job.id());
+    long sequence = add(job);
+    if (status.state() == Status.State.DEAD) {
+      addedById.remove(id);
+    }
+    if (!status.equals(Status.dueAt(job.dueAtMillis()))) {
+      TypeName name = new TypeName(job.queue(), job.type());
+      int length = builder.lastRecordLength();
+      addStatus(new JobRef(sequence, hash, name, length, job.enqueuedAtMillis(), status, 0, 0));
+    }
+  }
+
   /** Finishes a job, leaving a stand-in that holds its ID until the given time. */
   void finishAndRemember(JobRef job, String id, long untilMillis) {
     long now = clock.wallMillis();

@@ -158,6 +158,7 @@ public final class ShardLeader {
       case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
       case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup);
       case ShardRequest.Cancel cancel -> lookups.cancel(call, cancel);
+      case ShardRequest.Restore restore -> new Restores(this).receive(call, restore);
       case ShardRequest.Sweep sweep -> sweeps.step(call, sweep);
     }
   }

@@ -1,6 +1,9 @@
 package io.tidewater.log.store;
 
 import io.netty.buffer.ByteBufUtil;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.wire.Extension;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,22 @@ public record Status(
 
   public static Status dueAt(long atMillis) {
     return new Status(State.WAITING, 0, atMillis, 0, "");
+  }
+
+  /** That of a job which is restored. Its lease is void, but it waits for that to end. */
+  public static Status of(JobView view) {
+    State state =
+        switch (view.state()) {
+          case WAITING, DELAYED, DISPATCHED, LEASED -> State.WAITING;
+          case DEAD -> State.DEAD;
+          case REMEMBERED -> State.REMEMBERED;
+        };
+    return new Status(state, view.attempts(), view.atMillis(), 0, view.lastError());
+  }
+
+  /** It shows a job that is delayed or dispatched as waiting. */
+  public JobView viewOf(JobKey key, Job job) {
+    return new JobView(key, job, JobView.State.valueOf(state.name()), attempts, atMillis, error);
   }
 
   /** In UTF-8. */

@@ -2,6 +2,7 @@ package io.tidewater.server.storage;
 
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.ReadableFile;
+import io.tidewater.protocol.wire.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -46,8 +47,16 @@ final class BlobFile {
     }
   }
 
-  /** Null if those bytes are damaged or missing. */
-  static byte @Nullable [] read(ReadableFile file, byte[] key, int from, int to)
+  /** Is given a block that had one flipped bit, as it should be. */
+  interface Mender {
+    void mended(long position, ByteBuffer block) throws IOException;
+  }
+
+  /**
+   * Null if those bytes are missing, or damaged beyond one bit of a block. A bit of a checksum is
+   * not mended, since a block that belongs elsewhere can look just so.
+   */
+  static byte @Nullable [] read(ReadableFile file, byte[] key, int from, int to, Mender mender)
       throws IOException {
     int firstBlock = from / DATA_BYTES;
     int blocks = Math.ceilDiv(to, DATA_BYTES) - firstBlock;
@@ -62,8 +71,14 @@ final class BlobFile {
     int salt = Arrays.hashCode(key) + firstBlock;
     for (int i = 0, filled = 0; i < blocks; i++) {
       int at = i * BLOCK_BYTES;
-      if (in.getInt(at + DATA_BYTES) != checksum(crc, in.array(), at, salt + i)) {
-        return null;
+      int difference = in.getInt(at + DATA_BYTES) ^ checksum(crc, in.array(), at, salt + i);
+      if (difference != 0) {
+        int bit = Checksums.flippedBit(difference, DATA_BYTES);
+        if (bit < 0) {
+          return null;
+        }
+        Checksums.flip(in, at, bit);
+        mender.mended((long) (firstBlock + i) * BLOCK_BYTES, in.slice(at, BLOCK_BYTES));
       }
       int skipped = i == 0 ? from % DATA_BYTES : 0;
       int length = Math.min(DATA_BYTES - skipped, part.length - filled);

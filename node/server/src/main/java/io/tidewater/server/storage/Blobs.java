@@ -7,9 +7,12 @@ import io.tidewater.platform.ReadableFile;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -18,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The index's blobs. A small one is a row's value. A large one is a file, which RocksDB then never
@@ -27,6 +32,7 @@ final class Blobs implements Closeable {
   /** A file costs two syncs, and a row is read whole for any part of it. */
   private static final int ROW_BYTES_MAX = 32 << 10;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Blobs.class);
   private static final HexFormat HEX = HexFormat.of();
 
   private final Path folder;
@@ -138,10 +144,18 @@ final class Blobs implements Closeable {
 
   private byte @Nullable [] readFile(String name, byte[] key, int from, int to) throws IOException {
     try (ReadableFile file = open.open(name)) {
-      return BlobFile.read(file, key, from, to);
+      return BlobFile.read(file, key, from, to, (at, block) -> writeBack(name, at, block));
     } catch (NoSuchFileException _) {
       return null;
     }
+  }
+
+  private void writeBack(String name, long position, ByteBuffer block) throws IOException {
+    Path path = folder.resolve(name);
+    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      file.write(block, position);
+    }
+    LOG.warn("Mended a flipped bit near offset {} of {}. The disk may be failing", position, path);
   }
 
   /** Opening a file that was just deleted would make it anew. */

@@ -5,7 +5,9 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.Index;
 import io.tidewater.platform.ReadableFile;
+import io.tidewater.platform.SetAside;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,10 +32,10 @@ public final class DataDirectory implements Disk, Closeable {
 
   private static final String LOCK = "tidewater.lock";
   private static final String LOST_AND_FOUND = "lost+found";
-  private static final String DAMAGED = "damaged";
-  private static final String DISCARDING = "discarding";
   private static final String INDEX = "index";
-  private static final List<String> REPLICA_FOLDERS = List.of(INDEX, "spill", "wal");
+
+  /** A folder gets this name first, so that a crash never leaves it half deleted under its own. */
+  private static final String DELETING = "deleting";
 
   /** Closing any descriptor of a file drops the process's lock on it, so never open it twice. */
   private static final Set<Path> OPEN_HERE = ConcurrentHashMap.newKeySet();
@@ -42,6 +45,7 @@ public final class DataDirectory implements Disk, Closeable {
   private final FileStore store;
   private final Set<ChannelFile> files = ConcurrentHashMap.newKeySet();
 
+  private final Map<String, OldRocksIndex> oldIndexes = new ConcurrentHashMap<>();
   private final OpenFiles shared = new OpenFiles(this::openScattered);
 
   private DataDirectory(Path root, FileChannel lock) throws IOException {
@@ -81,7 +85,7 @@ public final class DataDirectory implements Disk, Closeable {
       for (Path each : directory.everything()) {
         Folders.makePrivate(each);
       }
-      directory.finishDiscarding();
+      Folders.delete(root.resolve(DELETING));
       return directory;
     } catch (IOException e) {
       OPEN_HERE.remove(root);
@@ -100,44 +104,64 @@ public final class DataDirectory implements Disk, Closeable {
 
   /** Opens the index. One that is missing beside the files it describes counts as damaged. */
   public RocksIndex openIndex(long memoryBytes, long quotaBytes) throws IOException {
-    if (!RocksIndex.existsIn(root.resolve(INDEX))
+    boolean startsAnew = SetAside.resume(this);
+    if (!startsAnew
+        && !RocksIndex.existsIn(root.resolve(INDEX))
         && !(list("wal").isEmpty() && list("spill").isEmpty())) {
       throw new DamagedIndexException("the index is missing from " + root);
     }
+    if (startsAnew) {
+      // The old one has been moved, so this can only be an earlier try at the new one.
+      deleteFolder(INDEX);
+    }
     Folders.create(root.resolve(INDEX));
-    return new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);
-  }
-
-  /**
-   * Leaves the node its identity and no replicas. They are only moved aside, as they may be the
-   * cluster's one copy. A crash midway is finished by the next start.
-   */
-  public void discardReplicas() throws IOException {
-    Folders.create(root.resolve(DISCARDING));
-    finishDiscarding();
-  }
-
-  private void finishDiscarding() throws IOException {
-    Path discarding = root.resolve(DISCARDING);
-    if (!Files.exists(discarding)) {
-      return;
+    RocksIndex index = new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);
+    try {
+      SetAside.finish(this);
+    } catch (IOException e) {
+      index.close();
+      throw e;
     }
+    return index;
+  }
 
-    for (String folder : REPLICA_FOLDERS) {
-      if (Files.exists(root.resolve(folder))) {
-        Files.move(root.resolve(folder), discarding.resolve(folder));
+  /** Returns whether the damage was one bit, which is now right. The index must be closed. */
+  public boolean mendIndex(DamagedIndexException damage) throws IOException {
+    return RocksMender.mendTable(root.resolve(INDEX), String.valueOf(damage.getMessage()));
+  }
+
+  @Override
+  public void moveFolder(String from, String to) throws IOException {
+    if (Files.exists(root.resolve(from))) {
+      rename(from, to);
+      Folders.syncNameOf(root.resolve(to));
+      Folders.syncNameOf(root.resolve(from));
+    }
+  }
+
+  @Override
+  public synchronized void deleteFolder(String folder) throws IOException {
+    closeOldIndexes(folder + "/");
+    moveFolder(folder, DELETING);
+    Folders.delete(root.resolve(DELETING));
+    if (folder.startsWith(SetAside.ALL) && list(SetAside.ALL).isEmpty()) {
+      Files.deleteIfExists(root.resolve(SetAside.ALL));
+    }
+  }
+
+  @Override
+  public Index openOldIndex(String folder) throws IOException {
+    OldRocksIndex index = new OldRocksIndex(root.resolve(folder));
+    oldIndexes.put(folder, index);
+    return index;
+  }
+
+  private void closeOldIndexes(String prefix) {
+    oldIndexes.forEach((folder, index) -> {
+      if (folder.startsWith(prefix) && oldIndexes.remove(folder, index)) {
+        index.close();
       }
-    }
-    Folders.sync(discarding);
-    Folders.sync(root);
-    Folders.create(root.resolve(DAMAGED));
-    Files.move(discarding, root.resolve(DAMAGED).resolve("at-" + System.currentTimeMillis()));
-    Folders.sync(root);
-  }
-
-  /** Deletes what {@link #discardReplicas} moved aside. */
-  public void deleteDiscarded() throws IOException {
-    Folders.delete(root.resolve(DAMAGED));
+    });
   }
 
   @Override
@@ -258,6 +282,7 @@ public final class DataDirectory implements Disk, Closeable {
   /** Closes what the state machines left open, as they have no end of their own. */
   public void closeFiles() throws IOException {
     shared.forgetAll();
+    closeOldIndexes("");
     for (ChannelFile file : files) {
       file.close();
     }

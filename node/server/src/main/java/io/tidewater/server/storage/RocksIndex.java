@@ -91,6 +91,7 @@ public final class RocksIndex implements Index, Closeable {
 
   /** With no room it opens only for reading. Returns the sequence number that it found. */
   private long open() throws IOException {
+    RocksMender.mendLogs(folder, mark.read());
     rewriteLogs();
     try {
       requireRoom(OPENING_BYTES);

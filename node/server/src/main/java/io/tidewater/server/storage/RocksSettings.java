@@ -11,6 +11,7 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -100,6 +101,8 @@ final class RocksSettings implements AutoCloseable {
   private BlockBasedTableConfig table() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
+        // Unlike the default, it can tell which bit has flipped.
+        .setChecksumType(ChecksumType.kCRC32c)
         // Most jobs that are looked up have no status row.
         .setFilterPolicy(own(new BloomFilter(10)))
         .setPartitionFilters(true)

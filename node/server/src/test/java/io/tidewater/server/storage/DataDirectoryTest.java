@@ -7,6 +7,7 @@ import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.ReadableFile;
+import io.tidewater.platform.SetAside;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -181,17 +183,23 @@ class DataDirectoryTest {
   }
 
   @Test
-  void aDiscardThatACrashCutShortIsFinishedAndKeepsTheIdentity() throws IOException {
+  void aDiscardThatACrashCutShortIsFinishedAndKeepsTheIdentityAndTheLog() throws IOException {
     try (DataDirectory disk = DataDirectory.lock(folder)) {
-      for (String name :
-          List.of("control/identity", "wal/1", "spill/1", "discarding/index/CURRENT")) {
+      for (String name : List.of("control/identity", "wal/1", "spill/1-1", "index/CURRENT")) {
         disk.open(name).close();
       }
+      SetAside.begin(disk, Set.of());
+      Files.move(folder.resolve("discarding/spill"), folder.resolve("spill"));
     }
+
     try (DataDirectory disk = DataDirectory.lock(folder)) {
-      assertThat(disk.list("")).containsExactly("control", "damaged", "tidewater.lock");
-      disk.deleteDiscarded();
-      assertThat(disk.list("")).containsExactly("control", "tidewater.lock");
+      disk.openIndex(32 << 20, 300 << 20).close();
+
+      assertThat(disk.list("")).doesNotContain("spill", "discarding").contains("control", "index");
+      assertThat(disk.list("wal")).containsExactly("1");
+      assertThat(disk.list("damaged/1")).contains("index", "spill", "wal");
+      SetAside.on(disk).getFirst().delete();
+      assertThat(disk.list("")).doesNotContain("damaged", "deleting");
     }
   }
 

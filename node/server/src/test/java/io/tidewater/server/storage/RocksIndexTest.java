@@ -136,7 +136,7 @@ class RocksIndexTest {
         flush(index);
       }
     }
-    flipBit(".sst", 0.2);
+    flip(".sst", 0.2, 3);
     List<byte[]> all = IntStream.range(0, 10_000).mapToObj(i -> key(2L * i, 0)).toList();
     assertThatThrownBy(
             () -> {
@@ -156,8 +156,28 @@ class RocksIndexTest {
         index.write(puts(100 * i, 100 * i + 100));
       }
     }
-    flipBit(".log", 0.5);
+    flip(".log", 0.5, 3);
     assertThatThrownBy(this::open).isInstanceOf(DamagedIndexException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".log", "MANIFEST", "CURRENT"})
+  void aFlippedBitInAnyByteOfWhatItReplaysIsPutRight(String kind) throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(puts(0, 3));
+      index.write(puts(3, 4));
+    }
+    Path file = largest(kind);
+    byte[] sound = Files.readAllBytes(file);
+    assertThat(sound).isNotEmpty();
+
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= (byte) (1 << (at % 8));
+      Files.write(file, flipped);
+      RocksMender.mendLogs(folder, Long.MAX_VALUE);
+      assertThat(file).as("byte %d", at).hasBinaryContent(sound);
+    }
   }
 
   /** The state that a power cut leaves, if the second log was synced and the first one not. */
@@ -271,7 +291,7 @@ class RocksIndexTest {
     Path file = folder.resolve("blobs").resolve(HexFormat.of().formatHex(key(1, 0)));
     byte[] bytes = Files.readAllBytes(file);
     switch (damage) {
-      case "flipped" -> bytes[50_500] ^= 1;
+      case "flipped" -> bytes[50_500] ^= 3;
       case "shifted" -> System.arraycopy(bytes, 512, bytes, 0, bytes.length - 512);
       default -> bytes = Arrays.copyOf(bytes, 50_500);
     }
@@ -289,16 +309,16 @@ class RocksIndexTest {
   private Path largest(String suffix) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files
-          .filter(file -> file.toString().endsWith(suffix))
+          .filter(file -> file.getFileName().toString().contains(suffix))
           .max(Comparator.comparingLong(file -> file.toFile().length()))
           .orElseThrow();
     }
   }
 
-  private void flipBit(String suffix, double where) throws IOException {
+  private void flip(String suffix, double where, int bits) throws IOException {
     Path file = largest(suffix);
     byte[] bytes = Files.readAllBytes(file);
-    bytes[(int) (bytes.length * where)] ^= 1;
+    bytes[(int) (bytes.length * where)] ^= (byte) bits;
     Files.write(file, bytes);
   }
 }

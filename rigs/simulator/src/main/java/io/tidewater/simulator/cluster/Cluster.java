@@ -5,6 +5,7 @@ import io.tidewater.consensus.Signal;
 import io.tidewater.control.CannotServeException;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.Message;
@@ -183,6 +184,7 @@ public final class Cluster {
     return nodes.stream()
         .allMatch(host ->
             host.drive().list("spill").isEmpty()
+                && host.drive().list(SetAside.ALL).isEmpty()
                 && host.drive().index().rowCount() <= replicasOf(host).size());
   }
 
@@ -232,12 +234,12 @@ public final class Cluster {
       nodes.remove(host);
       return;
     }
-    if (host.drive().index().isDamaged()) {
-      replaceDisk(host);
-    } else {
+    DamagedIndexException damage = DamagedIndexException.behind(reason);
+    if (damage != null) {
       Check.POWER_CUT_DAMAGES_NOTHING.require(
-          !(reason.getCause() instanceof DamagedIndexException),
+          host.drive().index().isDamaged() || !damage.diverged().isEmpty(),
           () -> "n" + host.id() + " stopped: " + reason);
+      host.drive().setAside(damage);
     }
     world.afterMillis(world.random().nextLong(10, 1_000), () -> restart(host));
   }

@@ -1,0 +1,168 @@
+package io.tidewater.platform;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A folder under {@code damaged/}. It keeps the files of replicas that the node gave up, until
+ * their jobs are safe elsewhere. The write-ahead log is only copied there, since it also holds
+ * terms, votes and the control group. Blocking.
+ */
+public record SetAside(Disk disk, String folder) {
+  public static final String ALL = "damaged";
+
+  private static final Logger LOG = LoggerFactory.getLogger(SetAside.class);
+
+  /** A crash leaves this one as garbage. */
+  private static final String COPYING = "copying";
+
+  /** Once this one exists, the next start finishes the work. */
+  private static final String DISCARDING = "discarding";
+
+  private static final String WAL = "wal";
+  private static final String INDEX = "index";
+  private static final String DIVERGED = "diverged-";
+  private static final String DONE = "done-";
+  private static final String LOG_ONLY = "log-only";
+
+  public static List<SetAside> on(Disk disk) throws IOException {
+    return disk.list(ALL).stream().map(name -> new SetAside(disk, ALL + "/" + name)).toList();
+  }
+
+  /** Keeps a damaged log as it is, before recovery cuts it short. */
+  public static void copyOfLog(Disk disk) throws IOException {
+    try {
+      copyLog(disk);
+      touch(disk, COPYING + "/" + LOG_ONLY);
+      disk.moveFolder(COPYING, freeName(disk));
+    } catch (DiskFullException e) {
+      disk.deleteFolder(COPYING);
+      LOG.error("The disk has no room for a copy of the damaged write-ahead log");
+    }
+  }
+
+  /**
+   * Leaves the node no index and no spill files. {@link #finish} follows, once it has a new index.
+   *
+   * @param diverged shards whose part of the log must go too
+   */
+  public static void begin(Disk disk, Set<Integer> diverged) throws IOException {
+    try {
+      copyLog(disk);
+      for (int shard : diverged) {
+        touch(disk, COPYING + "/" + DIVERGED + shard);
+      }
+      disk.moveFolder(COPYING, DISCARDING);
+    } catch (DiskFullException e) {
+      disk.deleteFolder(COPYING);
+      LOG.warn(
+          "The disk has no room for a copy of the write-ahead log, so the node starts a new one");
+      disk.moveFolder(WAL, DISCARDING + "/" + WAL);
+    }
+    resume(disk);
+  }
+
+  /** Goes on from wherever a crash stopped {@link #begin}. Returns whether it had begun. */
+  public static boolean resume(Disk disk) throws IOException {
+    disk.deleteFolder(COPYING);
+    if (!disk.list("").contains(DISCARDING)) {
+      return false;
+    }
+    for (String name : List.of(WAL, INDEX, "spill")) {
+      if (!disk.list(DISCARDING).contains(name)) {
+        disk.moveFolder(name, DISCARDING + "/" + name);
+      }
+    }
+    if (disk.list(WAL).isEmpty()) {
+      disk.delete(WAL + WriteMark.SUFFIX);
+    }
+    return true;
+  }
+
+  public static void finish(Disk disk) throws IOException {
+    disk.moveFolder(DISCARDING, freeName(disk));
+  }
+
+  private static String freeName(Disk disk) throws IOException {
+    List<String> taken = disk.list(ALL);
+    int number = 1;
+    while (taken.contains(String.valueOf(number))) {
+      number++;
+    }
+    return ALL + "/" + number;
+  }
+
+  private static void copyLog(Disk disk) throws IOException {
+    disk.deleteFolder(COPYING);
+    ByteBuffer buffer = ByteBuffer.allocate(1 << 18);
+    for (String name : disk.list(WAL)) {
+      copy(disk, WAL + "/" + name, buffer);
+    }
+    copy(disk, WAL + WriteMark.SUFFIX, buffer);
+    disk.syncFolder(COPYING + "/" + WAL);
+    disk.syncFolder(COPYING);
+  }
+
+  private static void copy(Disk disk, String name, ByteBuffer buffer) throws IOException {
+    try (DiskFile from = disk.open(name);
+        DiskFile to = disk.open(COPYING + "/" + name)) {
+      for (long at = 0; at < from.size(); at += buffer.capacity()) {
+        from.read(at, buffer.clear());
+        to.write(at, buffer.flip());
+      }
+      to.sync();
+    }
+  }
+
+  private static void touch(Disk disk, String name) throws IOException {
+    disk.open(name).close();
+    disk.syncFolder(name.substring(0, name.lastIndexOf('/')));
+  }
+
+  /** The node kept its index and spill files, as the damage was in the log. */
+  public boolean isLogOnly() throws IOException {
+    return disk.list(folder).contains(LOG_ONLY);
+  }
+
+  /** What can still be read of it. It stays open until {@link #delete}. */
+  public Index openIndex() throws IOException {
+    return disk.openOldIndex(folder + "/" + INDEX);
+  }
+
+  /** The shards whose replicas have yet to give up their part of the node's own log. */
+  public Set<Integer> diverged() throws IOException {
+    return marked(DIVERGED);
+  }
+
+  public void noteEmptied(int shard) throws IOException {
+    disk.delete(folder + "/" + DIVERGED + shard);
+  }
+
+  /** The shards whose jobs are safe elsewhere. */
+  public Set<Integer> done() throws IOException {
+    return marked(DONE);
+  }
+
+  public void noteDone(int shard) throws IOException {
+    touch(disk, folder + "/" + DONE + shard);
+  }
+
+  public void delete() throws IOException {
+    disk.deleteFolder(folder);
+  }
+
+  private Set<Integer> marked(String prefix) throws IOException {
+    Set<Integer> shards = new TreeSet<>();
+    for (String name : disk.list(folder)) {
+      if (name.matches(prefix + "[0-9]{1,9}")) {
+        shards.add(Integer.parseInt(name.substring(prefix.length())));
+      }
+    }
+    return shards;
+  }
+}

@@ -1,0 +1,143 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.consensus.Room;
+import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.ScopedId;
+import io.tidewater.log.store.Status;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest.Restore;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Takes jobs from a backup or from salvaged files, and keeps one unfinished job for each ID. */
+final class Restores {
+  private final ShardLeader leader;
+  private final Proposals proposals;
+
+  Restores(ShardLeader leader) {
+    this.leader = leader;
+    proposals = leader.proposals;
+  }
+
+  void receive(Call call, Restore request) {
+    String problem =
+        request.jobs().stream()
+            .map(Restores::problemOf)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (problem != null) {
+      call.reply(new Refusal.Rejected(call.id(), "invalid", problem));
+      return;
+    }
+    List<ScopedId> ids =
+        request.jobs().stream()
+            .map(view -> ScopedId.of(view.job().queue(), view.job().id()))
+            .toList();
+    leader.reads.findIds(ids, matches -> decide(call, request, ids, matches));
+  }
+
+  private static @Nullable String problemOf(JobView view) {
+    Job job = view.job();
+    String problem =
+        Limits.check(
+            new NewJob(
+                job.id(),
+                job.queue(),
+                job.type(),
+                0,
+                0,
+                job.headers(),
+                job.payload(),
+                job.plainBytes()));
+    if (problem == null) {
+      problem = Limits.checkRange("attempts", view.attempts(), 0, Integer.MAX_VALUE - 1);
+    }
+    if (problem == null) {
+      problem =
+          Limits.checkRange(
+              "the last error's length", view.lastError().length(), 0, Limits.ERROR_CHARS_MAX);
+    }
+    for (long time : new long[] {job.enqueuedAtMillis(), job.dueAtMillis(), view.atMillis()}) {
+      problem = problem != null ? problem : Limits.checkRange("a time", time, 0, 1L << 48);
+    }
+    return problem;
+  }
+
+  private void decide(Call call, Restore request, List<ScopedId> ids, IdMatches matches) {
+    Room room = leader.group.majorityRoom();
+    if (room == Room.EXHAUSTED) {
+      call.reply(new Refusal.Rejected(call.id(), "quota_exhausted", "the disk quota is exhausted"));
+      return;
+    }
+    int done = 0;
+    if (room == Room.AVAILABLE && proposals.hasRoomForJobs()) {
+      while (done < ids.size() && take(request, done, ids.get(done), matches)) {
+        done++;
+      }
+    }
+    if (done == 0) {
+      call.redirect();
+      return;
+    }
+    var reply = new ShardReply.Page(call.id(), done, List.of(), new byte[0]);
+    proposals.afterCommit(() -> call.reply(reply));
+  }
+
+  /** False if the job must be sent again later, or to another shard. */
+  private boolean take(Restore request, int i, ScopedId id, IdMatches matches) {
+    long serial = request.serials()[i];
+    if (!proposals.owns(id.hash())) {
+      return false;
+    }
+    if (proposals.marks().isSaved(request.sender(), serial)
+        || proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
+      return true;
+    }
+    if (proposals.addedWithId(id.queue(), id.id()) != null
+        || !(matches.damagedWith(id).isEmpty() || leader.isOnlyCopy())) {
+      return false;
+    }
+
+    List<JobRef> sameId =
+        matches.of(id).stream().map(proposals::current).filter(Objects::nonNull).toList();
+    addUnlessKnown(request.jobs().get(i), id, sameId);
+    proposals.mark(
+        new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
+    return true;
+  }
+
+  /**
+   * An ID is given to a new job only once its last one has ended. So of two that seem unfinished,
+   * the earlier had finished, and the news of that was lost.
+   */
+  private void addUnlessKnown(JobView view, ScopedId id, List<JobRef> sameId) {
+    Job job = view.job();
+    Status status = Status.of(view);
+    boolean dead = status.state() == Status.State.DEAD;
+    for (JobRef other : sameId) {
+      boolean same =
+          other.enqueuedAtMillis() == job.enqueuedAtMillis()
+              && (other.state() == Status.State.REMEMBERED)
+                  == (status.state() == Status.State.REMEMBERED);
+      if (same || (!dead && other.enqueuedAtMillis() >= job.enqueuedAtMillis())) {
+        return;
+      }
+    }
+    proposals.restore(job, id.hash(), status);
+    for (JobRef other : sameId) {
+      if (!dead && other.state() != Status.State.DEAD) {
+        proposals.finish(other.sequence());
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.tidewater.log.salvage;
+
+import io.tidewater.consensus.OldLog;
+import io.tidewater.log.store.Remains;
+import io.tidewater.platform.Index;
+import io.tidewater.platform.SetAside;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A set-aside folder, opened. Its shards share it, and the last to let go deletes it. Blocking. */
+final class OldFiles {
+  private static final int CONTROL_GROUP = 0;
+  private static final Logger LOG = LoggerFactory.getLogger(OldFiles.class);
+
+  private final SetAside aside;
+  private final OldLog log;
+  private final boolean logOnly;
+  private final Set<Integer> shards = new TreeSet<>();
+  private @Nullable Index index;
+  private boolean triedIndex;
+
+  OldFiles(SetAside aside) throws IOException {
+    this.aside = aside;
+    log = new OldLog(aside.disk(), aside.folder());
+    logOnly = aside.isLogOnly();
+    shards.addAll(log.groups());
+    shards.addAll(Remains.shardsIn(aside));
+    shards.remove(CONTROL_GROUP);
+    shards.removeAll(aside.done());
+    if (shards.isEmpty()) {
+      aside.delete();
+    }
+  }
+
+  String name() {
+    return aside.folder();
+  }
+
+  synchronized Set<Integer> shards() {
+    return new TreeSet<>(shards);
+  }
+
+  long lastTerm(int shard) {
+    return log.lastTerm(shard);
+  }
+
+  boolean hasEveryJob() {
+    return !logOnly && log.damaged().isEmpty() && !log.groups().isEmpty();
+  }
+
+  Remains read(int shard, Topology topology) throws IOException {
+    aside.noteEmptied(shard);
+    ClusterMap.Shard range = topology.shard(shard);
+    return new Remains(
+        aside,
+        log,
+        index(),
+        shard,
+        hash -> range == null || (hash >= range.firstHash() && hash <= range.lastHash()));
+  }
+
+  private synchronized @Nullable Index index() {
+    if (!triedIndex && !logOnly) {
+      triedIndex = true;
+      try {
+        index = aside.openIndex();
+      } catch (IOException e) {
+        LOG.warn(
+            "Finished jobs in {} may run again, as its index does not open: {}",
+            name(),
+            e.getMessage());
+      }
+    }
+    return index;
+  }
+
+  /** Returns the shard. */
+  synchronized int letGo(int shard) throws IOException {
+    if (shards.size() == 1) {
+      aside.delete();
+    } else {
+      aside.noteEmptied(shard);
+      for (String name : Remains.filesOf(aside, shard)) {
+        aside.disk().delete(name);
+      }
+      aside.noteDone(shard);
+    }
+    shards.remove(shard);
+    return shard;
+  }
+}

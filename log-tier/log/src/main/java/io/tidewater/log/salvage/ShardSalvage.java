@@ -1,0 +1,146 @@
+package io.tidewater.log.salvage;
+
+import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.store.Remains;
+import io.tidewater.platform.Background;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard's part of a set-aside folder. It waits until the shard has a leader again. If that took
+ * an accepted loss, it sends the leader every job that it can find. Only then are its files
+ * deleted.
+ */
+final class ShardSalvage {
+  private static final long ASK_MILLIS = 100;
+  private static final Logger LOG = LoggerFactory.getLogger(ShardSalvage.class);
+
+  private enum Stage {
+    ASKING,
+    SALVAGING,
+    DELETING,
+    DONE
+  }
+
+  private final Platform platform;
+  private final OldFiles files;
+  private final int shard;
+  private final int batchBytes;
+  private final long queryId;
+  private final Delivery delivery;
+  private Stage stage = Stage.ASKING;
+  private @Nullable Remains remains;
+  private boolean busy;
+  private long notBeforeMillis = Long.MIN_VALUE;
+
+  ShardSalvage(Platform platform, OldFiles files, int shard, int batchBytes) {
+    this.platform = platform;
+    this.files = files;
+    this.shard = shard;
+    this.batchBytes = batchBytes;
+    queryId = platform.random().nextLong();
+    delivery = new Delivery(platform);
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  boolean isDone() {
+    return stage == Stage.DONE;
+  }
+
+  /** Nothing but the index was lost, so every job of the shard can come back from here. */
+  boolean awaitsEmptyShard() {
+    return stage == Stage.ASKING && files.hasEveryJob();
+  }
+
+  String describe() {
+    return stage == Stage.SALVAGING
+        ? "salvaging jobs from %s: %d so far".formatted(files.name(), delivery.savedCount())
+        : "this node keeps its old files in %s, and salvages their jobs if a loss is accepted"
+            .formatted(files.name());
+  }
+
+  void step(Topology topology) {
+    if (busy || platform.clock().monotonicMillis() < notBeforeMillis) {
+      return;
+    }
+    switch (stage) {
+      case ASKING -> ask(topology);
+      case SALVAGING -> salvage(topology);
+      case DELETING -> inBackground(() -> files.letGo(shard), _ -> stage = Stage.DONE);
+      case DONE -> {}
+    }
+  }
+
+  private void ask(Topology topology) {
+    ClusterMap.Shard listed = topology.shard(shard);
+    if (listed != null) {
+      notBeforeMillis = platform.clock().monotonicMillis() + ASK_MILLIS;
+      var query = new LogMessage.LossQuery(shard, queryId, files.lastTerm(shard));
+      listed.replicas().forEach(node -> platform.network().send(node, query));
+    } else if (topology.map().coversAllHashes()) {
+      // Nobody can vouch for a shard that the map has lost.
+      stage = Stage.SALVAGING;
+    }
+  }
+
+  void receive(LogMessage.ToSalvage answer) {
+    switch (answer) {
+      case LogMessage.Restored restored -> delivery.receive(restored);
+      case LogMessage.LossAnswer loss when stage == Stage.ASKING && loss.id() == queryId -> {
+        stage = loss.lossAccepted() ? Stage.SALVAGING : Stage.DELETING;
+        LOG.info(
+            loss.lossAccepted()
+                ? "Shard {} went on without the jobs in {}, which are now salvaged"
+                : "Shard {} has lost nothing, so its files in {} are deleted",
+            shard,
+            files.name());
+      }
+      case LogMessage.LossAnswer _ -> {}
+    }
+  }
+
+  private void salvage(Topology topology) {
+    Remains reading = remains;
+    if (reading == null) {
+      inBackground(() -> files.read(shard, topology), opened -> remains = opened);
+    } else if (!delivery.isDone()) {
+      delivery.sendIfDue(topology);
+    } else if (reading.hasNext()) {
+      inBackground(() -> reading.next(batchBytes), delivery::add);
+    } else {
+      LOG.warn("Salvaged {} jobs of shard {} from {}", delivery.savedCount(), shard, files.name());
+      remains = null;
+      stage = Stage.DELETING;
+    }
+  }
+
+  private <T> void inBackground(Background.Task<T> task, Consumer<T> done) {
+    busy = true;
+    platform
+        .background()
+        .run(
+            Background.Pool.MAINTENANCE,
+            task,
+            result -> {
+              busy = false;
+              done.accept(result);
+            },
+            failure -> {
+              if (!(failure instanceof DiskFullException)) {
+                throw new UncheckedIOException(failure);
+              }
+              busy = false;
+              notBeforeMillis = platform.clock().monotonicMillis() + ASK_MILLIS;
+            });
+  }
+}

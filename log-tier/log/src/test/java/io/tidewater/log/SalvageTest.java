@@ -1,0 +1,254 @@
+package io.tidewater.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.SetAside;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
+import io.tidewater.world.Host;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SalvageTest {
+  private static final long QUOTA_BYTES = 16_000_000;
+
+  /** What a look-up must show again. A job's key does change. */
+  private record Seen(String payload, long enqueuedAt, int attempts, long at, String error) {}
+
+  private final Map<String, List<Seen>> expected = new TreeMap<>();
+
+  private static LogCluster cluster(long seed, Integer... nodes) {
+    LogCluster cluster = new LogCluster(seed, QUOTA_BYTES, List.of(nodes));
+    for (Host<LogNode> host : cluster.hosts) {
+      host.onStop(reason -> {
+        DamagedIndexException damage = DamagedIndexException.behind(reason);
+        if (damage != null) {
+          host.drive().setAside(damage);
+        }
+        cluster.world.afterMillis(10, host::start);
+      });
+    }
+    return cluster;
+  }
+
+  private static List<Seen> lookUp(LogCluster cluster, String id) {
+    return cluster.lookUp(id).stream().map(SalvageTest::seen).toList();
+  }
+
+  private static Seen seen(JobView view) {
+    return new Seen(
+        new String(view.job().payload(), StandardCharsets.UTF_8),
+        view.job().enqueuedAtMillis(),
+        view.attempts(),
+        view.atMillis(),
+        view.lastError());
+  }
+
+  /** Waiting, delayed, failed and cancelled jobs, and IDs that are used twice. */
+  private void load(LogCluster cluster, String prefix, int count) {
+    List<String> ids = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+    ids.forEach(cluster::enqueue);
+    cluster.failAtOnce(ids.subList(0, 10), "it failed");
+    ids.subList(10, 40).forEach(cluster::cancel);
+    ids.subList(10, 20).forEach(cluster::enqueue);
+    ids.forEach(id -> expected.put(id, lookUp(cluster, id)));
+  }
+
+  private void checkWhole(LogCluster cluster) {
+    cluster.world.runUntil(() -> troubles(cluster).isEmpty(), 60_000);
+    assertThat(troubles(cluster)).isEmpty();
+    cluster.world.runFor(100);
+    assertThat(cluster.hosts).noneMatch(SalvageTest::hasSetAside);
+    expected.forEach((id, seen) -> assertThat(lookUp(cluster, id)).as(id).isEqualTo(seen));
+    cluster.world.runFor(1_000);
+    long unfinished = expected.values().stream().mapToLong(List::size).sum();
+    cluster.hosts.forEach(
+        host -> assertThat(cluster.unfinishedOn(host.id())).isEqualTo(unfinished));
+  }
+
+  private static List<String> troubles(LogCluster cluster) {
+    return cluster.hosts.stream()
+        .map(host -> host.isUp() ? troubleOn(host) : "down")
+        .filter(trouble -> !trouble.isEmpty())
+        .toList();
+  }
+
+  private static boolean hasSetAside(Host<LogNode> host) {
+    return !host.drive().list(SetAside.ALL).isEmpty();
+  }
+
+  private static String troubleOn(Host<LogNode> host) {
+    return host.program().log.replicas().getFirst().trouble();
+  }
+
+  /** The rest of it can still be read. */
+  private static void loseIndex(Host<LogNode> host) {
+    host.crash();
+    host.drive().setAside(new DamagedIndexException("one block failed its checksum"));
+  }
+
+  private static void acceptRisk(LogCluster cluster) {
+    cluster.hosts.forEach(host -> host.execute(node -> node.consensus.acceptRisk(1)));
+  }
+
+  private LogCluster withTwoIndexesLostAndTheThirdCopyBehind(long seed, int count) {
+    LogCluster cluster = cluster(seed, 1, 2, 3);
+    load(cluster, "a", count);
+    cluster.world.runFor(1_000);
+    cluster.host(3).crash();
+    load(cluster, "b", count);
+    // The third copy still has the first job of this ID.
+    cluster.cancel("a41");
+    cluster.enqueue("a41");
+    expected.put("a41", lookUp(cluster, "a41"));
+    loseIndex(cluster.host(1));
+    loseIndex(cluster.host(2));
+    cluster.hosts.forEach(Host::start);
+    return cluster;
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void theFilesOfTwoDamagedReplicasAreKeptAndBringBackEveryJobOnce(long seed) {
+    LogCluster cluster = withTwoIndexesLostAndTheThirdCopyBehind(seed, 600);
+
+    cluster.world.runFor(20_000);
+    assertThat(cluster.hosts.subList(0, 2)).allMatch(SalvageTest::hasSetAside);
+    assertThat(troubleOn(cluster.host(1))).contains("may be gone", "damaged/1");
+
+    acceptRisk(cluster);
+    checkWhole(cluster);
+  }
+
+  @Test
+  void logsThatReachBackToTheStartNeedNoOperator() {
+    checkWhole(withTwoIndexesLostAndTheThirdCopyBehind(1, 45));
+  }
+
+  @Test
+  void aHealthyMajorityIsPreferredSoThatNoFinishedJobComesBack() {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    load(cluster, "a", 600);
+    loseIndex(cluster.host(3));
+    for (int i = 100; i < 200; i++) {
+      cluster.cancel("a" + i);
+      expected.put("a" + i, List.of());
+    }
+
+    cluster.host(3).start();
+    checkWhole(cluster);
+  }
+
+  @Test
+  void withEveryIndexLostTheShardStartsEmptyAndIsFilledAgain() {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    load(cluster, "a", 600);
+    cluster.world.runFor(1_000);
+    cluster.hosts.forEach(SalvageTest::loseIndex);
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+
+    acceptRisk(cluster);
+    checkWhole(cluster);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void theOnlyCopySalvagesItselfThroughPowerCuts(long seed) {
+    LogCluster cluster = cluster(seed, 1);
+    load(cluster, "a", 600);
+    Host<LogNode> host = cluster.host(1);
+    loseIndex(host);
+    host.start();
+
+    while (hasSetAside(host)) {
+      host.crashAtDiskOperation(cluster.world.random().nextInt(10, 400), true);
+      cluster.world.runFor(1_500);
+    }
+    host.drive().disarm();
+    checkWhole(cluster);
+  }
+
+  @Test
+  void anIndexThatCannotBeReadAtAllLosesNoJobAndMakesNoIdLiveTwice() {
+    LogCluster cluster = cluster(1, 1);
+    load(cluster, "a", 600);
+    cluster.host(1).drive().index().damage();
+    cluster.world.await("it is noticed", () -> hasSetAside(cluster.host(1)), 5_000);
+
+    assertThat(cluster.enqueue("a599")).isEqualTo(EnqueueResult.Status.DUPLICATE);
+    long found = 0;
+    for (Map.Entry<String, List<Seen>> job : expected.entrySet()) {
+      List<Seen> seen = lookUp(cluster, job.getKey());
+      found += seen.size();
+      assertThat(seen.stream().map(Seen::enqueuedAt))
+          .containsAll(job.getValue().stream().map(Seen::enqueuedAt).toList());
+    }
+    assertThat(cluster.unfinishedOn(1)).isEqualTo(found);
+  }
+
+  @Test
+  void wideDamageInTheOnlyLogCostsTheJobThatItHitOnceTheRiskIsAccepted() throws IOException {
+    LogCluster cluster = cluster(1, 1);
+    cluster.enqueueAtOnce("a", 20);
+    cluster.enqueueAtOnce("b", 20);
+    IntStream.range(0, 20).forEach(i -> expected.put("b" + i, lookUp(cluster, "b" + i)));
+    IntStream.range(0, 20).forEach(i -> expected.put("a" + i, lookUp(cluster, "a" + i)));
+    Host<LogNode> host = cluster.host(1);
+    host.crash();
+    for (String name : host.drive().list("wal")) {
+      int at = textOf(host, "wal/" + name).indexOf("|a7|a7|");
+      if (at >= 0) {
+        host.drive().garble("wal/" + name, at);
+      }
+    }
+    host.start();
+    cluster.world.runFor(5_000);
+    assertThat(troubleOn(host)).contains("may be gone");
+
+    acceptRisk(cluster);
+    expected.put("a7", List.of());
+    checkWhole(cluster);
+  }
+
+  private static String textOf(Host<LogNode> host, String name) throws IOException {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(Objects.requireNonNull(host.drive().fileSizes().get(name)));
+    host.drive().open(name).read(0, bytes);
+    return new String(bytes.array(), StandardCharsets.ISO_8859_1);
+  }
+
+  @Test
+  void aDiskThatTurnsUpAfterItsLossWasAcceptedGivesItsJobsBack() {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    load(cluster, "a", 100);
+    cluster.host(3).crash();
+    load(cluster, "b", 600);
+    cluster.host(1).crash();
+    cluster.host(2).crash();
+    var kept = cluster.host(1).drive().snapshot();
+    cluster.host(1).drive().wipe();
+    cluster.host(2).drive().wipe();
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    load(cluster, "c", 100);
+    assertThat(cluster.lookUp("b100")).isEmpty();
+
+    cluster.host(1).crash();
+    cluster.host(1).drive().rollBackTo(kept);
+    cluster.host(1).start();
+    cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
+    checkWhole(cluster);
+  }
+}
