@@ -1,8 +1,5 @@
 package io.tidewater.acceptance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.tidewater.cli.LocalCluster;
 import java.nio.file.Path;
 import java.util.Map;
@@ -34,11 +31,6 @@ class JavaScriptTest {
   }
 
   private static void run(Map<String, String> environment, String... command) throws Exception {
-    ProcessBuilder builder =
-        new ProcessBuilder(command).directory(Path.of("js").toFile()).redirectErrorStream(true);
-    builder.environment().putAll(environment);
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
+    Program.run(Path.of("js"), environment, command);
   }
 }

@@ -23,6 +23,7 @@ public final class JobForms {
       out.writeNumberProperty("attempt", delivery.lease().attempt());
       out.writeStringProperty("lease", delivery.lease().toString());
       out.writeNumberProperty("lease_ms", delivery.leaseMillis());
+      out.writeNumberProperty("max_run_ms", delivery.maxRunMillis());
     };
   }
 

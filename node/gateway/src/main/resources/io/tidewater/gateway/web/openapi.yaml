@@ -371,6 +371,7 @@ components:
         attempt: {type: integer, minimum: 1}
         lease: {type: string}
         lease_ms: *long
+        max_run_ms: *long
     StoredJob:
       type: object
       additionalProperties: false

@@ -1,0 +1,95 @@
+import { randomUUID } from 'node:crypto';
+import { Batcher } from './batcher.js';
+import { NotDone, TidewaterError } from './errors.js';
+import { type Access, Nodes } from './nodes.js';
+import type { Handler } from './run.js';
+import { Worker, type WorkerOptions } from './worker.js';
+
+export interface ClientOptions extends Access {
+  /** How long a call is tried. The default is a minute. */
+  timeoutMs?: number;
+}
+
+export interface NewJob {
+  type: string;
+  payload?: string | Uint8Array;
+  /** While a job with this ID is unfinished, enqueuing it again makes no second one. */
+  id?: string;
+  queue?: string;
+  delayMs?: number;
+  dueAt?: Date;
+  expiresInMs?: number;
+  ifRunning?: 'run_again';
+  headers?: Record<string, string>;
+}
+
+export interface Receipt {
+  id: string;
+  /** Both mean that the job is saved. */
+  status: 'saved' | 'duplicate';
+}
+
+/** A client of one cluster. One is enough for a process. */
+export class Tidewater {
+  readonly #nodes: Nodes;
+  readonly #jobs: Batcher;
+  readonly #outcomes: Batcher;
+  readonly #workers = new Set<Worker>();
+  #closed = false;
+
+  /** `servers` are the HTTP addresses of several nodes, in an array or separated by commas. */
+  constructor(servers: string | readonly string[], options: ClientOptions = {}) {
+    const timeoutMs = options.timeoutMs ?? 60_000;
+    this.#nodes = new Nodes(typeof servers === 'string' ? servers.trim().split(/\s*,\s*/) : servers, options);
+    this.#jobs = new Batcher(this.#nodes, 'jobs', timeoutMs);
+    this.#outcomes = new Batcher(this.#nodes, 'outcomes', timeoutMs);
+  }
+
+  /** Resolves once the job is saved, and rejects with `NotDone` or `Unknown`. */
+  async enqueue(job: NewJob): Promise<Receipt> {
+    // The ID is chosen here so that every resend has the same one.
+    const { id = randomUUID() } = job;
+    try {
+      this.#checkOpen();
+      const { status } = await this.#jobs.send(formOf(id, job));
+      return { id, status: status as Receipt['status'] };
+    } catch (error) {
+      if (error instanceof TidewaterError) error.jobId = id;
+      throw error;
+    }
+  }
+
+  /** Starts a worker, with a handler for each of its types or one for every type. */
+  work(handlers: Handler | Record<string, Handler>, options: WorkerOptions = {}): Worker {
+    this.#checkOpen();
+    const worker: Worker = new Worker(this.#nodes, this.#outcomes, handlers, options, () => this.#workers.delete(worker));
+    this.#workers.add(worker);
+    return worker;
+  }
+
+  /** Closes the workers, and waits for the results of all enqueues. */
+  async close(): Promise<void> {
+    await Promise.allSettled([...this.#workers].map((worker) => worker.close()));
+    this.#closed = true;
+    await this.#jobs.flush();
+    await this.#outcomes.flush();
+    this.#nodes.close();
+  }
+
+  #checkOpen(): void {
+    if (this.#closed) throw new NotDone('closed', 'the client is closed');
+  }
+}
+
+function formOf(id: string, job: NewJob): object {
+  const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, headers, ...unknown } = job;
+  const [misspelt] = Object.keys(unknown);
+  if (misspelt) throw new NotDone('invalid', `unknown field ${misspelt}`);
+  const numbers = { delay_ms: delayMs, due_at_ms: dueAt?.getTime(), expires_in_ms: expiresInMs };
+  for (const [name, value] of Object.entries(numbers)) {
+    // JSON would write it as null, which counts as absent.
+    if (value !== undefined && !Number.isFinite(value)) throw new NotDone('invalid', `${name} must be a number, got ${value}`);
+  }
+  const body = payload instanceof Uint8Array ? { payload_base64: Buffer.from(payload).toString('base64') } : { payload };
+  return { id, type, queue, headers, if_running: ifRunning, ...numbers, ...body };
+}

@@ -1,0 +1,49 @@
+export class TidewaterError extends Error {
+  /** The ID of the job that was being enqueued, if one was. */
+  jobId: string | undefined;
+
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+    this.name = new.target.name;
+  }
+}
+
+/** The call had no effect. */
+export class NotDone extends TidewaterError {}
+
+/** The call may have taken effect. Enqueue again with `jobId`. */
+export class Unknown extends TidewaterError {}
+
+/** An outcome as the HTTP API takes it, less its lease. */
+export interface Outcome {
+  action: 'complete' | 'fail' | 'extend' | 'release';
+  error?: string;
+  retry_in_ms?: number;
+  permanent?: boolean;
+  lease_ms?: number;
+}
+
+/** Thrown by a handler to say what becomes of its job. Anything else that it throws is retried by the policy. */
+export class JobFailure extends Error {
+  private constructor(readonly outcome: Outcome) {
+    super(outcome.error);
+  }
+
+  /** The job is retried after this wait, if it has an attempt left. */
+  static retryIn(ms: number, error: string): JobFailure {
+    return new JobFailure({ action: 'fail', error, retry_in_ms: Math.max(0, Math.ceil(ms)) });
+  }
+
+  /** The job becomes a dead letter. */
+  static permanent(error: string): JobFailure {
+    return new JobFailure({ action: 'fail', error, permanent: true });
+  }
+
+  /** The job waits this long, and is charged no attempt. */
+  static snooze(ms: number): JobFailure {
+    return new JobFailure({ action: 'release', retry_in_ms: Math.max(0, Math.ceil(ms)) });
+  }
+}

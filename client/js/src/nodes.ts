@@ -1,0 +1,104 @@
+import http from 'node:http';
+import https from 'node:https';
+import { NotDone, Unknown } from './errors.js';
+
+const PROBE_MS = 1000;
+const POLL_PROBE_MS = 5000;
+
+/** A node answers everything but a poll within 15 s, and a poll's wait is as long. */
+const REPLY_MS_MAX = 30_000;
+
+export interface Reply {
+  results?: Result[];
+  jobs?: unknown[];
+  error?: { code: string; message: string };
+}
+
+export interface Result {
+  status: string;
+  message?: string;
+  type?: string;
+}
+
+export interface Access {
+  token?: string;
+  /** The PEM text of the authority that signed the nodes' certificates. */
+  ca?: string | Buffer;
+}
+
+/** Sends each request to one node, and turns to the next node when that one fails. */
+export class Nodes {
+  readonly #urls: URL[];
+  readonly #agents: { http: http.Agent; https: https.Agent };
+  readonly #headers: http.OutgoingHttpHeaders;
+  #turn: number;
+
+  constructor(servers: readonly string[], { token, ca }: Access) {
+    this.#urls = servers.map((server) => new URL(server.includes('://') ? server : `http://${server}`));
+    if (this.#urls.length === 0) throw new NotDone('invalid', 'servers must name a node');
+    this.#agents = { http: new http.Agent({ keepAlive: true }), https: new https.Agent({ keepAlive: true, ca }) };
+    this.#headers = token ? { authorization: `Bearer ${token}` } : {};
+    this.#turn = Math.floor(Math.random() * this.#urls.length);
+  }
+
+  /**
+   * Makes one try. It throws `NotDone` with the code `unreachable` if nothing was sent.
+   * `endWait` asks a poll to reply now: hanging up instead could lose jobs that are already on their way.
+   */
+  async post(path: string, body: string, endWait?: AbortSignal): Promise<Reply> {
+    const turn = this.#turn;
+    const node = this.#urls[turn % this.#urls.length] as URL;
+    const request = this.#open(new URL(path, node), 'POST', REPLY_MS_MAX);
+    const halfClose = () => request.end(() => request.socket?.end());
+    endWait?.addEventListener('abort', halfClose);
+    // A busy node still answers a probe, and a resend would only add to its load.
+    const probing = setInterval(() => this.#probe(node).catch((cause) => request.destroy(cause)), endWait ? POLL_PROBE_MS : PROBE_MS);
+    try {
+      const [status, text] = await exchange(request, body);
+      const reply: Reply = JSON.parse(text);
+      if (status === 503) this.#turn = turn + 1;
+      if (reply.results || !reply.error) return reply;
+      throw new (status === 408 || status >= 500 ? Unknown : NotDone)(reply.error.code, reply.error.message);
+    } catch (cause) {
+      if (cause instanceof NotDone) throw cause;
+      this.#turn = turn + 1;
+      const { message, syscall } = cause as NodeJS.ErrnoException;
+      const unsent = syscall === 'connect' || syscall === 'getaddrinfo';
+      throw unsent ? new NotDone('unreachable', `${node.host}: ${message}`) : new Unknown('unavailable', `${node.host}: ${message}`);
+    } finally {
+      clearInterval(probing);
+      endWait?.removeEventListener('abort', halfClose);
+    }
+  }
+
+  close(): void {
+    for (const agent of Object.values(this.#agents)) agent.destroy();
+  }
+
+  #probe(node: URL): Promise<unknown> {
+    return exchange(this.#open(new URL('/healthz', node), 'GET', PROBE_MS));
+  }
+
+  #open(url: URL, method: string, timeout: number): http.ClientRequest {
+    const [protocol, agent] = url.protocol === 'https:' ? [https, this.#agents.https] : [http, this.#agents.http];
+    const request = protocol.request(url, { method, agent, timeout, headers: this.#headers });
+    // Timers run before sockets are read, so a process that was busy first looks for the reply.
+    return request.on('timeout', () => setImmediate(() => request.destroy(new Error('no answer'))));
+  }
+}
+
+function exchange(request: http.ClientRequest, body?: string): Promise<[number, string]> {
+  return new Promise((resolve, reject) => {
+    request.on('error', reject).end(body);
+    request.on('response', (response) => {
+      const chunks: Buffer[] = [];
+      response.on('data', (chunk) => chunks.push(chunk)).on('error', reject);
+      response.on('end', () => resolve([response.statusCode ?? 0, Buffer.concat(chunks).toString()]));
+    });
+  });
+}
+
+export const mayPass = (error: unknown): boolean => error instanceof Unknown || (error instanceof NotDone && error.code === 'unreachable');
+
+/** The first few tries find a live node quickly, and later ones spare a cluster that is down. */
+export const pauseMs = (failures: number): number => Math.min(2000, 10 * 2 ** failures) * (0.5 + Math.random() / 2);

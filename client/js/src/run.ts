@@ -1,0 +1,124 @@
+import { inspect } from 'node:util';
+import type { Batcher } from './batcher.js';
+import { JobFailure, type Outcome } from './errors.js';
+
+const TIMER_MS_MAX = 2 ** 31 - 1;
+
+/** More than a node keeps of an error's two ends. */
+const ERROR_END_CHARS = 2000;
+
+export interface Job {
+  readonly id: string;
+  readonly queue: string;
+  readonly type: string;
+  readonly payload: Buffer;
+  /** The payload as UTF-8. */
+  readonly text: string;
+  readonly headers: Readonly<Record<string, string>>;
+  /** Starts at 1. */
+  readonly attempt: number;
+  /** Aborted when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended. */
+  readonly signal: AbortSignal;
+}
+
+export type Handler = (job: Job) => unknown;
+
+export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'> {
+  payload?: string;
+  payload_base64?: string;
+  headers?: Record<string, string>;
+  lease: string;
+  lease_ms: number;
+  max_run_ms: number;
+}
+
+/** One attempt at one job. It renews the lease until it has reported its one outcome. */
+export class Run {
+  readonly #abort = new AbortController();
+  readonly #timers: NodeJS.Timeout[] = [];
+  #ended = false;
+  #renewing = false;
+
+  constructor(
+    private readonly delivery: Delivery,
+    private readonly outcomes: Batcher,
+    private readonly warn: (error: Error) => void,
+    private readonly freeSlot: () => void,
+  ) {}
+
+  async start(handler: Handler): Promise<void> {
+    const { lease_ms, max_run_ms } = this.delivery;
+    this.#timers.push(
+      setInterval(() => this.#renew(), Math.min(lease_ms / 3, TIMER_MS_MAX)),
+      setTimeout(() => this.#overran(), Math.min(max_run_ms, TIMER_MS_MAX)),
+    );
+    try {
+      await handler(this.#job());
+      this.#end({ action: 'complete' });
+    } catch (thrown) {
+      this.#end(outcomeOf(thrown));
+    }
+  }
+
+  /** Gives the job back uncharged, whatever its handler goes on to do. */
+  release(): void {
+    this.#end({ action: 'release' });
+    this.#abort.abort(new Error('the worker is closing'));
+  }
+
+  #overran(): void {
+    const error = new Error(`job ${JSON.stringify(this.delivery.id)} ran for longer than max_run_ms`);
+    this.warn(error);
+    this.#end({ action: 'fail', error: 'it ran for longer than max_run_ms' });
+    this.#abort.abort(error);
+  }
+
+  #job(): Job {
+    const { id, queue, type, attempt, headers = {}, payload, payload_base64 = '' } = this.delivery;
+    const bytes = () => (payload === undefined ? Buffer.from(payload_base64, 'base64') : Buffer.from(payload));
+    return {
+      ...{ id, queue, type, attempt, headers, signal: this.#abort.signal },
+      get payload() {
+        return bytes();
+      },
+      get text() {
+        return payload ?? bytes().toString();
+      },
+    };
+  }
+
+  async #renew(): Promise<void> {
+    if (this.#renewing || this.#abort.signal.aborted) return;
+    this.#renewing = true;
+    const status = await this.#report({ action: 'extend', lease_ms: this.delivery.lease_ms });
+    this.#renewing = false;
+    if (status === 'stale' && !this.#ended) this.#abort.abort(new Error('the lease is lost'));
+  }
+
+  #end(outcome: Outcome): void {
+    if (this.#ended) return;
+    this.#ended = true;
+    for (const timer of this.#timers) clearTimeout(timer);
+    void this.#report(outcome);
+    this.freeSlot();
+  }
+
+  async #report(outcome: Outcome): Promise<string | undefined> {
+    try {
+      return (await this.outcomes.send({ lease: this.delivery.lease, ...outcome })).status;
+    } catch (error) {
+      this.warn(error as Error);
+      return undefined;
+    }
+  }
+}
+
+function outcomeOf(thrown: unknown): Outcome {
+  try {
+    const outcome: Outcome = thrown instanceof JobFailure ? thrown.outcome : { action: 'fail', error: inspect(thrown) };
+    const { error = '' } = outcome;
+    return error.length > 2 * ERROR_END_CHARS ? { ...outcome, error: error.slice(0, ERROR_END_CHARS) + error.slice(-ERROR_END_CHARS) } : outcome;
+  } catch {
+    return { action: 'fail', error: 'the handler threw something that cannot be shown' };
+  }
+}

@@ -1,0 +1,108 @@
+import { setImmediate as nextTurn, setTimeout as sleep } from 'node:timers/promises';
+import type { Batcher } from './batcher.js';
+import { NotDone } from './errors.js';
+import { mayPass, type Nodes, pauseMs } from './nodes.js';
+import { type Delivery, type Handler, Run } from './run.js';
+
+const WAIT_MS = 15_000;
+
+export interface WorkerOptions {
+  queue?: string;
+  /** Jobs that run at once. The default is 16. */
+  slots?: number;
+  /** How long a job stays with this worker if it goes silent. The default is the policy's. */
+  leaseMs?: number;
+  /** How long `close` lets running jobs go on before it gives them back. The default is 30 s. */
+  graceMs?: number;
+  /** Is told of trouble that the worker gets past. The default is `console.warn`. */
+  onWarning?: (error: Error) => void;
+}
+
+/** Takes jobs while it has free slots, and runs their handlers. */
+export class Worker {
+  /** Resolves once the worker has closed, and rejects if the cluster turned it away. */
+  readonly closed: Promise<void>;
+
+  readonly #closing = new AbortController();
+  readonly #runs = new Set<Run>();
+  readonly #slots: number;
+  readonly #warn: (error: Error) => void;
+  #wake = () => {};
+
+  /** @internal */
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly outcomes: Batcher,
+    private readonly handlers: Handler | Record<string, Handler>,
+    private readonly options: WorkerOptions,
+    forget: () => void,
+  ) {
+    this.#slots = options.slots ?? 16;
+    if (!(this.#slots >= 1)) throw new NotDone('invalid', `slots must be at least 1, got ${this.#slots}`);
+    this.#warn = options.onWarning ?? ((error) => console.warn(`tidewater: ${error.message}`));
+    this.closed = this.#takeJobs()
+      .finally(() => this.#finishJobs())
+      .finally(forget);
+  }
+
+  /** Takes no more jobs, and waits for the running ones and their outcomes. */
+  close(): Promise<void> {
+    this.#closing.abort();
+    this.#wake();
+    return this.closed;
+  }
+
+  async #takeJobs(): Promise<void> {
+    const { signal } = this.#closing;
+    let failures = 0;
+    while (!signal.aborted) {
+      if (this.#runs.size >= this.#slots) {
+        await this.#change();
+        continue;
+      }
+      try {
+        for (const delivery of await this.#poll()) this.#start(delivery);
+        failures = 0;
+        // Quick handlers end meanwhile, so the next poll asks for their slots too.
+        await nextTurn();
+      } catch (error) {
+        if (!mayPass(error)) throw error;
+        if (++failures % 8 === 0) this.#warn(error as Error);
+        await sleep(pauseMs(failures), undefined, { signal }).catch(() => {});
+      }
+    }
+  }
+
+  async #poll(): Promise<Delivery[]> {
+    const { queue, leaseMs } = this.options;
+    const types = typeof this.handlers === 'function' ? undefined : Object.keys(this.handlers);
+    const request = { queue, types, max: this.#slots - this.#runs.size, wait_ms: WAIT_MS, lease_ms: leaseMs };
+    const { jobs = [] } = await this.nodes.post('/v1/leases', JSON.stringify(request), this.#closing.signal);
+    return jobs as Delivery[];
+  }
+
+  #start(delivery: Delivery): void {
+    const run: Run = new Run(delivery, this.outcomes, this.#warn, () => {
+      this.#runs.delete(run);
+      this.#wake();
+    });
+    this.#runs.add(run);
+    if (this.#closing.signal.aborted) run.release();
+    else void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[delivery.type] as Handler));
+  }
+
+  async #finishJobs(): Promise<void> {
+    const grace = setTimeout(() => {
+      for (const run of this.#runs) run.release();
+    }, this.options.graceMs ?? 30_000);
+    while (this.#runs.size > 0) await this.#change();
+    clearTimeout(grace);
+    await this.outcomes.flush();
+  }
+
+  #change(): Promise<void> {
+    return new Promise((resolve) => {
+      this.#wake = resolve;
+    });
+  }
+}

@@ -1,0 +1,8 @@
+"""Enqueue and run Tidewater jobs over HTTP."""
+
+from ._client import Receipt, Tidewater
+from ._errors import JobFailure, NotDone, TidewaterError, Unknown
+from ._run import Handler, Job
+from ._worker import Worker
+
+__all__ = ["Handler", "Job", "JobFailure", "NotDone", "Receipt", "Tidewater", "TidewaterError", "Unknown", "Worker"]

@@ -1,0 +1,148 @@
+from __future__ import annotations
+
+import base64
+import ssl
+import uuid
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Literal
+
+from ._batcher import Batcher
+from ._errors import Json, NotDone, TidewaterError, millis
+from ._nodes import Nodes
+from ._run import Handler
+from ._worker import Worker
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """Either status means that the job is saved."""
+
+    id: str
+    status: Literal["saved", "duplicate"]
+
+
+class Tidewater:
+    """A client of one cluster. One is enough for a process, and is thread-safe. Make it after any fork."""
+
+    def __init__(
+        self,
+        servers: str | Sequence[str],
+        *,
+        token: str | None = None,
+        tls: ssl.SSLContext | None = None,
+        timeout: float = 60,
+    ) -> None:
+        """`servers` are the HTTP addresses of several nodes. `timeout` is how many seconds a call is tried."""
+        addresses = servers.replace(",", " ").split() if isinstance(servers, str) else servers
+        self._nodes = Nodes(addresses, token, tls)
+        self._jobs = Batcher(self._nodes, "jobs", timeout)
+        self._outcomes = Batcher(self._nodes, "outcomes", timeout)
+        self._workers: list[Worker] = []
+
+    def enqueue(
+        self,
+        type: str,
+        payload: str | bytes = "",
+        *,
+        id: str | None = None,
+        queue: str = "default",
+        delay: float | None = None,
+        due_at: datetime | None = None,
+        expires_in: float | None = None,
+        if_running: Literal["run_again"] | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> Receipt:
+        """Returns once the job is saved, or raises `NotDone` or `Unknown`. Times are in seconds."""
+        return self.submit(
+            type,
+            payload,
+            id=id,
+            queue=queue,
+            delay=delay,
+            due_at=due_at,
+            expires_in=expires_in,
+            if_running=if_running,
+            headers=headers,
+        ).result()
+
+    def submit(
+        self,
+        type: str,
+        payload: str | bytes = "",
+        *,
+        id: str | None = None,
+        queue: str = "default",
+        delay: float | None = None,
+        due_at: datetime | None = None,
+        expires_in: float | None = None,
+        if_running: Literal["run_again"] | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> Future[Receipt]:
+        """The same without waiting, except while 64 MiB of jobs await their results."""
+        # The ID is chosen here so that every resend has the same one.
+        job_id = str(uuid.uuid4()) if id is None else id
+        if due_at and due_at.tzinfo is None:
+            raise NotDone("invalid", "due_at must have a time zone", job_id)
+        job = {
+            "id": job_id,
+            "type": type,
+            "queue": queue,
+            "payload": None if isinstance(payload, bytes) else payload,
+            "payload_base64": base64.b64encode(payload).decode() if isinstance(payload, bytes) else None,
+            "delay_ms": millis(delay),
+            "due_at_ms": millis(due_at.timestamp()) if due_at else None,
+            "expires_in_ms": millis(expires_in),
+            "if_running": if_running,
+            "headers": dict(headers) if headers else None,
+        }
+        receipt: Future[Receipt] = Future()
+        receipt.set_running_or_notify_cancel()
+
+        def done(result: Json | TidewaterError) -> None:
+            if isinstance(result, TidewaterError):
+                result.job_id = job_id
+                receipt.set_exception(result)
+            else:
+                receipt.set_result(Receipt(job_id, result["status"]))
+
+        self._jobs.send({name: value for name, value in job.items() if value is not None}, done)
+        return receipt
+
+    def work(
+        self,
+        handlers: Handler | Mapping[str, Handler],
+        *,
+        queue: str = "default",
+        slots: int = 16,
+        lease: float | None = None,
+        grace: float = 30,
+    ) -> Worker:
+        """Starts a worker, with a handler for each of its types or one for every type.
+
+        `lease` is how long a job stays with this worker if it goes silent, by default the policy's.
+        `grace` is how long closing lets running jobs go on before it gives them back.
+        """
+        worker = Worker(
+            self._nodes, self._outcomes, handlers, {"queue": queue, "lease_ms": millis(lease)}, slots, grace
+        )
+        self._workers.append(worker)
+        return worker
+
+    def close(self) -> None:
+        """Closes the workers, and waits for the results of all enqueues."""
+        for worker in self._workers:
+            worker.stop()
+        for worker in self._workers:
+            worker.close()
+        self._jobs.close()
+        self._outcomes.close()
+        self._nodes.close()
+
+    def __enter__(self) -> Tidewater:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,159 @@
+from __future__ import annotations
+
+import contextlib
+import json
+import random
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from urllib.parse import SplitResult, urlsplit
+
+from ._errors import Json, NotDone, Unknown
+
+PROBE_S = 1.0
+POLL_PROBE_S = 5.0
+CONNECT_S = 2.0
+
+# A node answers everything but a poll within 15 s, and a poll's wait is as long.
+REPLY_S_MAX = 30.0
+
+# Well within the time for which a node keeps an idle connection.
+IDLE_S_MAX = 60.0
+
+
+@dataclass(eq=False)
+class _Exchange:
+    node: SplitResult
+    sock: socket.socket
+    end_wait: threading.Event | None
+    heard_at: float
+
+    def shut(self, how: int) -> None:
+        # The TLS socket's own method would drop its session, and the reply with it.
+        with contextlib.suppress(OSError):
+            socket.socket.shutdown(self.sock, how)
+
+
+class Nodes:
+    """Sends each request to one node, and turns to the next node when that one fails."""
+
+    def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None) -> None:
+        self._nodes = [urlsplit(s if "://" in s else f"http://{s}") for s in servers]
+        if not self._nodes:
+            raise NotDone("invalid", "servers must name a node")
+        self._tls = tls
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._turn = random.randrange(len(self._nodes))
+        self._lock = threading.Lock()
+        self._idle: dict[SplitResult, list[tuple[HTTPConnection, float]]] = {node: [] for node in self._nodes}
+        self._open: set[_Exchange] = set()
+        self._closed = threading.Event()
+        threading.Thread(target=self._watch, name="tidewater-probes", daemon=True).start()
+
+    def post(self, path: str, body: bytes, end_wait: threading.Event | None = None) -> Json:
+        """Makes one try. Raises `NotDone` with the code `unreachable` if nothing was sent."""
+        turn = self._turn
+        node = self._nodes[turn % len(self._nodes)]
+        try:
+            connection = self._take_idle(node) or self._connect(node, CONNECT_S)
+        except OSError as cause:
+            self._turn = turn + 1
+            raise NotDone("unreachable", f"{node.netloc}: {cause}") from cause
+        try:
+            status, reply = self._exchange(node, connection, path, body, end_wait)
+        except (OSError, HTTPException, ValueError) as cause:
+            connection.close()
+            self._turn = turn + 1
+            raise Unknown("unavailable", f"{node.netloc}: {cause!r}") from cause
+        undecided = status == 408 or (status >= 500 and status != 507)
+        if undecided:
+            self._turn = turn + 1
+        if "results" in reply or "error" not in reply:
+            return reply
+        raise (Unknown if undecided else NotDone)(reply["error"]["code"], reply["error"]["message"])
+
+    def end_waits(self) -> None:
+        """Asks polls whose `end_wait` is set to reply now. Hanging up could lose jobs on their way."""
+        with self._lock:
+            for exchange in self._open:
+                if exchange.end_wait and exchange.end_wait.is_set():
+                    exchange.shut(socket.SHUT_WR)
+
+    def close(self) -> None:
+        self._closed.set()
+        for node in self._nodes:
+            while connection := self._take_idle(node):
+                connection.close()
+
+    def _exchange(
+        self, node: SplitResult, connection: HTTPConnection, path: str, body: bytes, end_wait: threading.Event | None
+    ) -> tuple[int, Json]:
+        exchange = _Exchange(node, connection.sock, end_wait, time.monotonic())
+        exchange.sock.settimeout(REPLY_S_MAX)
+        with self._lock:
+            self._open.add(exchange)
+        try:
+            connection.request("POST", path, body, self._headers)
+            if end_wait and end_wait.is_set():
+                self.end_waits()
+            response = connection.getresponse()
+            reply = json.loads(response.read())
+        finally:
+            with self._lock:
+                self._open.remove(exchange)
+        if response.will_close or (end_wait and end_wait.is_set()):
+            connection.close()
+        else:
+            with self._lock:
+                self._idle[node].append((connection, time.monotonic()))
+        return response.status, reply
+
+    def _take_idle(self, node: SplitResult) -> HTTPConnection | None:
+        with self._lock:
+            while self._idle[node]:
+                connection, since = self._idle[node].pop()
+                if time.monotonic() - since < IDLE_S_MAX:
+                    return connection
+                connection.close()
+        return None
+
+    def _connect(self, node: SplitResult, timeout: float) -> HTTPConnection:
+        connection = (
+            HTTPSConnection(node.netloc, timeout=timeout, context=self._tls)
+            if node.scheme == "https"
+            else HTTPConnection(node.netloc, timeout=timeout)
+        )
+        connection.connect()
+        return connection
+
+    def _watch(self) -> None:
+        """A busy node still answers a probe, and a resend would only add to its load."""
+        while not self._closed.wait(PROBE_S / 2):
+            now = time.monotonic()
+            with self._lock:
+                quiet = {e.node for e in self._open if now - e.heard_at > (POLL_PROBE_S if e.end_wait else PROBE_S)}
+            for node in quiet:
+                alive = self._probe(node)
+                with self._lock:
+                    for exchange in (e for e in self._open if e.node == node):
+                        exchange.heard_at = time.monotonic()
+                        if not alive:
+                            exchange.shut(socket.SHUT_RDWR)
+
+    def _probe(self, node: SplitResult) -> bool:
+        try:
+            with contextlib.closing(self._connect(node, PROBE_S)) as connection:
+                connection.request("GET", "/healthz")
+                connection.getresponse().read()
+            return True
+        except (OSError, HTTPException):
+            return False
+
+
+def pause_s(failures: int) -> float:
+    """The first few tries find a live node quickly, and later ones spare a cluster that is down."""
+    return min(2.0, 0.01 * (1 << min(failures, 10))) * random.uniform(0.5, 1)

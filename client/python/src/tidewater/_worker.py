@@ -1,0 +1,155 @@
+from __future__ import annotations
+
+import json
+import math
+import signal
+import threading
+import time
+from collections.abc import Mapping
+from queue import SimpleQueue
+
+from ._batcher import Batcher
+from ._errors import Json, NotDone, TidewaterError
+from ._nodes import Nodes, pause_s
+from ._run import LOG, Handler, Run
+
+WAIT_MS = 15_000
+
+
+class Worker:
+    """Takes jobs while it has free slots, and runs each handler on a thread."""
+
+    def __init__(
+        self,
+        nodes: Nodes,
+        outcomes: Batcher,
+        handlers: Handler | Mapping[str, Handler],
+        demand: Json,
+        slots: int,
+        grace: float,
+    ) -> None:
+        if slots < 1:
+            raise NotDone("invalid", f"slots must be at least 1, got {slots}")
+        self._nodes = nodes
+        self._outcomes = outcomes
+        self._handlers = handlers
+        self._demand = {
+            **demand,
+            "types": list(handlers) if isinstance(handlers, Mapping) else None,
+            "wait_ms": WAIT_MS,
+        }
+        self._slots = slots
+        self._grace = grace
+        self._free_slots = slots
+        self._runs: set[Run] = set()
+        self._ready: SimpleQueue[Run | None] = SimpleQueue()
+        lock = threading.RLock()
+        self._freed = threading.Condition(lock)
+        self._sooner = threading.Condition(lock)
+        self._tick_at = math.inf
+        self._stopping = threading.Event()
+        self._closed = threading.Event()
+        self._refusal: TidewaterError | None = None
+        # Daemons, so that a handler that never returns cannot keep the process alive.
+        for task in [self._live, self._renew, *[self._handle] * slots]:
+            threading.Thread(target=task, name="tidewater-worker", daemon=True).start()
+
+    def stop(self) -> None:
+        """Takes no more jobs, and returns at once."""
+        self._stopping.set()
+        self._nodes.end_waits()
+        with self._freed:
+            self._freed.notify()
+
+    def close(self) -> None:
+        """Stops, and waits for the running jobs and their outcomes."""
+        self.stop()
+        self._closed.wait()
+
+    def join(self) -> None:
+        """Waits until the worker has closed, and raises if the cluster turned it away."""
+        self._closed.wait()
+        if self._refusal:
+            raise self._refusal
+
+    def run_until_signalled(self) -> None:
+        """For the main thread: joins, and lets SIGTERM and SIGINT stop the worker."""
+        for number in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(number, lambda *_: threading.Thread(target=self.stop).start())
+        self.join()
+
+    def _live(self) -> None:
+        try:
+            self._take_jobs()
+        except TidewaterError as refusal:
+            LOG.error("a worker has stopped: %s", refusal)
+            self._refusal = refusal
+        finally:
+            self._finish_jobs()
+
+    def _take_jobs(self) -> None:
+        failures = 0
+        while True:
+            with self._freed:
+                self._freed.wait_for(lambda: self._free_slots or self._stopping.is_set())
+                request = json.dumps({**self._demand, "max": self._free_slots}).encode()
+            if self._stopping.is_set():
+                return
+            try:
+                for delivery in self._nodes.post("/v1/leases", request, self._stopping)["jobs"]:
+                    self._start(Run(delivery, self._outcomes, self._forget))
+                failures = 0
+            except TidewaterError as error:
+                if not error.may_pass():
+                    raise
+                failures += 1
+                if failures % 8 == 0:
+                    LOG.warning("no node gives jobs: %s", error)
+                self._stopping.wait(pause_s(failures))
+
+    def _start(self, run: Run) -> None:
+        if self._stopping.is_set():
+            run.release()
+            return
+        with self._freed:
+            self._free_slots -= 1
+            self._runs.add(run)
+            if run.due_at() < self._tick_at:
+                self._tick_at = run.due_at()
+                self._sooner.notify()
+        self._ready.put(run)
+
+    def _handle(self) -> None:
+        while run := self._ready.get():
+            run.handle(self._handlers[run.job.type] if isinstance(self._handlers, Mapping) else self._handlers)
+            with self._freed:
+                self._free_slots += 1
+                self._freed.notify()
+
+    def _forget(self, run: Run) -> None:
+        with self._freed:
+            self._runs.discard(run)
+            self._freed.notify()
+
+    def _renew(self) -> None:
+        with self._sooner:
+            while not self._closed.is_set():
+                now = time.monotonic()
+                for run in list(self._runs):
+                    run.tick(now)
+                self._tick_at = min((run.due_at() for run in self._runs), default=math.inf)
+                self._sooner.wait(self._tick_at - now if self._runs else None)
+
+    def _finish_jobs(self) -> None:
+        with self._freed:
+            self._freed.wait_for(lambda: not self._runs, self._grace)
+            for run in list(self._runs):
+                run.release()
+            # A handler that ended just then may still be handing in its outcome.
+            self._freed.wait_for(lambda: not self._runs)
+        self._outcomes.flush()
+        for _ in range(self._slots):
+            self._ready.put(None)
+        with self._sooner:
+            self._closed.set()
+            self._sooner.notify()

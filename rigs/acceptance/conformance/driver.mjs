@@ -1,0 +1,33 @@
+// The Node.js client's part in ConformanceTest, which describes the commands.
+import { setTimeout as sleep } from 'node:timers/promises';
+import { JobFailure, Tidewater } from '@tidewater/client';
+
+const [command, servers, queue, ...numbers] = process.argv.slice(2);
+const [first, second, third] = numbers.map(Number);
+const client = new Tidewater(servers);
+const say = console.log;
+
+async function handle(job) {
+  say('start', job.id, job.attempt);
+  const [verb, ms] = job.text.split(' ');
+  if (verb === 'sleep') await sleep(Number(ms), undefined, { signal: job.signal });
+  else if (verb === 'permanent') throw JobFailure.permanent('no such user');
+  else if (verb === 'throw' && job.attempt === 1) throw new Error('boom');
+  else if (verb === 'snooze') throw JobFailure.snooze(Number(ms));
+  else if (verb !== 'throw') say('bytes', job.id, job.payload.toString('hex'));
+}
+
+if (command === 'work') {
+  const worker = client.work({ t: handle }, { queue, slots: first, leaseMs: second, graceMs: third });
+  process.on('SIGTERM', () => worker.close());
+  await worker.closed;
+} else {
+  const results = [];
+  for (let i = 0; i < first; i++) {
+    const job = { queue, type: i === 1 ? '' : 't', payload: Uint8Array.of(255, i) };
+    results.push(client.enqueue(job).then(({ id }) => say('saved', id, i), (error) => say(error.name, error.code, i)));
+    if (i % 20 === 19) await sleep(second);
+  }
+  await Promise.all(results);
+}
+await client.close();

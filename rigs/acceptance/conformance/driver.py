@@ -1,0 +1,53 @@
+"""The Python client's part in ConformanceTest, which describes the commands."""
+
+import os
+import sys
+import time
+from concurrent.futures import Future
+from functools import partial
+
+from tidewater import Job, JobFailure, Receipt, Tidewater, TidewaterError
+
+
+def say(*words: object) -> None:
+    os.write(1, " ".join(map(str, words)).encode() + b"\n")
+
+
+def handle(job: Job) -> None:
+    say("start", job.id, job.attempt)
+    verb, _, ms = job.payload.partition(b" ")
+    if verb == b"sleep":
+        job.cancelled.wait(int(ms) / 1000)
+    elif verb == b"permanent":
+        raise JobFailure.permanent("no such user")
+    elif verb == b"throw" and job.attempt == 1:
+        raise SystemExit("boom")
+    elif verb == b"snooze":
+        raise JobFailure.snooze(int(ms) / 1000)
+    elif verb != b"throw":
+        say("bytes", job.id, job.payload.hex())
+
+
+def report(i: int, receipt: Future[Receipt]) -> None:
+    try:
+        say("saved", receipt.result().id, i)
+    except TidewaterError as error:
+        say(type(error).__name__, error.code, i)
+
+
+def produce(client: Tidewater, queue: str, count: int, pause_ms: int) -> None:
+    for i in range(count):
+        client.submit("" if i == 1 else "t", bytes([255, i % 256]), queue=queue).add_done_callback(partial(report, i))
+        if i % 20 == 19:
+            time.sleep(pause_ms / 1000)
+
+
+command, servers, queue, *rest = sys.argv[1:]
+numbers = [int(text) for text in rest]
+with Tidewater(servers) as client:
+    if command == "work":
+        slots, lease_ms, grace_ms = numbers
+        worker = client.work({"t": handle}, queue=queue, slots=slots, lease=lease_ms / 1000, grace=grace_ms / 1000)
+        worker.run_until_signalled()
+    else:
+        produce(client, queue, *numbers)

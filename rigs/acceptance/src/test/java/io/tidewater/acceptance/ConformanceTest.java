@@ -1,0 +1,239 @@
+package io.tidewater.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Holds the three clients to the same behaviour, each through its driver in {@code conformance/}.
+ *
+ * <p>{@code produce SERVERS QUEUE COUNT PAUSE_MS} enqueues jobs, of which the second is invalid,
+ * and pauses after each twenty. {@code work SERVERS QUEUE SLOTS LEASE_MS GRACE_MS} does what each
+ * payload says, until SIGTERM. Both print what happens.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConformanceTest {
+  private static final Path DRIVERS = Path.of("conformance").toAbsolutePath();
+  private static final int JOBS = 6_000;
+
+  enum Client {
+    JAVA,
+    NODE,
+    PYTHON
+  }
+
+  private Path installed;
+  private LocalCluster cluster;
+  private Api api;
+
+  @BeforeAll
+  void install(@TempDir Path directory) throws Exception {
+    installed = directory;
+    Program.run(Path.of("."), Map.of(), "../../scripts/client-packages", installed.toString());
+    Program.run(
+        installed,
+        Map.of(),
+        "sh",
+        "-c",
+        "npm install --prefix . --offline --no-audit --no-fund ./*.tgz && python3 -m pip install --no-index --target . ./*.whl");
+    for (String driver : List.of("driver.mjs", "driver.py", "Driver.java")) {
+      Files.copy(DRIVERS.resolve(driver), installed.resolve(driver));
+    }
+    cluster =
+        LocalCluster.start(
+            new LocalCluster.Settings(directory.resolve("cluster"))
+                .memoryBytes(512 << 20)
+                .quotaBytes(1 << 30));
+    api = new Api(cluster);
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  /** An HTTP client picks its own node, so each node fails in turn, under all three clients. */
+  @Test
+  void nodesThatHangOrDieLoseAndDoubleNoJob() throws Exception {
+    String queue = UUID.randomUUID().toString();
+    Map<Client, Program> producers = new EnumMap<>(Client.class);
+    Map<Client, Program> workers = new EnumMap<>(Client.class);
+    try {
+      for (Client client : Client.values()) {
+        producers.put(client, start(client, "produce", queue + client, JOBS, 80));
+      }
+      for (LocalCluster.Node node : cluster.nodes()) {
+        awaitMore(producers.values(), "saved");
+        signal(node, "STOP");
+        try {
+          awaitMore(producers.values(), "saved");
+        } finally {
+          signal(node, "CONT");
+        }
+        cluster.awaitReady(node.id());
+      }
+      for (Client client : Client.values()) {
+        Program producer = producers.get(client);
+        assertThat(producer.awaitExit()).as(producer::text).isZero();
+        assertThat(producer.said("saved")).hasSize(JOBS - 1);
+        assertThat(producer.said("NotDone")).containsExactly("invalid 1");
+        assertThat(unfinishedIn(queue + client)).isEqualTo(JOBS - 1);
+        api.call("PUT", "/v1/policies/" + queue + client + "/t", "{'rate_per_s':100}").ok();
+      }
+
+      for (Client client : Client.values()) {
+        workers.put(client, start(client, "work", queue + client, 16, 5_000, 0));
+      }
+      for (LocalCluster.Node node : cluster.nodes()) {
+        awaitMore(workers.values(), "bytes");
+        cluster.kill(node.id());
+        awaitMore(workers.values(), "bytes");
+        cluster.restart(node.id());
+        cluster.awaitReady(node.id());
+      }
+      for (Client client : Client.values()) {
+        api.call("DELETE", "/v1/policies/" + queue + client + "/t", "").ok();
+      }
+      for (Client client : Client.values()) {
+        Api.eventually(() -> assertThat(unfinishedIn(queue + client)).isZero());
+        assertThat(workers.get(client).said("bytes").stream().collect(Collectors.toSet()))
+            .isEqualTo(
+                producers.get(client).said("saved").stream()
+                    .map(line -> line.split(" ", -1))
+                    .map(saved -> "%s ff%02x".formatted(saved[0], Integer.parseInt(saved[1]) % 256))
+                    .collect(Collectors.toSet()));
+      }
+    } finally {
+      Stream.concat(producers.values().stream(), workers.values().stream()).forEach(Program::close);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachWayThatAHandlerEndsHasItsEffect(Client client) throws Exception {
+    String queue =
+        queueOf(
+            Map.of(
+                "long",
+                "sleep 5000",
+                "throws",
+                "throw",
+                "dies",
+                "permanent",
+                "snoozes",
+                "snooze 600000",
+                "text",
+                "é😀"));
+    try (Program worker = start(client, "work", queue, 8, 2_000, 0)) {
+      Api.eventually(() -> {
+        assertThat(unfinishedIn(queue)).isOne();
+        assertThat(job(queue, "snoozes").get("state").asString()).isEqualTo("delayed");
+      });
+      assertThat(worker.said("start"))
+          .containsExactlyInAnyOrder(
+              "long 1", "throws 1", "throws 2", "dies 1", "snoozes 1", "text 1");
+      assertThat(worker.said("bytes")).containsExactly("text c3a9f09f9880");
+      assertThat(job(queue, "dies").get("error").asString()).isEqualTo("no such user");
+      assertThat(job(queue, "snoozes").get("attempts").asInt()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aShutdownFinishesShortJobsAndGivesLongOnesBackUncharged(Client client) throws Exception {
+    String queue = queueOf(Map.of("short", "sleep 1500", "endless", "sleep 600000"));
+    try (Program worker = start(client, "work", queue, 8, 600_000, 3_000)) {
+      Api.eventually(() -> assertThat(worker.said("start")).hasSize(2));
+      worker.process().toHandle().destroy();
+      assertThat(worker.awaitExit()).as(worker::text).isIn(0, 143);
+    }
+    api.get("/v1/jobs/short?queue=" + queue).error(404);
+    assertThat(api.lease(queue, 1).getFirst().get("attempt").asInt()).isOne();
+  }
+
+  private Program start(Client client, String command, String queue, Object... numbers)
+      throws IOException {
+    String urls =
+        cluster.nodes().stream().map(LocalCluster.Node::http).collect(Collectors.joining(","));
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Stream<String> program =
+        switch (client) {
+          case JAVA ->
+              Stream.of(
+                  java,
+                  "-Xmx256m",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  "Driver.java",
+                  command,
+                  String.join(",", cluster.addresses()),
+                  queue);
+          case NODE -> Stream.of("node", "driver.mjs", command, urls, queue);
+          case PYTHON -> Stream.of("python3", "driver.py", command, urls, queue);
+        };
+    return Program.start(
+        installed,
+        Map.of(),
+        Stream.concat(program, Stream.of(numbers).map(String::valueOf)).toList());
+  }
+
+  /** Waits until each program has got on, or has nothing left to do. */
+  private static void awaitMore(Collection<Program> programs, String word)
+      throws InterruptedException {
+    for (Program program : programs) {
+      int wanted = Math.min(JOBS - 1, program.said(word).size() + 100);
+      Api.eventually(() ->
+          assertThat(program.said(word).size())
+              .as(program.output().toString())
+              .isGreaterThanOrEqualTo(wanted));
+    }
+  }
+
+  private void signal(LocalCluster.Node node, String name) throws Exception {
+    Program.run(
+        installed,
+        Map.of(),
+        "sh",
+        "-c",
+        "kill -" + name + " " + cluster.processOf(node.id()).pid());
+  }
+
+  private String queueOf(Map<String, String> payloads) {
+    String queue = UUID.randomUUID().toString();
+    payloads.forEach((id, payload) ->
+        api.post(
+                "/v1/jobs",
+                "{'jobs':[{'id':%s,'queue':%s,'type':'t','payload':%s}]}",
+                id,
+                queue,
+                payload)
+            .ok());
+    return queue;
+  }
+
+  private JsonNode job(String queue, String id) {
+    return api.get("/v1/jobs/" + id + "?queue=" + queue).ok();
+  }
+
+  private long unfinishedIn(String queue) {
+    return api.post("/v1/purge", "{'queue':%s,'dry_run':true}", queue).ok().get("purged").asLong();
+  }
+}
