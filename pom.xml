@@ -13,6 +13,7 @@
     <module>common/transport</module>
     <module>client</module>
     <module>common/platform</module>
+    <module>common/cron</module>
     <module>rigs/world</module>
     <module>log-tier/consensus</module>
     <module>log-tier/log</module>

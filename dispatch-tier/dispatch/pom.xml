@@ -6,6 +6,7 @@
   <description>Leases jobs to workers within a memory bound</description>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-platform</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-log</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-world</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
   </dependencies>

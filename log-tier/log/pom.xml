@@ -6,6 +6,7 @@
   <description>Shards: the replicated, spilling store of jobs</description>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-consensus</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-cron</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-world</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>org.roaringbitmap</groupId><artifactId>RoaringBitmap</artifactId></dependency>
   </dependencies>

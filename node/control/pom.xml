@@ -6,6 +6,7 @@
   <description>Members, the shard map and policies</description>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-consensus</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-cron</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-world</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

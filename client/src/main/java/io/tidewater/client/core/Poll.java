@@ -125,11 +125,7 @@ public final class Poll {
 
   private void finish(List<WorkerReply.Delivery> jobs) {
     if (close()) {
-      cluster.scheduler.defer(() -> {
-        if (!result.complete(jobs)) {
-          polls.giveBack(jobs);
-        }
-      });
+      cluster.scheduler.defer(() -> polls.handOver(jobs, result));
     }
   }
 

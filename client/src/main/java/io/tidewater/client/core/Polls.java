@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The open polls, and which dispatcher each queue's jobs have lately come from. */
 final class Polls implements Part {
@@ -69,6 +70,19 @@ final class Polls implements Part {
       habits.put(queue, habit);
     }
     habit.dispatcher = jobs.get(0).lease().dispatcher();
+  }
+
+  void handOver(
+      List<WorkerReply.Delivery> jobs, CompletableFuture<List<WorkerReply.Delivery>> result) {
+    PolledJobs.await(
+        jobs,
+        cluster.scheduler,
+        settlements,
+        ready -> {
+          if (!result.complete(ready)) {
+            giveBack(ready);
+          }
+        });
   }
 
   /** Their dispatcher lost a race, and goes first in the next so that its jobs do not starve. */

@@ -66,6 +66,17 @@ final class Settlements extends Courier<Settlements.Pending> {
     return pending.result;
   }
 
+  /**
+   * Puts a limited job's lease on record, so that it counts whichever node fails. The result is
+   * whether the job may start. If it may not, the caller gives it back.
+   */
+  CompletableFuture<Boolean> record(WorkerReply.Delivery job) {
+    long millis =
+        job.leaseMillis() <= Limits.LEASE_MILLIS_MAX ? job.leaseMillis() : Outcome.BY_POLICY;
+    return report(new Outcome(job.lease(), Outcome.Action.EXTEND, "", millis))
+        .handle((status, failure) -> status == Outcome.Status.OK);
+  }
+
   /** Gives back jobs that nobody is going to start. */
   @SuppressWarnings("FutureReturnValueIgnored") // At worst the lease expires.
   void release(List<WorkerReply.Delivery> jobs) {

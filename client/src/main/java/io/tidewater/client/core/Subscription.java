@@ -162,12 +162,34 @@ public final class Subscription implements Part {
     while (running.size() < slots && !excess.isEmpty()) {
       Lease lease = excess.remove();
       running.add(lease);
-      upkeep.ringBy(Math.min(lease.renewAtMillis, lease.runEndsAtMillis()));
-      scheduler.defer(() -> listener.start(lease));
+      if (lease.delivery().lease().epoch() == null) {
+        start(lease);
+      } else {
+        startOnceRecorded(lease);
+      }
     }
     if (!excess.isEmpty()) {
       upkeep.ringBy(excess.element().receivedAtMillis + EXCESS_MILLIS);
     }
+  }
+
+  private void start(Lease lease) {
+    upkeep.ringBy(Math.min(lease.renewAtMillis, lease.runEndsAtMillis()));
+    scheduler.defer(() -> listener.start(lease));
+  }
+
+  private void startOnceRecorded(Lease lease) {
+    lease.renewing = true;
+    settlements
+        .record(lease.delivery())
+        .thenAccept(recorded -> {
+          lease.renewing = false;
+          if (recorded && !stopping && !lease.overran) {
+            start(lease);
+          } else {
+            finish(lease, Outcome.Action.RELEASE, "", Outcome.BY_POLICY);
+          }
+        });
   }
 
   private void release(Lease lease) {

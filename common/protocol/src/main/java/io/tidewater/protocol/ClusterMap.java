@@ -1,8 +1,10 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the control group has decided. Everyone caches it; {@link Topology} answers questions on it.
@@ -31,7 +33,8 @@ public record ClusterMap(
     List<Split> splits,
     List<Integer> controlLeaving,
     int foundingNodes,
-    List<Integer> removed) {
+    List<Integer> removed,
+    @Extension(81) @Nullable Definitions definitions) {
   public static final int CONTROL_GROUP = 0;
 
   /** What a node knows before it has joined a cluster. */
@@ -63,7 +66,70 @@ public record ClusterMap(
         List.of(),
         List.of(),
         0,
-        List.of());
+        List.of(),
+        null);
+  }
+
+  /** A map with no shared limits and no schedules. */
+  public ClusterMap(
+      long clusterId,
+      long version,
+      int formatVersion,
+      int copies,
+      List<Member> members,
+      List<Integer> controlNodes,
+      List<Shard> shards,
+      Map<TypeName, Policy> policies,
+      Map<String, Integer> queueWidths,
+      List<Forming> forming,
+      List<Split> splits,
+      List<Integer> controlLeaving,
+      int foundingNodes,
+      List<Integer> removed) {
+    this(
+        clusterId,
+        version,
+        formatVersion,
+        copies,
+        members,
+        controlNodes,
+        shards,
+        policies,
+        queueWidths,
+        forming,
+        splits,
+        controlLeaving,
+        foundingNodes,
+        removed,
+        null);
+  }
+
+  public ClusterMap with(@Nullable Definitions others) {
+    return new ClusterMap(
+        clusterId,
+        version,
+        formatVersion,
+        copies,
+        members,
+        controlNodes,
+        shards,
+        policies,
+        queueWidths,
+        forming,
+        splits,
+        controlLeaving,
+        foundingNodes,
+        removed,
+        others);
+  }
+
+  /** Why a feature is refused in a cluster that an earlier release could still join. */
+  public static String needsFormat(String feature, int format) {
+    return feature + " needs cluster format " + format + "; run `tidewater node raise-format`";
+  }
+
+  public Definitions defined() {
+    return definitions == null ? Definitions.NONE : definitions;
   }
 
   /** Whether every node knows how to pass messages on for clients and for other nodes. */

@@ -1,8 +1,10 @@
 package io.tidewater.protocol;
 
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.MalformedException;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One lease of one job. {@code leaseId} is never zero and never repeats: a dispatcher counts up
@@ -10,8 +12,16 @@ import java.util.Base64;
  *
  * @param seal binds the token to its job's queue where access is by token. A node adds it on the
  *     way out and takes it off on the way in, so state machines only ever see zero
+ * @param epoch set if the job's concurrency is limited. It must then not start until its lease has
+ *     been extended once, which puts the lease on record
  */
-public record LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId, long seal) {
+public record LeaseToken(
+    JobKey key,
+    int attempt,
+    int dispatcher,
+    long leaseId,
+    long seal,
+    @Extension(80) @Nullable Epoch epoch) {
   private static final Codec<LeaseToken> CODEC = Codec.of(LeaseToken.class);
 
   /**
@@ -23,13 +33,17 @@ public record LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId, 
     this(key, attempt, dispatcher, leaseId, 0);
   }
 
+  public LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId, long seal) {
+    this(key, attempt, dispatcher, leaseId, seal, null);
+  }
+
   /** As in SQS, such a lease's job returns as soon as it ends, and no attempt is its last. */
   public static boolean isVisibilityTimeout(long leaseId) {
     return (leaseId & VISIBILITY_BIT) != 0;
   }
 
   public LeaseToken withSeal(long newSeal) {
-    return new LeaseToken(key, attempt, dispatcher, leaseId, newSeal);
+    return new LeaseToken(key, attempt, dispatcher, leaseId, newSeal, epoch);
   }
 
   public static LeaseToken parse(String text) {

@@ -1,11 +1,13 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The step from one version of the map to the next. Members, shards and policies are named only
@@ -30,7 +32,8 @@ public record MapDelta(
     List<ClusterMap.Split> splits,
     List<Integer> controlLeaving,
     int foundingNodes,
-    List<Integer> removed) {
+    List<Integer> removed,
+    @Extension(82) Definitions.@Nullable Change definitions) {
   /** Applies the deltas in order, passing over any that is not the next step. */
   public static ClusterMap applyAll(ClusterMap map, List<MapDelta> deltas) {
     ClusterMap result = map;
@@ -61,7 +64,27 @@ public record MapDelta(
         splits,
         controlLeaving,
         foundingNodes,
-        Stream.concat(map.removed().stream(), removed.stream()).toList());
+        Stream.concat(map.removed().stream(), removed.stream()).toList(),
+        definitions == null ? map.definitions() : definitions.applyTo(map.defined()));
+  }
+
+  public MapDelta with(Definitions.@Nullable Change others) {
+    return new MapDelta(
+        clusterId,
+        version,
+        formatVersion,
+        copies,
+        members,
+        controlNodes,
+        shards,
+        policies,
+        queueWidths,
+        forming,
+        splits,
+        controlLeaving,
+        foundingNodes,
+        removed,
+        others);
   }
 
   private List<ClusterMap.Member> membersAfter(ClusterMap map) {

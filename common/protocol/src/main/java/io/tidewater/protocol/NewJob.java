@@ -28,4 +28,8 @@ public record NewJob(
       byte[] payload) {
     this(id, queue, type, delayMillis, dueAtMillis, headers, payload, 0);
   }
+
+  public NewJob withId(String newId) {
+    return new NewJob(newId, queue, type, delayMillis, dueAtMillis, headers, payload, plainBytes);
+  }
 }

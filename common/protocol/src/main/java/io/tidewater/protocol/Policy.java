@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Settings for one type, or a queue's default for its types. Null inherits.
  *
  * @param labels text that nodes keep but never act on, such as an SQS queue's attributes
+ * @param limit the name of a shared limit
  */
 public record Policy(
     @Nullable List<Long> retryMillis,
@@ -19,11 +21,12 @@ public record Policy(
     @Nullable Double weight,
     @Nullable Boolean paused,
     @Nullable Long queueQuotaBytes,
-    @Nullable Map<String, String> labels) {
+    @Nullable Map<String, String> labels,
+    @Extension(83) @Nullable String limit) {
   public static final Policy EMPTY =
       new Policy(null, null, null, null, null, null, null, null, null);
 
-  /** A policy with no labels. */
+  /** A policy with no labels and no shared limit. */
   public Policy(
       @Nullable List<Long> retryMillis,
       @Nullable Long leaseMillis,
@@ -44,7 +47,38 @@ public record Policy(
         weight,
         paused,
         queueQuotaBytes,
+        null,
         null);
+  }
+
+  /** A policy with no shared limit. */
+  public Policy(
+      @Nullable List<Long> retryMillis,
+      @Nullable Long leaseMillis,
+      @Nullable Long maxRunMillis,
+      @Nullable Long rememberMillis,
+      @Nullable Double ratePerSecond,
+      @Nullable Integer concurrency,
+      @Nullable Double weight,
+      @Nullable Boolean paused,
+      @Nullable Long queueQuotaBytes,
+      @Nullable Map<String, String> labels) {
+    this(
+        retryMillis,
+        leaseMillis,
+        maxRunMillis,
+        rememberMillis,
+        ratePerSecond,
+        concurrency,
+        weight,
+        paused,
+        queueQuotaBytes,
+        labels,
+        null);
+  }
+
+  public Policy withLimit(@Nullable String name) {
+    return new Policy(null, null, null, null, null, null, null, null, null, null, name).over(this);
   }
 
   /** This policy, with its gaps filled from another. */
@@ -59,6 +93,7 @@ public record Policy(
         weight != null ? weight : base.weight,
         paused != null ? paused : base.paused,
         queueQuotaBytes != null ? queueQuotaBytes : base.queueQuotaBytes,
-        labels != null ? labels : base.labels);
+        labels != null ? labels : base.labels,
+        limit != null ? limit : base.limit);
   }
 }

@@ -30,7 +30,8 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
     WEIGHT,
     PAUSED,
     QUEUE_QUOTA_BYTES,
-    LABELS
+    LABELS,
+    LIMIT
   }
 
   public PolicyChange(Policy set, List<Field> clear) {
@@ -61,7 +62,8 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
             clear.contains(Field.WEIGHT) ? null : old.weight(),
             clear.contains(Field.PAUSED) ? null : old.paused(),
             clear.contains(Field.QUEUE_QUOTA_BYTES) ? null : old.queueQuotaBytes(),
-            clear.contains(Field.LABELS) ? null : old.labels()));
+            clear.contains(Field.LABELS) ? null : old.labels(),
+            clear.contains(Field.LIMIT) ? null : old.limit()));
   }
 
   /** What is wrong with making this change to the named policy, naming the field, or null. */
@@ -93,6 +95,7 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
       problems.add(checkRange("the length of the labels", chars, 0, LABEL_CHARS_MAX));
       problems.add(Limits.checkUnicode("labels", set.labels()));
     }
+    problems.add(set.limit() == null ? null : Limits.checkExactName("limit", set.limit()));
     problems.removeIf(Objects::isNull);
     return problems.isEmpty() ? null : problems.get(0);
   }
@@ -102,7 +105,7 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
     return value == null ? null : Limits.checkRange(field, value.longValue(), min, max);
   }
 
-  private static @Nullable String checkPositive(String field, @Nullable Double value) {
+  static @Nullable String checkPositive(String field, @Nullable Double value) {
     return value == null || (value >= 1e-6 && value <= 1e9)
         ? null
         : field + " must be from 0.000001 to 1000000000, got " + value;

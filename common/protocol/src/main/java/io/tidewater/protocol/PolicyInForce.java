@@ -2,6 +2,7 @@ package io.tidewater.protocol;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A type's policy with every default filled in. Zero for a rate, limit or quota means none. */
 public record PolicyInForce(
@@ -13,7 +14,8 @@ public record PolicyInForce(
     int concurrency,
     double weight,
     boolean paused,
-    long queueQuotaBytes) {
+    long queueQuotaBytes,
+    @Nullable String limit) {
   /** From a second to twelve hours: about 27 hours in all. */
   private static final List<Long> DEFAULT_RETRY_MILLIS =
       List.of(
@@ -38,6 +40,7 @@ public record PolicyInForce(
         Objects.requireNonNullElse(policy.concurrency(), 0),
         Objects.requireNonNullElse(policy.weight(), 1.0),
         Objects.requireNonNullElse(policy.paused(), false),
-        Objects.requireNonNullElse(policy.queueQuotaBytes(), 0L));
+        Objects.requireNonNullElse(policy.queueQuotaBytes(), 0L),
+        policy.limit());
   }
 }

@@ -66,6 +66,34 @@ public final class Topology {
     return PolicyInForce.of(own.over(shared));
   }
 
+  /** The limits that a type is under: its own, a shared one, both or none. */
+  public List<Limit.Name> limitsOf(String queue, String type) {
+    if (map.policies().isEmpty()) {
+      return List.of();
+    }
+    PolicyInForce policy = policyOf(queue, type);
+    List<Limit.Name> names = new ArrayList<>(2);
+    if (policy.concurrency() > 0 || policy.ratePerSecond() > 0) {
+      names.add(new Limit.Name(type, false));
+    }
+    if (policy.limit() != null) {
+      names.add(new Limit.Name(policy.limit(), true));
+    }
+    return names;
+  }
+
+  public Limit limitOf(String queue, Limit.Name name) {
+    if (name.shared()) {
+      return map.defined().limits().getOrDefault(name.name(), Limit.NONE);
+    }
+    PolicyInForce policy = policyOf(queue, name.name());
+    return new Limit(policy.ratePerSecond(), policy.concurrency());
+  }
+
+  public boolean hasConcurrencyLimit(String queue, String type) {
+    return limitsOf(queue, type).stream().anyMatch(name -> limitOf(queue, name).concurrency() > 0);
+  }
+
   /**
    * The members that are up and whose IDs leave the same remainder as the number. Going by way of a
    * circle keeps anyone from needing a connection to every node.

@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.Topology;
@@ -35,6 +36,8 @@ final class Catalog {
 
   private final Memory memory;
   private final Records records;
+  private final Limiter limiter;
+  private final Agenda agenda;
   private final Rota<JobType> rota;
   private final ObjLongConsumer<JobType> changed;
   private final Map<String, JobQueue> queues = new LinkedHashMap<>();
@@ -43,9 +46,16 @@ final class Catalog {
   private long tidiesAt;
 
   /** Calls {@code changed} for a type whose policy, limits or pools change, or that must leave. */
-  Catalog(Memory memory, Records records, ObjLongConsumer<JobType> changed) {
+  Catalog(
+      Memory memory,
+      Records records,
+      Limiter limiter,
+      Agenda agenda,
+      ObjLongConsumer<JobType> changed) {
     this.memory = memory;
     this.records = records;
+    this.limiter = limiter;
+    this.agenda = agenda;
     this.changed = changed;
     rota = records.newRota(Use.TYPES, TYPE_TURN, new TypeTurns());
   }
@@ -113,9 +123,9 @@ final class Catalog {
   }
 
   private JobType add(JobQueue queue, String name, long now) {
-    var type = new JobType(queue, name, policyOf(queue.name, name), now);
+    var type = new JobType(queue, name, policyOf(queue.name, name), agenda, now);
     rota.add(type);
-    applyLimits(type);
+    limiter.bind(type.throttle, queue.name, name);
     queue.types.put(name, type);
     for (Pool pool : queue.pools.values()) {
       link(type, pool);
@@ -137,8 +147,11 @@ final class Catalog {
 
   void topologyChanged(Topology next, long now) {
     boolean samePolicies =
-        topology != null && topology.map().policies().equals(next.map().policies());
+        topology != null
+            && topology.map().policies().equals(next.map().policies())
+            && topology.map().defined().limits().equals(next.map().defined().limits());
     topology = next;
+    limiter.topologyChanged(next);
     for (JobQueue queue : queues.values()) {
       boolean wasWide = queue.peers.wide();
       queue.peers = Peers.of(next, queue.name);
@@ -148,9 +161,9 @@ final class Catalog {
       queue.lookAgainForMissedTypes();
       for (JobType type : queue.types.values()) {
         PolicyInForce policy = policyOf(queue.name, type.name);
-        if (type.isLimited() || !policy.equals(type.policy)) {
+        if (policy.limit() != null || !policy.equals(type.policy)) {
           type.policy = policy;
-          applyLimits(type);
+          limiter.bind(type.throttle, queue.name, type.name);
           changed.accept(type, now);
         }
       }
@@ -205,7 +218,7 @@ final class Catalog {
   private void forget(JobType type) {
     type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
     type.queue.types.remove(type.name);
-    type.queue.sharedLimits.remove(type);
+    limiter.unbind(type.throttle);
     rota.remove(type);
     memory.free(Use.TYPES, type.recordBytes);
   }
@@ -222,16 +235,6 @@ final class Catalog {
 
   PolicyInForce policyOf(String queue, String type) {
     return topology == null ? UNKNOWN_POLICY : topology.policyOf(queue, type);
-  }
-
-  private static void applyLimits(JobType type) {
-    boolean shared = type.isLimited() && type.queue.peers.wide();
-    type.throttle.limit(type.policy, shared);
-    if (shared) {
-      type.queue.sharedLimits.add(type);
-    } else {
-      type.queue.sharedLimits.remove(type);
-    }
   }
 
   private final class TypeTurns implements Rota.Rules<JobType> {

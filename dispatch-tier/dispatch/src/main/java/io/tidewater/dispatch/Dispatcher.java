@@ -1,11 +1,13 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.DispatchMessage;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -42,9 +44,7 @@ public final class Dispatcher implements Component {
   private final Takers takers;
   private final Workers workers;
   private final Balancer balancer;
-  private final Mandates mandates;
-  private final Permits permits;
-  private final PermitIssuer issuer;
+  private final Limiter limiter;
   private long tickedAt;
   private long tidiedAt;
 
@@ -55,7 +55,8 @@ public final class Dispatcher implements Component {
     origin = clock.monotonicNanos();
     memory = new Memory(memoryBytesMax);
     records = new Records(memory, platform.random());
-    catalog = new Catalog(memory, records, this::typeChanged);
+    limiter = new Limiter(platform.network(), platform.random());
+    catalog = new Catalog(memory, records, limiter, agenda, this::typeChanged);
     prefetcher = new Prefetcher(clock, memory, catalog);
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
@@ -68,9 +69,6 @@ public final class Dispatcher implements Component {
     takers = new Takers(memory, records, catalog, agenda, strays, prefetcher);
     workers = new Workers(takers, catalog, agenda, leases, strays);
     balancer = new Balancer(platform.self(), platform.network(), catalog, takers);
-    mandates = new Mandates(platform.self(), platform.network(), catalog, ~firstLeaseId);
-    permits = new Permits(platform.network(), catalog, agenda, mandates, firstLeaseId);
-    issuer = new PermitIssuer(platform.self(), platform.network(), memory, catalog, mandates);
   }
 
   public void topologyChanged(Topology topology) {
@@ -86,12 +84,11 @@ public final class Dispatcher implements Component {
     switch (message) {
       case DispatchMessage.Suspects suspects -> hearsay.receive(suspects, now());
       case DispatchMessage.Hunger hunger -> balancer.receive(from, hunger, now());
-      case DispatchMessage.PermitsWanted canvass when canvass.wants().isEmpty() ->
-          mandates.canvassed(from, canvass, now());
-      case DispatchMessage.Backing backing -> mandates.receive(from, backing);
-      case DispatchMessage.PermitsWanted wanted -> issuer.receive(from, wanted, now());
-      case DispatchMessage.PermitsGranted granted -> permits.receive(from, granted, now());
     }
+  }
+
+  public void receive(int from, LimitMessage.PermitsGranted granted) {
+    limiter.receive(from, granted, now());
   }
 
   public void receive(Link worker, WorkerRequest request) {
@@ -114,15 +111,13 @@ public final class Dispatcher implements Component {
     scheduler.tick();
     balancer.tick(now);
     hearsay.tell(now);
-    permits.tick(now);
-    mandates.tick(now);
+    limiter.tick(now);
     outbox.closeStuckLinks(now);
     if (now - tidiedAt >= Nanos.SECOND) {
       for (JobQueue queue : catalog.queues()) {
         queue.measureStarts(now - tidiedAt);
       }
       tidiedAt = now;
-      issuer.forgetSilent(now);
       sessions.trim(now);
       leases.trim();
       catalog.forgetIdle(now);
@@ -142,11 +137,12 @@ public final class Dispatcher implements Component {
     intake.limitFresh(now);
     prefetcher.pull(now);
     sessions.flush(now);
+    limiter.flush(now);
   }
 
   @Override
   public boolean isAtRest() {
-    return sessions.isEmpty();
+    return sessions.isEmpty() && limiter.isAtRest();
   }
 
   /** Never above the bound. It includes credit and pulls that relays have yet to use. */

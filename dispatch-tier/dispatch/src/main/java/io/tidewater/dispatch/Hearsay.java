@@ -70,7 +70,7 @@ final class Hearsay {
       return;
     }
     queue.briefed = queue.peers;
-    boolean speaks = queue.peers.issuers().contains(self);
+    boolean speaks = queue.peers.firstTwo().contains(self);
     for (JobType type : queue.types.values()) {
       for (Claim claim : type.claims) {
         if (claim.pool.diagnosis.isCulprit(claim, now)) {

@@ -56,7 +56,7 @@ final class Intake {
       sweepLapsed(now);
     }
     for (Verdict verdict : feed.verdicts()) {
-      leases.settle(session, verdict);
+      leases.settle(session, verdict, now);
     }
     for (long sequence : feed.dropped()) {
       forget(session.jobs.get(sequence), now);

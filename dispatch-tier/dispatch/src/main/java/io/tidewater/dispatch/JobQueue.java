@@ -3,11 +3,9 @@ package io.tidewater.dispatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What this dispatcher knows of one queue: its types, its pools of workers and its shards. */
@@ -23,18 +21,10 @@ final class JobQueue {
   final Map<Integer, Session> sessions = new LinkedHashMap<>();
   private final List<@Nullable Session> sessionsByIndex = new ArrayList<>();
 
-  /** Its types whose limits are shared with other dispatchers. */
-  final Set<JobType> sharedLimits = new LinkedHashSet<>();
-
   /** The indexes of sessions whose rounds have ended, and which types still name. */
   final BitSet lapsed = new BitSet(0);
 
   Peers peers = Peers.UNKNOWN;
-  Mandates.@Nullable Mandate mandate;
-  long permitsAskedAt = Nanos.NEVER;
-
-  /** The number of the request for permits that is unanswered; 0 if there is none. */
-  long permitsAwaited;
 
   /** When it last asked its peers for workers. */
   long hungryAt = Nanos.NEVER;
@@ -107,6 +97,6 @@ final class JobQueue {
   }
 
   boolean isUnused() {
-    return types.isEmpty() && pools.isEmpty() && sessions.isEmpty() && mandate == null;
+    return types.isEmpty() && pools.isEmpty() && sessions.isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.limits.Throttle;
 import io.tidewater.protocol.PolicyInForce;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -8,7 +9,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** One type in one queue: its buffered jobs in order of arrival, and who can run them. */
-final class JobType extends Tenant {
+final class JobType extends Tenant implements Throttle.Owner {
   /** A type is behind once its next job has waited this long. */
   static final long BEHIND = 250 * Nanos.MILLI;
 
@@ -16,7 +17,8 @@ final class JobType extends Tenant {
   final String name;
   final List<Claim> claims = new ArrayList<>(1);
   final Backlog backlog = new Backlog();
-  final Throttle throttle = new Throttle();
+  final Throttle throttle = new Throttle(this);
+  private final Agenda agenda;
   PolicyInForce policy;
 
   int recordBytes;
@@ -44,11 +46,12 @@ final class JobType extends Tenant {
   private @Nullable BufferedJob oldest;
   private @Nullable BufferedJob newest;
 
-  JobType(JobQueue queue, String name, PolicyInForce policy, long now) {
+  JobType(JobQueue queue, String name, PolicyInForce policy, Agenda agenda, long now) {
     super(now);
     this.queue = queue;
     this.name = name;
     this.policy = policy;
+    this.agenda = agenda;
   }
 
   /** Whether its jobs are wanted here at all. */
@@ -57,7 +60,8 @@ final class JobType extends Tenant {
   }
 
   /** Whether a worker here could run it. A poller counts while it runs a job too. */
-  boolean hasTakers() {
+  @Override
+  public boolean hasTakers() {
     for (Claim claim : claims) {
       if (claim.pool.key.polled() ? !claim.pool.isUnused() : !claim.pool.takers.isEmpty()) {
         return true;
@@ -66,12 +70,18 @@ final class JobType extends Tenant {
     return false;
   }
 
-  boolean isLimited() {
-    return policy.concurrency() > 0 || policy.ratePerSecond() > 0;
+  @Override
+  public boolean hasJobs() {
+    return oldest != null || suspects != null;
+  }
+
+  @Override
+  public void offer() {
+    agenda.offer(this);
   }
 
   boolean canStart(long now) {
-    return oldest != null && throttle.allows(running, now);
+    return oldest != null && throttle.allows(now);
   }
 
   long waitedFor(long now) {

@@ -20,6 +20,9 @@ final class Lease extends HeldJob {
   long deadline;
   boolean running = true;
 
+  /** Whether it still counts against its type's limits. */
+  boolean counts = true;
+
   /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
   boolean timed;
 

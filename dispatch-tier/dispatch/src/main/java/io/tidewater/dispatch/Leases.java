@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Excerpt;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
@@ -56,7 +57,9 @@ final class Leases {
   Lease start(BufferedJob job, Claim claim, Lane lane, Taker taker, long now) {
     JobType type = job.type;
     long id = ++lastLeaseId | (taker.chargesEachExpiry ? LeaseToken.VISIBILITY_BIT : 0);
-    var token = new LeaseToken(job.key, job.relayed.attempts() + 1, self, id);
+    var token =
+        new LeaseToken(
+            job.key, job.relayed.attempts() + 1, self, id, 0, type.throttle.started(now));
     long millis = taker.leaseMillis > 0 ? taker.leaseMillis : type.policy.leaseMillis();
     var lease = new Lease(job, token, claim, lane, taker, millis, now);
     memory.move(Use.BUFFER, Use.LEASES, Lease.BYTES);
@@ -70,7 +73,6 @@ final class Leases {
     job.session.leases++;
     type.running++;
     type.startedAt = now;
-    type.throttle.started(now);
     type.queue.starts++;
     claim.pool.running++;
     claim.pool.diagnosis.started(claim, lane, now);
@@ -162,18 +164,26 @@ final class Leases {
     return true;
   }
 
-  void settle(Session session, Verdict verdict) {
+  void settle(Session session, Verdict verdict, long now) {
     PendingReport report = session.reports.get(verdict.id());
     if (report == null) {
       return;
     }
     Lease lease = report.lease;
     boolean ends = report == lease.ending;
+    Epoch epoch = lease.token.epoch();
     // An earlier leader may have recorded a report that its successor calls stale.
     Status refused = report.timesSent > 1 ? Status.UNKNOWN : Status.ELSEWHERE;
     close(report, verdict.status() == Status.OK ? Status.OK : refused);
     if (ends) {
+      if (verdict.status() == Status.OK) {
+        uncount(lease, now);
+      }
       remove(lease);
+    } else if (verdict.status() != Status.OK && lease.running && epoch != null) {
+      // Its epoch may be over, and then its worker will not start it.
+      lease.type.throttle.lost(epoch);
+      apply(lease, Outcome.of(lease.token, Action.RELEASE), now);
     }
   }
 
@@ -207,6 +217,7 @@ final class Leases {
       return repeat ? payForRepeat(report) : report;
     }
     stop(lease, now);
+    uncount(lease, now);
     lease.taker.busy--;
     agenda.refresh(lease.taker);
     String error = outcome.error();
@@ -265,6 +276,10 @@ final class Leases {
   /** Ends a lease whose worker may still be running the job. */
   private void abandon(Lease lease, long now) {
     stop(lease, now);
+    // The shard may have extended a limited lease without this dispatcher, so that awaits its word.
+    if (lease.token.epoch() == null) {
+      uncount(lease, now);
+    }
     lease.taker.busy--;
     strays.add(lease.taker, lease.token);
     agenda.refresh(lease.taker);
@@ -275,9 +290,7 @@ final class Leases {
     lease.running = false;
     lease.taker.worker.leases--;
     JobType type = lease.type;
-    if (type.throttle.isFull(type.running--)) {
-      agenda.offer(type);
-    }
+    type.running--;
     type.activeAt = now;
     Pool pool = lease.claim.pool;
     pool.running--;
@@ -287,7 +300,17 @@ final class Leases {
     agenda.wake(pool);
   }
 
+  private static void uncount(Lease lease, long now) {
+    if (lease.counts) {
+      lease.counts = false;
+      lease.type.throttle.ended(lease.token.epoch(), now);
+    }
+  }
+
   private void remove(Lease lease) {
+    if (lease.counts && lease.token.epoch() != null) {
+      lease.type.throttle.lost(lease.token.epoch());
+    }
     giveUp(lease.extension);
     giveUp(lease.ending);
     lease.session.jobs.remove(lease.key.sequence());

@@ -37,7 +37,7 @@ final class Outbox {
       taker.jobsInTurn = taker.jobsInTurn < Taker.TURN_JOBS ? taker.jobsInTurn : 0;
     }
     taker.jobsInTurn++;
-    taker.hasLimitedJob |= job.type.isLimited();
+    taker.hasLimitedJob |= job.type.throttle.isLimited();
     List<Delivery> jobs = taker.outbox;
     jobs.add(
         new Delivery(

@@ -242,7 +242,7 @@ final class Prefetcher {
   private static boolean isUnsuspected(JobType type, long now) {
     for (Claim claim : type.claims) {
       if (claim.pool.diagnosis.isUnsuspected(claim, now)) {
-        return type.throttle.allows(type.running, now);
+        return type.throttle.isOpen(now);
       }
     }
     return false;
@@ -251,7 +251,7 @@ final class Prefetcher {
   private static boolean hasIdleWorker(JobType type, long now) {
     for (Claim claim : type.claims) {
       if (claim.pool.freeSlots > 0 && claim.pool.lanes.isEmpty()) {
-        return type.buffered == 0 && type.throttle.allows(type.running, now);
+        return type.buffered == 0 && type.throttle.isOpen(now);
       }
     }
     return false;

@@ -156,7 +156,7 @@ final class Quarantine {
 
   private static @Nullable BufferedJob next(Claim claim, long now) {
     JobType type = claim.type;
-    return type.throttle.allows(type.running, now) ? type.firstSuspect() : null;
+    return type.throttle.allows(now) ? type.firstSuspect() : null;
   }
 
   private static long holdFor(BufferedJob job) {

@@ -12,10 +12,8 @@ final class Scheduler {
   private final Prefetcher prefetcher;
   private final Quarantine quarantine;
 
-  /** Pools with waiting types, and types held back by their rate: time alone can free these. */
+  /** Pools with waiting types, which time alone can free. */
   private final Set<Pool> contended = new LinkedHashSet<>();
-
-  private final Set<JobType> throttled = new LinkedHashSet<>();
 
   Scheduler(Agenda agenda, Leases leases, Outbox outbox, Prefetcher prefetcher) {
     this.agenda = agenda;
@@ -30,8 +28,6 @@ final class Scheduler {
   void tick() {
     contended.forEach(agenda::wake);
     contended.clear();
-    throttled.forEach(agenda::offer);
-    throttled.clear();
   }
 
   void run(long now) {
@@ -46,7 +42,6 @@ final class Scheduler {
           agenda.wake(claim.pool);
         }
       }
-      noteThrottling(type, now);
     }
     for (Pool pool = agenda.pools.poll(); pool != null; pool = agenda.pools.poll()) {
       pool.woken = false;
@@ -94,7 +89,6 @@ final class Scheduler {
       }
       start(claim, lane, now);
       pool.lanes.place(claim, now);
-      noteThrottling(claim.type, now);
     }
     if (!pool.lanes.isEmpty()) {
       pool.lanes.stillWaiting(now);
@@ -119,11 +113,5 @@ final class Scheduler {
     outbox.add(lease, job, now);
     prefetcher.consider(type, now);
     return lease;
-  }
-
-  private void noteThrottling(JobType type, long now) {
-    if (type.buffered > 0 && type.throttle.isTooSoon(now)) {
-      throttled.add(type);
-    }
   }
 }

@@ -33,9 +33,9 @@ final class TypeStats {
     if (!type.hasTakers()) {
       return Cause.NO_WORKERS;
     }
-    if (!type.throttle.allows(type.running, now)) {
-      boolean byRate = type.policy.ratePerSecond() > 0 && !type.throttle.isFull(type.running);
-      return byRate ? Cause.RATE_LIMIT : Cause.CONCURRENCY_LIMIT;
+    Cause limit = type.throttle.cause(now);
+    if (limit != Cause.NONE) {
+      return limit;
     }
     if (type.claims.stream().allMatch(claim -> claim.pool.lanes.isEmpty())) {
       return Cause.NONE;

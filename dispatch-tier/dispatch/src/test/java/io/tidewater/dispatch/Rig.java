@@ -4,10 +4,13 @@ import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Definitions;
+import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.DispatchMessage;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
 import java.util.ArrayList;
@@ -58,8 +61,9 @@ final class Rig implements Clock {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<TypeName, Policy> policies = new LinkedHashMap<>();
+  private final IssuerHost issuer = new IssuerHost(this);
+  private Definitions definitions = Definitions.NONE;
   private int width;
-  private int formatVersion = 2;
   private long eventsMade;
 
   Rig(long seed, long memoryBytes, int width, int shardCount) {
@@ -104,8 +108,8 @@ final class Rig implements Clock {
     List.copyOf(shards).forEach(FakeShard::followMap);
   }
 
-  void setFormatVersion(int version) {
-    formatVersion = version;
+  void setLimit(String name, Limit limit) {
+    definitions = new Definitions(Map.of(name, limit), Map.of());
     publishTopology();
   }
 
@@ -145,15 +149,16 @@ final class Rig implements Clock {
     topology =
         new Topology(
             new ClusterMap(
-                1,
-                eventsMade,
-                formatVersion,
-                3,
-                members,
-                List.of(),
-                List.of(),
-                new LinkedHashMap<>(policies),
-                Map.of(QUEUE, width)));
+                    1,
+                    eventsMade,
+                    3,
+                    3,
+                    members,
+                    List.of(),
+                    List.of(IssuerHost.SHARD),
+                    new LinkedHashMap<>(policies),
+                    Map.of(QUEUE, width))
+                .with(definitions));
     nodes.forEach(node -> node.handle(dispatcher -> dispatcher.topologyChanged(topology)));
   }
 
@@ -195,6 +200,8 @@ final class Rig implements Clock {
         if (carries.test(id, to)) {
           after(HOP, () -> node(to).handle(other -> other.receive(id, between)));
         }
+      } else if (message instanceof LimitMessage.PermitsWanted wanted) {
+        after(HOP, () -> issuer.receive(id, wanted));
       } else {
         FakeShard shard = shards.get(to - SHARD_NODES - 1);
         after(HOP, () -> shard.receive((RelayMessage.ToRelay) message));

@@ -2,7 +2,9 @@ package io.tidewater.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.message.DispatchMessage.Hunger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +73,37 @@ class SharingTest {
     assertThat(startsByNode)
         .hasSize(dispatchers)
         .allSatisfy((_, n) -> assertThat(n).isGreaterThan(10));
+  }
+
+  @ParameterizedTest(name = "{0} dispatchers")
+  @ValueSource(ints = {1, 3})
+  void typesThatShareALimitKeepToItTogetherAndEachGetsItsTurn(int dispatchers) {
+    start(dispatchers);
+    rig.setLimit("db", new Limit(0, 4));
+    rig.setPolicy("*", Policies.concurrency(1).withLimit("db"));
+    addWorkers(12);
+    for (int millis = 100; millis < 150; millis++) {
+      enqueue(Integer.toString(millis), 300);
+    }
+    rig.runMillis(30_000);
+    assertThat(runningPeak).isEqualTo(4);
+    // An even part of four slots is 2,400 ms.
+    assertThat(slotMillis.values()).hasSize(50).allMatch(millis -> millis > 1_200);
+  }
+
+  @ParameterizedTest(name = "{0} dispatchers")
+  @ValueSource(ints = {1, 3})
+  void typesThatShareARateSplitIt(int dispatchers) {
+    start(dispatchers);
+    rig.setLimit("api", new Limit(100, 0));
+    rig.setPolicy("*", Policy.EMPTY.withLimit("api"));
+    addWorkers(12);
+    enqueue("1", 6_000);
+    enqueue("2", 6_000);
+    rig.runMillis(20_000);
+    long ofFirst = slotMillis.get("1");
+    assertThat(ofFirst).isBetween(700L, 1_300L);
+    assertThat(ofFirst + slotMillis.get("2") / 2).isBetween(1_900L, 2_010L);
   }
 
   @ParameterizedTest(name = "{0} dispatchers, {1} at once")

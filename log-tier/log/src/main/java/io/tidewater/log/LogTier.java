@@ -20,6 +20,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
@@ -176,6 +177,13 @@ public final class LogTier implements Component {
     if (message instanceof LogMessage.ToSalvage answer) {
       salvage.receive(answer);
     } else if (replica != null) {
+      replica.receive(from, message);
+    }
+  }
+
+  public void receive(int from, LimitMessage.ToLeader message) {
+    Replica replica = replicas.get(message.shard());
+    if (replica != null) {
       replica.receive(from, message);
     }
   }

@@ -20,6 +20,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
@@ -166,6 +167,12 @@ final class Replica implements Machine {
       var answer =
           new LogMessage.LossAnswer(shard, query.id(), group.acceptedLossSince(query.term()));
       leader.afterCommit(() -> platform.network().send(asker, answer));
+    }
+  }
+
+  void receive(int from, LimitMessage.ToLeader message) {
+    if (leader != null) {
+      leader.receive(from, message);
     }
   }
 

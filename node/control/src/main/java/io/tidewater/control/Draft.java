@@ -7,6 +7,7 @@ import io.tidewater.protocol.ClusterMap.Forming;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
 import io.tidewater.protocol.ClusterMap.Split;
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.TypeName;
@@ -20,6 +21,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The next version of the map while it is being worked out. */
@@ -36,6 +39,7 @@ final class Draft {
   private final Set<Integer> regrouped = new TreeSet<>();
   private final List<Integer> removed = new ArrayList<>();
   private final List<String> reasons = new ArrayList<>();
+  private Definitions definitions;
   private int formatVersion;
   private int lastGroupId;
   private long policyBytes;
@@ -48,6 +52,7 @@ final class Draft {
         .forEach(forming -> founderBoots.put(forming.shard().id(), forming.founderBoot()));
     splits = new ArrayList<>(base.splits());
     widths = new TreeMap<>(base.queueWidths());
+    definitions = base.defined();
     formatVersion = base.formatVersion();
     lastGroupId = groups.lastKey();
   }
@@ -178,6 +183,22 @@ final class Draft {
     changedPolicies.put(name, policy);
   }
 
+  /** The name of any policy that passes the test. */
+  @Nullable TypeName findPolicy(Predicate<Policy> test) {
+    return Stream.concat(changedPolicies.keySet().stream(), base.policies().keySet().stream())
+        .filter(name -> test.test(policy(name)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  Definitions definitions() {
+    return definitions;
+  }
+
+  void define(Definitions next) {
+    definitions = next;
+  }
+
   int formatVersion() {
     return formatVersion;
   }
@@ -188,7 +209,7 @@ final class Draft {
   }
 
   boolean hasChanges() {
-    return !reasons.isEmpty() || !changedPolicies.isEmpty();
+    return !reasons.isEmpty() || !changedPolicies.isEmpty() || !definitions.equals(base.defined());
   }
 
   /** Each change in words, for the log. */
@@ -212,7 +233,10 @@ final class Draft {
         splits(),
         control.leaving(),
         base.foundingNodes(),
-        List.copyOf(removed));
+        List.copyOf(removed),
+        definitions.equals(base.defined())
+            ? null
+            : Definitions.Change.between(base.defined(), definitions));
   }
 
   private boolean ownsHashes(Shard group) {

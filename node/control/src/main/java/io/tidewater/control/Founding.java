@@ -191,7 +191,8 @@ final class Founding {
         List.of(),
         List.of(),
         request.expectedNodes(),
-        List.of());
+        List.of(),
+        null);
   }
 
   private void finish(Attempt current) {

@@ -49,6 +49,8 @@ final class Operations {
         switch (request) {
           case ControlRequest.ChangePolicy change -> change.change().check(change.name());
           case ControlRequest.GetPolicy read -> PolicyChange.DELETE.check(read.name());
+          case ControlRequest.PutLimit put -> DefinitionOperations.check(put);
+          case ControlRequest.PutSchedule put -> DefinitionOperations.check(put);
           default -> null;
         };
     return problem == null ? null : new Refusal.Rejected(request.requestId(), "invalid", problem);
@@ -56,6 +58,7 @@ final class Operations {
 
   static boolean writes(ControlRequest.ForLeader request) {
     return !(request instanceof ControlRequest.GetPolicy
+        || request instanceof ControlRequest.GetDefinitions
         || request instanceof ControlRequest.ListNodes);
   }
 
@@ -80,7 +83,13 @@ final class Operations {
           case ControlRequest.ChangePolicy change -> changePolicy(change, draft);
           case ControlRequest.SetDuty duty -> setDuty(duty, draft);
           case ControlRequest.RaiseFormat raise -> raiseFormat(raise, draft);
-          case ControlRequest.GetPolicy _, ControlRequest.ListNodes _ -> null;
+          case ControlRequest.PutLimit put -> DefinitionOperations.put(put, draft);
+          case ControlRequest.PutSchedule put ->
+              DefinitionOperations.put(put, draft, clock.wallMillis());
+          case ControlRequest.GetPolicy _,
+              ControlRequest.GetDefinitions _,
+              ControlRequest.ListNodes _ ->
+              null;
         };
     if (rejection != null) {
       return _ -> rejection;
@@ -89,10 +98,18 @@ final class Operations {
         switch (request) {
           case ControlRequest.ChangePolicy change -> policyState(id, topology, change.name());
           case ControlRequest.GetPolicy read -> policyState(id, topology, read.name());
+          case ControlRequest.PutLimit put -> defined(id, topology, put.name());
+          case ControlRequest.PutSchedule put -> defined(id, topology, put.name());
+          case ControlRequest.GetDefinitions read -> defined(id, topology, read.name());
           case ControlRequest.ListNodes _ -> listNodes(id, topology.map());
           case ControlRequest.SetDuty _, ControlRequest.RaiseFormat _ ->
               new ControlReply.Done(id, topology.map().clusterId(), topology.map().version());
         };
+  }
+
+  private Reply defined(long requestId, Topology topology, String name) {
+    return DefinitionOperations.reply(
+        requestId, topology.map().defined(), name, clock.wallMillis());
   }
 
   private Refusal.@Nullable Rejected changePolicy(
@@ -103,6 +120,11 @@ final class Operations {
           request.requestId(), PolicyChange.CONFLICT, "the policy has changed since it was read");
     }
     Policy after = request.change().applyTo(before);
+    Refusal.Rejected objection =
+        DefinitionOperations.objectionTo(request.requestId(), after, draft);
+    if (objection != null) {
+      return objection;
+    }
     long bytes = bytesOf(request.name(), after);
     long growth = bytes - bytesOf(request.name(), before);
     if (growth > 0 && policyBytes + growth > POLICY_BYTES_MAX) {

@@ -14,6 +14,7 @@ import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.faults.Schedule;
 import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.FinalAudit;
+import io.tidewater.simulator.history.History;
 import io.tidewater.simulator.load.Load;
 import io.tidewater.world.Describe;
 import io.tidewater.world.Host;
@@ -102,6 +103,11 @@ public final class Simulation {
     }
     await(Check.CLUSTER_RECOVERS, cluster::isSettled);
     await(Check.EVERY_CALL_ANSWERED, load::isQuiet);
+    History history = cluster.audits().history();
+    Check.ONE_JOB_A_TICK.require(
+        holdsInTime(() -> history.ticksMissing().isEmpty()),
+        () -> "no job for " + history.ticksMissing() + cluster.describe());
+    load.deleteSchedule();
     await(Check.EVERY_JOB_FINISHES, this::isDrained);
     sendBeacons();
     if (scenario.weather().isStormy() && world.chance(0.25)) {
@@ -110,7 +116,7 @@ public final class Simulation {
     List<JobView> dead = load.listDead();
     Set<JobKey> deadKeys = dead.stream().map(JobView::key).collect(Collectors.toSet());
     Check.DEAD_LETTERS_EXACT.require(deadKeys.size() == dead.size(), () -> "one is listed twice");
-    FinalAudit.check(cluster.audits().history(), deadKeys);
+    FinalAudit.check(history, deadKeys);
     awaitExactStats(dead);
     load.deleteDead();
     await(Check.DISK_FREED, cluster::holdsNoJobs);

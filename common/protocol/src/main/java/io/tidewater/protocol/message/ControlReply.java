@@ -1,6 +1,7 @@
 package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Policy;
@@ -73,6 +74,11 @@ public sealed interface ControlReply extends Reply {
   /** It is safe to stop the nodes if there are no objections. */
   @Tag(70)
   record StopVerdict(long requestId, List<String> objections) implements ControlReply {}
+
+  /** Shared limits and schedules, and when each schedule next ticks. */
+  @Tag(74)
+  record Defined(long requestId, Definitions definitions, Map<String, Long> nextTickMillis)
+      implements ControlReply {}
 
   /**
    * A member as the control group's leader sees it. A drained one has no replicas and is not in

@@ -1,10 +1,13 @@
 package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client asks about the cluster. Any node takes any of these and passes it on if need be. A
@@ -78,4 +81,17 @@ public sealed interface ControlRequest extends Request {
   /** Answered by {@link ControlReply.Done}. Refused unless every member can read that format. */
   @Tag(59)
   record RaiseFormat(long requestId, int formatVersion) implements ForLeader {}
+
+  /** Answered by {@link ControlReply.Defined} with that limit alone. Null deletes it. */
+  @Tag(62)
+  record PutLimit(long requestId, String name, @Nullable Limit limit) implements ForLeader {}
+
+  /** Answered by {@link ControlReply.Defined} with that schedule alone. Null deletes it. */
+  @Tag(63)
+  record PutSchedule(long requestId, String name, @Nullable Schedule schedule)
+      implements ForLeader {}
+
+  /** Answered by {@link ControlReply.Defined}: those with this name, or all if it is empty. */
+  @Tag(64)
+  record GetDefinitions(long requestId, String name) implements ForLeader {}
 }

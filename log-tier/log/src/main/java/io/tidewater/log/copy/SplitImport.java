@@ -94,7 +94,13 @@ public final class SplitImport {
             pass.advance(page),
             opens ? Objects.requireNonNull(ending).marks() : List.of(),
             List.of(),
-            opens ? new Changes.Range(split.firstHash(), split.lastHash(), false) : null,
+            opens
+                ? new Changes.Range(
+                    split.firstHash(),
+                    split.lastHash(),
+                    false,
+                    Objects.requireNonNull(page.range()).ticked())
+                : null,
             page.to());
     // The parent may still have jobs that an earlier split took.
     List<byte[]> records =

@@ -180,11 +180,27 @@ final class Admission {
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
     long dueAt =
         Math.max(job.delayMillis() == 0 ? now : now + job.delayMillis() + 1, job.dueAtMillis());
-    proposals.add(Job.of(job, now, dueAt));
-    forgetStandIns(sameId);
+    add(job, dueAt, sameId);
     proposals.mark(new Changes.Mark(request.sender(), floor, 0, new long[] {serial}));
-    leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
     return EnqueueResult.SAVED;
+  }
+
+  /**
+   * Makes a tick's job, unless a producer has used its ID. Nobody could retry it, so no queue's
+   * quota refuses it.
+   */
+  void admitScheduled(NewJob job, long tickMillis, ScopedId id, IdMatches jobsWithId) {
+    List<JobRef> sameId = jobsWithId.of(id);
+    if (holderOfId(id, sameId) == null) {
+      add(job, tickMillis + job.delayMillis(), sameId);
+    }
+  }
+
+  private void add(NewJob job, long dueAtMillis, List<JobRef> sameId) {
+    long now = leader.clock.wallMillis();
+    proposals.add(Job.of(job, now, Math.max(now, dueAtMillis)));
+    forgetStandIns(sameId);
+    leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
   }
 
   /** They have expired, but would hold the ID again if the clock went back. */

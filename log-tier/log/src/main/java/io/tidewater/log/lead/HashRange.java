@@ -51,12 +51,19 @@ public final class HashRange {
       openIfListed(topology);
     } else if (withdrawnFrom >= 0) {
       sealIfQuiet(range);
-    } else if (range.strays()) {
-      ClusterMap.Shard heir = topology.shardOf(range.lastHash() + 1);
-      if (heir != null && heir.id() != leader.shard()) {
-        removeStrays(range);
-      }
+    } else if (range.strays() && !awaitsHeir()) {
+      removeStrays(range);
     }
+  }
+
+  /** Whether a split's child may have yet to take its last copy of this shard's state. */
+  boolean awaitsHeir() {
+    Range range = proposals.range();
+    if (range == null || !range.strays()) {
+      return false;
+    }
+    ClusterMap.Shard heir = leader.topology().shardOf(range.lastHash() + 1);
+    return heir == null || heir.id() == leader.shard();
   }
 
   private void openIfListed(Topology topology) {
@@ -64,7 +71,7 @@ public final class HashRange {
     if (listed != null
         && listed.equals(topology.shardOf(listed.firstHash()))
         && leader.hasAllCopies()) {
-      proposals.setRange(new Range(listed.firstHash(), listed.lastHash(), false));
+      proposals.setRange(new Range(listed.firstHash(), listed.lastHash(), false, null));
     }
   }
 
@@ -76,7 +83,7 @@ public final class HashRange {
     } else if (!leader.relay().hasShortLeasesFrom(withdrawnFrom)
         || now - withdrawnAtMillis > QUIESCE_MILLIS_MAX) {
       LOG.info("shard {} gives up the upper part of its range", leader.shard());
-      proposals.setRange(new Range(range.firstHash(), withdrawnFrom - 1, true));
+      proposals.setRange(new Range(range.firstHash(), withdrawnFrom - 1, true, range.ticked()));
       leader.relay().revokeFrom(withdrawnFrom);
       withdrawnFrom = -1;
       strays = null;
@@ -89,8 +96,9 @@ public final class HashRange {
       strays = new Janitor(leader, Sequences.Kind.ALL, job -> !range.contains(job.hash()), false);
     }
     strays.tick(() -> {
-      if (range.equals(proposals.range())) {
-        proposals.setRange(new Range(range.firstHash(), range.lastHash(), false));
+      Range now = proposals.range();
+      if (now != null && now.lastHash() == range.lastHash() && now.strays()) {
+        proposals.setRange(new Range(now.firstHash(), now.lastHash(), false, now.ticked()));
       }
     });
   }

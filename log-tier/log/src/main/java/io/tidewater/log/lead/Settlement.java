@@ -249,6 +249,11 @@ public final class Settlement {
               millis,
               outcome.action() == Outcome.Action.FAIL_PERMANENTLY);
       case EXTEND -> {
+        if (!recorded
+            && lease.epoch() != null
+            && !leader.leaseCounts.admits(job.name().queue(), lease.epoch())) {
+          return false;
+        }
         long endsAt = now + 1 + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
         proposals.setStatus(job.with(status.next(State.LEASED, attempt, endsAt, lease.leaseId())));
       }

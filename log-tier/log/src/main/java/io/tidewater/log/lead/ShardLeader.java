@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.limits.Issuer;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Sequences;
@@ -14,7 +15,9 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One term of leading a shard. It is dropped whole when the term ends, with all that it had not
  * committed.
  */
-public final class ShardLeader {
+public final class ShardLeader implements Issuer.Host {
   /** The relay, as its shard sees it. */
   public interface Listener extends StoreListener {
     boolean isDispatched(long sequence);
@@ -73,6 +76,7 @@ public final class ShardLeader {
   final Clock clock;
   final RandomGenerator random;
   final Counters counters = new Counters();
+  final LeaseCounts leaseCounts;
 
   private final int shard;
   private final long term;
@@ -84,6 +88,8 @@ public final class ShardLeader {
   private final Lookups lookups;
   private final Sweeps sweeps;
   private final HashRange hashRange;
+  private final Issuer issuer;
+  private final Schedules schedules;
   private final List<Janitor> forgetters;
   private @Nullable Listener relay;
 
@@ -119,6 +125,9 @@ public final class ShardLeader {
     lookups = new Lookups(this);
     sweeps = new Sweeps(this, lookups, 2 * entryBytes);
     hashRange = new HashRange(this);
+    issuer = new Issuer(this, platform);
+    leaseCounts = new LeaseCounts(this, platform.network());
+    schedules = new Schedules(this, admission);
     Predicate<JobRef> expired = job -> job.atMillis() <= clock.wallMillis();
     forgetters =
         List.of(
@@ -163,6 +172,17 @@ public final class ShardLeader {
     }
   }
 
+  public void receive(int from, LimitMessage.ToLeader message) {
+    if (relay == null) {
+      return;
+    }
+    switch (message) {
+      case LimitMessage.PermitsWanted wanted -> issuer.receive(from, wanted);
+      case LimitMessage.LeasesCounted counted -> issuer.receive(from, counted);
+      case LimitMessage.CountLeases request -> leaseCounts.receive(from, request);
+    }
+  }
+
   public void applied(long index) {
     proposals.applied(index);
   }
@@ -170,6 +190,11 @@ public final class ShardLeader {
   public void tick() {
     admission.tick();
     hashRange.tick();
+    issuer.tick();
+    leaseCounts.tick();
+    if (relay != null) {
+      schedules.tick();
+    }
     counters.tick(clock.monotonicMillis(), store.nameBytesMax() / 2);
     if (relay != null && store.hasRemembered()) {
       forgetters.forEach(forgetter -> forgetter.tick(() -> {}));
@@ -195,10 +220,22 @@ public final class ShardLeader {
     return TypeStats.of(this);
   }
 
+  @Override
+  public Topology topology() {
+    return policies().topology();
+  }
+
+  @Override
+  public boolean owns(long hash) {
+    return proposals.owns(hash);
+  }
+
+  @Override
   public int shard() {
     return shard;
   }
 
+  @Override
   public long term() {
     return term;
   }
@@ -241,6 +278,7 @@ public final class ShardLeader {
   }
 
   /** Runs once all decisions so far are applied, and a majority has followed this leader since. */
+  @Override
   public void afterCommit(Runnable action) {
     proposals.afterCommit(action);
   }

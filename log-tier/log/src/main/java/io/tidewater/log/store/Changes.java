@@ -1,6 +1,8 @@
 package io.tidewater.log.store;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +39,23 @@ public record Changes(
 
   public record Holder(int node, long epoch) {}
 
-  /** The hashes that a shard serves. {@code strays}: jobs that a split gave away are still here. */
-  public record Range(long firstHash, long lastHash, boolean strays) {
+  /**
+   * The hashes that a shard serves.
+   *
+   * @param strays jobs that a split gave away are still here
+   * @param ticked goes with the hashes, so that a split hands over both at once
+   */
+  public record Range(
+      long firstHash, long lastHash, boolean strays, @Extension(85) @Nullable Ticked ticked) {
     public boolean contains(long hash) {
       return hash >= firstHash && hash <= lastHash;
     }
+
+    public Range with(Ticked later) {
+      return new Range(firstHash, lastHash, strays, later);
+    }
   }
+
+  /** The last tick of each schedule that made a job here, among the schedules of a map. */
+  public record Ticked(long mapVersion, Map<String, Long> lastMillis) {}
 }

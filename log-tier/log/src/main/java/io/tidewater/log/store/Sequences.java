@@ -13,6 +13,8 @@ public final class Sequences {
     ALL,
     WITH_STATUS,
     NOT_DEAD_WITH_STATUS,
+    /** Those with a recorded lease, and after a restart some others that have a status. */
+    MAYBE_LEASED,
     DEAD,
     REMEMBERED;
 
@@ -21,6 +23,7 @@ public final class Sequences {
         case ALL -> file.live;
         case WITH_STATUS -> RoaringBitmap.and(file.withStatus, file.live);
         case NOT_DEAD_WITH_STATUS -> RoaringBitmap.andNot(WITH_STATUS.in(file), file.dead);
+        case MAYBE_LEASED -> file.maybeLeased;
         case DEAD -> file.dead;
         case REMEMBERED -> file.remembered;
       };
@@ -31,6 +34,7 @@ public final class Sequences {
         case ALL -> true;
         case WITH_STATUS -> status != null;
         case NOT_DEAD_WITH_STATUS -> status != null && status.state() != Status.State.DEAD;
+        case MAYBE_LEASED -> status != null && status.state() == Status.State.LEASED;
         case DEAD -> status != null && status.state() == Status.State.DEAD;
         case REMEMBERED -> status != null && status.state() == Status.State.REMEMBERED;
       };

@@ -19,6 +19,9 @@ final class SpillFile {
   final RoaringBitmap dead;
   final RoaringBitmap remembered;
 
+  /** It is not stored, so it starts as every job that waits or runs with a status. */
+  final RoaringBitmap maybeLeased;
+
   /** Finished jobs that the index, and {@link #liveBytes}, still count. */
   final RoaringBitmap unswept = new RoaringBitmap();
 
@@ -51,6 +54,7 @@ final class SpillFile {
     withStatus.and(live);
     dead = Bitmaps.fromBytes(row.dead());
     remembered = Bitmaps.fromBytes(row.remembered());
+    maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered));
     sweptAtMillis = nowMillis;
   }
 
@@ -65,6 +69,7 @@ final class SpillFile {
     withStatus = original.withStatus.clone();
     dead = original.dead.clone();
     remembered = original.remembered.clone();
+    maybeLeased = original.maybeLeased.clone();
     unswept.or(original.unswept);
   }
 
@@ -119,6 +124,7 @@ final class SpillFile {
     live.remove(bit);
     dead.remove(bit);
     remembered.remove(bit);
+    maybeLeased.remove(bit);
     unswept.add(bit);
   }
 
@@ -127,6 +133,7 @@ final class SpillFile {
     withStatus.add(bit);
     set(dead, bit, state == Status.State.DEAD);
     set(remembered, bit, state == Status.State.REMEMBERED);
+    set(maybeLeased, bit, state == Status.State.LEASED);
     statusIndex = Math.max(statusIndex, index);
   }
 
@@ -137,6 +144,7 @@ final class SpillFile {
     withStatus.or(RoaringBitmap.addOffset(old.withStatus, shift));
     dead.or(RoaringBitmap.addOffset(old.dead, shift));
     remembered.or(RoaringBitmap.addOffset(old.remembered, shift));
+    maybeLeased.or(RoaringBitmap.addOffset(old.maybeLeased, shift));
     unswept.or(RoaringBitmap.addOffset(old.unswept, shift));
     statusIndex = Math.max(statusIndex, old.statusIndex);
   }

@@ -6,6 +6,7 @@ import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.DispatchMessage;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
@@ -32,7 +33,9 @@ public final class DispatchSide implements Side {
 
   /** Whether a peer's message is for this side. */
   public static boolean takesFromPeer(Message message) {
-    return message instanceof RelayMessage.ToDispatcher || message instanceof DispatchMessage;
+    return message instanceof RelayMessage.ToDispatcher
+        || message instanceof DispatchMessage
+        || message instanceof LimitMessage.PermitsGranted;
   }
 
   /** Whether a client's message is for this side. */
@@ -44,6 +47,8 @@ public final class DispatchSide implements Side {
   public synchronized void receive(int from, Message message) {
     if (message instanceof DispatchMessage fromDispatcher) {
       dispatcher.receive(from, fromDispatcher);
+    } else if (message instanceof LimitMessage.PermitsGranted granted) {
+      dispatcher.receive(from, granted);
     } else {
       dispatcher.receive(from, (RelayMessage.ToDispatcher) message);
     }

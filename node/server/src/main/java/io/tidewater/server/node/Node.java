@@ -18,6 +18,7 @@ import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.DispatchMessage;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
@@ -46,6 +47,7 @@ public final class Node implements Side {
                   RouteMessage.class,
                   RelayMessage.class,
                   DispatchMessage.class,
+                  LimitMessage.class,
                   ConsensusMessage.class,
                   LogMessage.class))
           .toList();
@@ -249,6 +251,7 @@ public final class Node implements Side {
         }
         case TimeMessage each -> clock.receive(from, each);
         case RelayMessage.ToRelay each -> relays.receive(from, each);
+        case LimitMessage.ToLeader each -> log.receive(from, each);
         case LogMessage each -> log.receive(from, each);
         case ControlMessage each -> control.receive(from, each);
         case RouteMessage.Ask each -> routedCalls.receive(from, each);

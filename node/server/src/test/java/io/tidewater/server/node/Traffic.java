@@ -30,6 +30,10 @@ final class Traffic {
   final List<Host<?>> clients = new ArrayList<>();
   int dials;
   int completed;
+  final List<Long> startMillis = new ArrayList<>();
+  int runningPeak;
+  long runMillis;
+  private int running;
   private final World world;
   private final List<String> seeds;
   private final int types;
@@ -158,12 +162,17 @@ final class Traffic {
       String id = lease.delivery().job().id();
       unstarted.remove(id);
       waitMillis.add(ageOf(id));
+      startMillis.add(world.nowMillis());
+      runningPeak = Math.max(runningPeak, ++running);
       world.afterMillis(
-          Math.max(0, stalledUntilMillis - world.nowMillis()) + world.random().nextInt(10),
-          () ->
-              host.execute(_ ->
-                  Objects.requireNonNull(subscription)
-                      .finish(lease, Outcome.Action.COMPLETE, "", Outcome.BY_POLICY)));
+          Math.max(runMillis, stalledUntilMillis - world.nowMillis()) + world.random().nextInt(10),
+          () -> host.execute(_ -> finish(lease)));
+    }
+
+    private void finish(Lease lease) {
+      running--;
+      Objects.requireNonNull(subscription)
+          .finish(lease, Outcome.Action.COMPLETE, "", Outcome.BY_POLICY);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.world.Describe;
 import io.tidewater.world.World;
@@ -49,6 +50,7 @@ public final class History {
   private final Map<String, List<Sighting>> sightings = new HashMap<>();
   private final Map<List<String>, TreeSet<Long>> cancels = new HashMap<>();
   private final TreeSet<Long> purges = new TreeSet<>();
+  private @Nullable TickAudit ticks;
   private long retryNowAt = NEVER;
   private long skewNanos;
   private int unanswered;
@@ -128,7 +130,8 @@ public final class History {
 
   /** Checks a job wherever it shows up: relayed, delivered or listed. */
   JobStory seen(JobKey key, Job job) {
-    Submission submission = submissionOf(job.payload());
+    Submission submission =
+        job.type().equals(Kind.TICK.name()) ? tickOf(job) : submissionOf(job.payload());
     NewJob sent = submission.job;
     Check.PAYLOAD_INTACT.require(
         Arrays.equals(sent.payload(), job.payload())
@@ -146,6 +149,33 @@ public final class History {
       checkOnlyRedrivesMadeMore(submission);
     }
     return story;
+  }
+
+  /** Jobs of this schedule may show up from now on. */
+  public void expect(String name, Schedule schedule) {
+    ticks = new TickAudit(name, schedule);
+  }
+
+  public void scheduleBegan(long atMillis) {
+    Objects.requireNonNull(ticks).began(atMillis);
+  }
+
+  /**
+   * The ticks up to the latest that has been seen, and at least the first, that have no job yet.
+   */
+  public List<Long> ticksMissing() {
+    return ticks == null ? List.of() : ticks.missing();
+  }
+
+  private Submission tickOf(Job job) {
+    return Objects.requireNonNull(ticks)
+        .submissionOf(
+            job,
+            expected -> {
+              world.count("tick");
+              submissions.add(new Submission(submissions.size(), expected, 0));
+              return submissions.getLast();
+            });
   }
 
   /** Learns a generated ID, which must never change once it is sent. */

@@ -21,6 +21,9 @@ final class JobStory {
 
     boolean releaseConfirmed;
 
+    /** Whether a worker has been told that the lease is on record. */
+    boolean extended;
+
     Run(LeaseToken lease, long sentAt, long endsAt) {
       this.lease = lease;
       this.sentAt = sentAt;

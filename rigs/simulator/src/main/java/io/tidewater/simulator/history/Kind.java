@@ -3,6 +3,7 @@ package io.tidewater.simulator.history;
 import io.tidewater.protocol.Policy;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The types of the workload. Each has a fixed retry policy, which the checks rely on. */
 public enum Kind {
@@ -20,10 +21,18 @@ public enum Kind {
   SCRAP(2_000, 50, 50, 100),
   /** Keeps its ID for {@link #REMEMBER_MILLIS} after it completes. */
   REMEMBERED(2_000, 50, 50, 100, 100),
+  /** Shares {@link #SHARED_LIMIT}, and completes or fails within milliseconds. */
+  SHARING(2_000, 50, 50, 100, 100, 200, 200),
+  /** Shares it too, has a limit of its own, and now and then runs for seconds. */
+  SHARING_LONG(2_000, 50, 50, 100, 100, 200, 200),
+  /** Comes from a schedule. */
+  TICK(2_000, 50, 50, 100, 100, 200, 200),
   /** Has a queue and a worker of its own, so it never meets a backlog. */
   BEACON(2_000, 50, 50, 100, 100, 200, 200);
 
   public static final long REMEMBER_MILLIS = 1_500;
+  public static final String SHARED_LIMIT = "database";
+  public static final int SHARED_CONCURRENCY = 3;
 
   private final long leaseMillis;
 
@@ -37,9 +46,21 @@ public enum Kind {
 
   public Policy policy() {
     Long remember = this == REMEMBERED ? REMEMBER_MILLIS : null;
-    Integer concurrency = this == SCRAP ? 3 : null;
     return new Policy(
-        retryMillis, leaseMillis, null, remember, null, concurrency, null, null, null);
+            retryMillis, leaseMillis, null, remember, null, concurrency(), null, null, null)
+        .withLimit(sharesLimit() ? SHARED_LIMIT : null);
+  }
+
+  @Nullable Integer concurrency() {
+    return switch (this) {
+      case SCRAP -> 3;
+      case SHARING_LONG -> 2;
+      default -> null;
+    };
+  }
+
+  boolean sharesLimit() {
+    return this == SHARING || this == SHARING_LONG;
   }
 
   int attemptsMax() {

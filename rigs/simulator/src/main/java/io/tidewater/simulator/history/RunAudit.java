@@ -91,7 +91,10 @@ public final class RunAudit {
     switch (outcome.action()) {
       case COMPLETE -> story.finishedBy = Math.min(story.finishedBy, history.now());
       case RELEASE -> run.releaseConfirmed = true;
-      case EXTEND -> run.endsAt = heardAt + outcome.millis() * History.MILLI;
+      case EXTEND -> {
+        run.endsAt = heardAt + outcome.millis() * History.MILLI;
+        run.extended = true;
+      }
       case FAIL, FAIL_PERMANENTLY, EXPIRE -> {}
     }
   }
@@ -126,6 +129,10 @@ public final class RunAudit {
   private void checkRerun(JobStory story, Run last) {
     long now = history.now();
     if (last.givenBackAt <= now || last.endsAt - history.clockToleranceNanos() <= now) {
+      return;
+    }
+    if (last.lease.epoch() != null && !last.extended) {
+      world.count("limited job delivered again, unstarted");
       return;
     }
     world.count("job rerun before its lease ended");

@@ -2,20 +2,27 @@ package io.tidewater.simulator.load;
 
 import io.tidewater.client.core.Demand;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ShardRequest.Operation;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Console;
 import io.tidewater.simulator.cluster.Scenario;
 import io.tidewater.simulator.history.Check;
+import io.tidewater.simulator.history.History;
 import io.tidewater.simulator.history.Kind;
+import io.tidewater.simulator.history.LimitAudit;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,12 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class Load {
   private static final int FIRST_HOST = 101;
   private static final int PRODUCERS = 2;
+  private static final String SCHEDULE = "pulse";
 
   private final World world;
   private final Cluster cluster;
   private final Scenario scenario;
   private final Console console;
   private final Mix mix;
+  private final LimitAudit limits;
   private final boolean stormy;
   private final List<Host<Client>> hosts = new ArrayList<>();
   private final List<Producer> producers = new ArrayList<>();
@@ -43,11 +52,14 @@ public final class Load {
     this.scenario = scenario;
     console = new Console(world, cluster);
     mix = new Mix(world, cluster.audits().history(), scenario);
+    limits = new LimitAudit(cluster.audits().history());
     stormy = scenario.weather().isStormy();
   }
 
   /** Sets each type's policy, with the backlog type paused. */
   public void setPolicies() {
+    console.call(
+        new ControlRequest.PutLimit(1, Kind.SHARED_LIMIT, new Limit(0, Kind.SHARED_CONCURRENCY)));
     for (Kind kind : Kind.values()) {
       for (String queue : kind == Kind.BEACON ? List.of(Mix.BEACONS) : queues()) {
         Policy policy = kind == Kind.BACKLOG ? paused(true).over(kind.policy()) : kind.policy();
@@ -60,6 +72,9 @@ public final class Load {
   }
 
   public void start() {
+    if (world.chance(0.5)) {
+      startSchedule();
+    }
     for (int i = 0; i < PRODUCERS; i++) {
       Producer producer = new Producer(world, cluster.audits().history(), mix, stormy);
       producers.add(producer);
@@ -76,7 +91,7 @@ public final class Load {
     addHost(client -> {
       subscribe(client, Mix.STREAMED, someTypes, 4);
       subscribe(client, Mix.BEACONS, List.of(), 8);
-      new PollWorker(world, client).poll();
+      new PollWorker(world, client, limits).poll();
     });
     addHost(client -> {
       operator = new Operator(world, cluster.audits().history(), client, mix, () -> active);
@@ -98,6 +113,22 @@ public final class Load {
 
   public boolean isQuiet() {
     return cluster.audits().history().unanswered() == 0 && operator().isIdle();
+  }
+
+  /** Runs the world until the schedule is gone. */
+  public void deleteSchedule() {
+    console.call(new ControlRequest.PutSchedule(1, SCHEDULE, null));
+  }
+
+  private void startSchedule() {
+    var job = new NewJob("", Mix.STREAMED, Kind.TICK.name(), 0, 0, Map.of(), new byte[] {1});
+    var schedule = new Schedule("", Schedule.DEFAULT_ZONE, world.random().nextLong(100, 700), job);
+    History history = cluster.audits().history();
+    history.expect(SCHEDULE, schedule);
+    var defined =
+        (ControlReply.Defined) console.call(new ControlRequest.PutSchedule(1, SCHEDULE, schedule));
+    history.scheduleBegan(
+        Objects.requireNonNull(defined.definitions().schedules().get(SCHEDULE)).sinceMillis());
   }
 
   public void sendBeacon() {
@@ -136,7 +167,7 @@ public final class Load {
   private void subscribe(Client client, String queue, List<String> types, int slots) {
     var _ =
         new StreamWorker(
-            world, client, new Demand(queue, types, slots, 0), () -> turnedAwayFrom(queue));
+            world, client, limits, new Demand(queue, types, slots, 0), () -> turnedAwayFrom(queue));
   }
 
   private void turnedAwayFrom(String queue) {

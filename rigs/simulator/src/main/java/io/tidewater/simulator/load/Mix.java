@@ -57,6 +57,8 @@ final class Mix {
     deal(Kind.REMEMBERED, 4);
     deal(Kind.POISON, 3);
     deal(Kind.SLOW, 2);
+    deal(Kind.SHARING, 6);
+    deal(Kind.SHARING_LONG, 2);
     deal(Kind.BEACON, 2);
   }
 

@@ -3,6 +3,7 @@ package io.tidewater.simulator.load;
 import io.tidewater.client.core.Demand;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.simulator.history.LimitAudit;
 import io.tidewater.world.World;
 import java.util.List;
 import java.util.Objects;
@@ -11,10 +12,12 @@ import java.util.Objects;
 final class PollWorker {
   private final World world;
   private final Client client;
+  private final LimitAudit limits;
 
-  PollWorker(World world, Client client) {
+  PollWorker(World world, Client client, LimitAudit limits) {
     this.world = world;
     this.client = client;
+    this.limits = limits;
   }
 
   void poll() {
@@ -28,6 +31,7 @@ final class PollWorker {
   }
 
   private void run(WorkerReply.Delivery delivery) {
+    limits.started(delivery.lease());
     if (world.chance(0.02)) {
       world.count("lease abandoned");
       return;
@@ -42,6 +46,7 @@ final class PollWorker {
   }
 
   private void report(Outcome outcome) {
+    limits.ended(outcome.lease());
     client.when(
         client.core().report(outcome),
         status -> world.count("polled " + outcome.action() + " " + status));

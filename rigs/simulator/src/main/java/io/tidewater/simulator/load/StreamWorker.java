@@ -3,18 +3,21 @@ package io.tidewater.simulator.load;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Lease;
 import io.tidewater.client.core.Subscription;
+import io.tidewater.simulator.history.LimitAudit;
 import io.tidewater.world.World;
 
 /** A subscribed worker, whose client renews its leases. */
 final class StreamWorker implements Subscription.Listener {
   private final World world;
   private final Client client;
+  private final LimitAudit limits;
   private final Runnable turnedAway;
   private final Subscription subscription;
 
-  StreamWorker(World world, Client client, Demand demand, Runnable turnedAway) {
+  StreamWorker(World world, Client client, LimitAudit limits, Demand demand, Runnable turnedAway) {
     this.world = world;
     this.client = client;
+    this.limits = limits;
     this.turnedAway = turnedAway;
     subscription = client.core().subscribe(demand, this);
   }
@@ -27,10 +30,12 @@ final class StreamWorker implements Subscription.Listener {
   @Override
   public void start(Lease lease) {
     Handling handling = Handling.of(world, lease.delivery().job());
+    limits.started(lease.delivery().lease());
     client.after(
         handling.millis(),
-        () ->
-            subscription.finish(
-                lease, handling.action(), handling.error(), handling.retryMillis()));
+        () -> {
+          limits.ended(lease.delivery().lease());
+          subscription.finish(lease, handling.action(), handling.error(), handling.retryMillis());
+        });
   }
 }

@@ -1,0 +1,5 @@
+/** When a schedule ticks. */
+@NullMarked
+package io.tidewater.cron;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,53 @@
+package io.tidewater.protocol;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The shared limits and the schedules, by name. */
+public record Definitions(Map<String, Limit> limits, Map<String, Scheduled> schedules) {
+  public static final Definitions NONE = new Definitions(Map.of(), Map.of());
+
+  /** A schedule, whose ticks count from after {@code sinceMillis}. */
+  public record Scheduled(Schedule schedule, long sinceMillis) {}
+
+  /** The step from one set of definitions to the next. */
+  public record Change(Definitions put, List<String> limitsDeleted, List<String> schedulesDeleted) {
+    public static Change between(Definitions before, Definitions after) {
+      return new Change(
+          new Definitions(
+              changed(before.limits, after.limits), changed(before.schedules, after.schedules)),
+          deleted(before.limits, after.limits),
+          deleted(before.schedules, after.schedules));
+    }
+
+    public Definitions applyTo(Definitions before) {
+      return new Definitions(
+          merged(before.limits, put.limits, limitsDeleted),
+          merged(before.schedules, put.schedules, schedulesDeleted));
+    }
+
+    private static <T> Map<String, T> changed(Map<String, T> before, Map<String, T> after) {
+      Map<String, T> changed = new TreeMap<>(after);
+      changed.entrySet().removeIf(entry -> entry.getValue().equals(before.get(entry.getKey())));
+      return changed;
+    }
+
+    private static List<String> deleted(Map<String, ?> before, Map<String, ?> after) {
+      return before.keySet().stream().filter(name -> !after.containsKey(name)).toList();
+    }
+
+    private static <T> Map<String, T> merged(
+        Map<String, T> before, Map<String, T> put, List<String> deleted) {
+      Map<String, T> merged = new TreeMap<>(before);
+      merged.putAll(put);
+      deleted.forEach(merged::remove);
+      return Collections.unmodifiableMap(merged);
+    }
+  }
+
+  public Definitions withoutSchedules() {
+    return new Definitions(limits, Map.of());
+  }
+}

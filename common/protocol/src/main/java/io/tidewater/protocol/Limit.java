@@ -1,0 +1,25 @@
+package io.tidewater.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many jobs may start in a second, and how many may run at once, across the cluster. Zero means
+ * any number.
+ */
+public record Limit(double ratePerSecond, int concurrency) {
+  public static final Limit NONE = new Limit(0, 0);
+
+  /** Within a queue: a type's own limit, or one that several types share. */
+  public record Name(String name, boolean shared) {}
+
+  /** What is wrong with it as a shared limit, naming the field, or null. */
+  public @Nullable String check() {
+    if (equals(NONE)) {
+      return "a limit needs rate_per_s, concurrency or both";
+    }
+    String problem = Limits.checkRange("concurrency", concurrency, 0, Integer.MAX_VALUE);
+    return problem != null || ratePerSecond == 0
+        ? problem
+        : PolicyChange.checkPositive("rate_per_s", ratePerSecond);
+  }
+}

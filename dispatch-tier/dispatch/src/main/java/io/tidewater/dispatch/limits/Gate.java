@@ -1,0 +1,186 @@
+package io.tidewater.dispatch.limits;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.message.LimitMessage.Permit;
+import io.tidewater.protocol.message.LimitMessage.Want;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** This dispatcher's part of one limit, and the types that wait for it, which take turns. */
+final class Gate {
+  /** Starts that were missed are made up for this long, which covers the gap between ticks. */
+  private static final long CATCH_UP = MILLISECONDS.toNanos(25);
+
+  /** Permits are kept between jobs that come this often, which then start at once. */
+  private static final long LINGER = SECONDS.toNanos(1);
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  final Limit.Name name;
+  private final QueuePermits permits;
+  private final Set<Throttle> members = new LinkedHashSet<>();
+  private final Set<Throttle> waiting = new TreeSet<>(Comparator.comparingLong(Throttle::turn));
+  private int concurrency;
+  private long interval;
+
+  private int running;
+  private int runningMax;
+
+  /** The most that ran since the last request, and one more if any started. */
+  private int demand;
+
+  // Starts outlast one request, so that there are some while it is on its way.
+  private int olderStarts;
+  private int newerStarts;
+  private long lastStartAt = NEVER;
+  private long usedAt = NEVER;
+
+  Gate(QueuePermits permits, Limit.Name name) {
+    this.permits = permits;
+    this.name = name;
+  }
+
+  void setLimit(Limit limit) {
+    concurrency = limit.concurrency();
+    double rate = limit.ratePerSecond();
+    interval = rate > 0 ? (long) Math.clamp(1e9 / rate, 1, 1e18) : 0;
+  }
+
+  void join(Throttle member, int itsRunning) {
+    if (members.add(member)) {
+      count(itsRunning);
+    }
+  }
+
+  void leave(Throttle member, int itsRunning) {
+    members.remove(member);
+    waiting.remove(member);
+    count(-itsRunning);
+    permits.forgetIfUnused(this);
+  }
+
+  boolean hasMembers() {
+    return !members.isEmpty();
+  }
+
+  boolean limitsConcurrency() {
+    return concurrency > 0;
+  }
+
+  boolean hasSlots() {
+    return !limitsConcurrency() || runningMax > 0;
+  }
+
+  boolean isFull() {
+    return freeSlots() <= 0;
+  }
+
+  boolean isTooSoon(long now) {
+    return now - lastStartAt < interval;
+  }
+
+  boolean isOpen(long now) {
+    return !isFull() && freeStarts() > 0 && !isTooSoon(now);
+  }
+
+  void await(Throttle member) {
+    if (waiting.add(member)) {
+      permits.use(this);
+    }
+  }
+
+  void started(Throttle member, long now) {
+    waiting.remove(member);
+    usedAt = now;
+    demand = Math.max(demand, running + 1);
+    lastStartAt = Math.max(lastStartAt + interval, now - CATCH_UP);
+    if (olderStarts > 0) {
+      olderStarts--;
+    } else if (newerStarts > 0) {
+      newerStarts--;
+    }
+  }
+
+  void count(int change) {
+    running += change;
+    if (change > 0 && limitsConcurrency()) {
+      permits.use(this);
+    }
+  }
+
+  /**
+   * Offers as many of the waiting types as could start a job, those that have gone longest without.
+   */
+  void wake(long now) {
+    int room = isTooSoon(now) ? 0 : Math.min(freeSlots(), freeStarts());
+    for (var each = waiting.iterator(); room > 0 && each.hasNext(); ) {
+      Throttle member = each.next();
+      if (member.isOpen(now)) {
+        each.remove();
+        member.owner.offer();
+        room--;
+      }
+    }
+  }
+
+  /** Permits of another epoch are void. */
+  void enter(Epoch epoch) {
+    runningMax = 0;
+    members.forEach(member -> member.enter(epoch));
+  }
+
+  /** Returns true if that frees slots, which another dispatcher may be waiting for. */
+  boolean grant(Permit permit) {
+    int held = Math.max(running, runningMax);
+    runningMax = permit.runningMax();
+    newerStarts += permit.starts();
+    return limitsConcurrency() && Math.max(running, runningMax) < held;
+  }
+
+  /** Gives up its slots if it has no use for them, and returns whether it then holds nothing. */
+  boolean closeIfIdle(long now) {
+    waiting.removeIf(member -> !member.owner.hasJobs());
+    boolean idle =
+        waiting.isEmpty()
+            && (running == 0 || !limitsConcurrency())
+            && olderStarts + newerStarts == 0
+            && now - usedAt >= LINGER;
+    if (idle) {
+      runningMax = 0;
+    }
+    return idle;
+  }
+
+  Want want(long now) {
+    boolean waits =
+        waiting.stream()
+            .anyMatch(
+                member -> member.owner.hasTakers() && (!name.shared() || member.hasOwnSlots()));
+    usedAt = waits ? now : usedAt;
+    var want =
+        new Want(
+            name,
+            limitsConcurrency() ? Math.max(running, runningMax) : 0,
+            waits ? Want.ALL : Math.max(demand, running),
+            now - usedAt < LINGER,
+            olderStarts);
+    demand = 0;
+    olderStarts = newerStarts;
+    newerStarts = 0;
+    return want;
+  }
+
+  private int freeSlots() {
+    return limitsConcurrency() ? Math.min(runningMax, concurrency) - running : Integer.MAX_VALUE;
+  }
+
+  private int freeStarts() {
+    return interval > 0 ? olderStarts + newerStarts : Integer.MAX_VALUE;
+  }
+}

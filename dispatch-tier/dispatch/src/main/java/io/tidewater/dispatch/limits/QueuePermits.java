@@ -1,0 +1,161 @@
+package io.tidewater.dispatch.limits;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidewater.platform.Network;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
+import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
+import io.tidewater.protocol.message.LimitMessage.Want;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One queue's conversation with its issuer, about all of its limits that are in use here. */
+final class QueuePermits {
+  private static final long ASK_EVERY = MILLISECONDS.toNanos(LimitMessage.ASK_MILLIS);
+  private static final long RESEND_EVERY = MILLISECONDS.toNanos(LimitMessage.RESEND_MILLIS);
+
+  /** The request that awaits its answer, and the gates that it speaks for. */
+  private record Request(
+      long number, @Nullable Epoch epoch, boolean lostTrack, List<Gate> gates, List<Want> wants) {}
+
+  final String queue;
+  private final Limiter limiter;
+  private final long holder;
+  private final Map<Limit.Name, Gate> gates = new LinkedHashMap<>();
+  private final Set<Gate> inUse = new LinkedHashSet<>();
+  private @Nullable Epoch epoch;
+  private @Nullable Request request;
+  private long epochSince;
+  private long requests;
+  private long turns;
+  private long askedAt;
+  private int issuer;
+  private boolean hasNews;
+  private boolean lostTrack;
+
+  /** Whether the issuer may believe that something is held here. */
+  private boolean onAccount;
+
+  QueuePermits(Limiter limiter, String queue, long holder) {
+    this.limiter = limiter;
+    this.queue = queue;
+    this.holder = holder;
+  }
+
+  @Nullable Epoch epoch() {
+    return epoch;
+  }
+
+  Gate gate(Limit.Name name, Limit limit) {
+    Gate gate = gates.computeIfAbsent(name, _ -> new Gate(this, name));
+    gate.setLimit(limit);
+    return gate;
+  }
+
+  long nextTurn() {
+    return ++turns;
+  }
+
+  void use(Gate gate) {
+    if (inUse.add(gate)) {
+      askSoon();
+    }
+  }
+
+  void forgetIfUnused(Gate gate) {
+    if (!gate.hasMembers() && !inUse.contains(gate)) {
+      gates.remove(gate.name);
+    }
+  }
+
+  /** A lease of this epoch may be open though nothing here counts it. */
+  void loseTrack() {
+    lostTrack = true;
+    askSoon();
+  }
+
+  boolean hasNoGates() {
+    return gates.isEmpty();
+  }
+
+  boolean isSettled() {
+    return inUse.isEmpty() && request == null && !onAccount && !lostTrack;
+  }
+
+  void wakeAll(long now) {
+    inUse.forEach(gate -> gate.wake(now));
+  }
+
+  void askIfDue(Network network, Topology topology, long now) {
+    ClusterMap.Shard home = topology.shardOf(JobKey.hashOf(queue));
+    // An epoch's count takes a moment, so the first requests follow each other quickly.
+    long wait =
+        request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(ASK_EVERY, askedAt - epochSince);
+    if (home == null || now - askedAt < wait) {
+      return;
+    }
+    boolean knowsIssuer = request == null && home.replicas().contains(issuer);
+    Request open = request != null ? request : nextRequest(now);
+    request = open;
+    askedAt = now;
+    var wanted =
+        new PermitsWanted(
+            home.id(), queue, holder, open.number(), open.epoch(), open.lostTrack(), open.wants());
+    (knowsIssuer ? List.of(issuer) : home.replicas()).forEach(node -> network.send(node, wanted));
+  }
+
+  void receive(int from, PermitsGranted granted, long now) {
+    Request answered = request;
+    if (answered == null || granted.holder() != holder || granted.number() != answered.number()) {
+      return;
+    }
+    request = null;
+    issuer = from;
+    onAccount = !answered.wants().isEmpty();
+    if (!granted.epoch().equals(epoch)) {
+      epoch = granted.epoch();
+      epochSince = now;
+      lostTrack = false;
+      gates.values().forEach(gate -> gate.enter(granted.epoch()));
+      askSoon();
+    }
+    for (int i = 0; i < answered.gates().size(); i++) {
+      Gate gate = answered.gates().get(i);
+      if (gate.grant(granted.permits().get(i))) {
+        askSoon();
+      }
+      gate.wake(now);
+    }
+    if (hasNews) {
+      askSoon();
+    }
+  }
+
+  private Request nextRequest(long now) {
+    hasNews = false;
+    for (Gate gate : List.copyOf(inUse)) {
+      if (gate.closeIfIdle(now)) {
+        inUse.remove(gate);
+        forgetIfUnused(gate);
+      }
+    }
+    List<Gate> listed = List.copyOf(inUse);
+    return new Request(
+        ++requests, epoch, lostTrack, listed, listed.stream().map(gate -> gate.want(now)).toList());
+  }
+
+  private void askSoon() {
+    hasNews = true;
+    limiter.hasNews(this);
+  }
+}

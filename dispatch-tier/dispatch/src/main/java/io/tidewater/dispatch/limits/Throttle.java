@@ -1,0 +1,157 @@
+package io.tidewater.dispatch.limits;
+
+import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.NodeStats.Cause;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One type's way through its limits: its own, a shared one, both or none. */
+public final class Throttle {
+  /** The type. */
+  public interface Owner {
+    boolean hasJobs();
+
+    boolean hasTakers();
+
+    /** It was held back, and may now be able to start a job. */
+    void offer();
+  }
+
+  /** A type that a limit has held back this lately is still said to be held by it. */
+  private static final long HELD_FOR = TimeUnit.SECONDS.toNanos(1);
+
+  final Owner owner;
+  private @Nullable QueuePermits permits;
+  private List<Gate> gates = List.of();
+
+  /** Its leases that count here. Those of earlier epochs count at the issuer instead. */
+  private int counted;
+
+  private @Nullable Epoch epoch;
+  private int countedInEpoch;
+  private boolean lostInEpoch;
+  private Cause heldBy = Cause.NONE;
+  private long heldAt;
+  private long turn;
+
+  public Throttle(Owner owner) {
+    this.owner = owner;
+  }
+
+  public boolean isLimited() {
+    return !gates.isEmpty();
+  }
+
+  /** Whether a job may start now. If not, the type is offered once one may. */
+  public boolean allows(long now) {
+    if (isOpen(now)) {
+      return true;
+    }
+    gates.forEach(gate -> gate.await(this));
+    heldBy = gates.stream().anyMatch(Gate::isFull) ? Cause.CONCURRENCY_LIMIT : Cause.RATE_LIMIT;
+    heldAt = now;
+    return false;
+  }
+
+  /** The kind of limit that holds the type back, or did a moment ago. */
+  public Cause cause(long now) {
+    return !gates.isEmpty() && (now - heldAt < HELD_FOR || !isOpen(now)) ? heldBy : Cause.NONE;
+  }
+
+  /** Whether forgetting the type now might let it pass its rate. */
+  public boolean isTooSoon(long now) {
+    return !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.isTooSoon(now));
+  }
+
+  /** Returns the epoch in which the lease must be recorded, if its concurrency is limited. */
+  public @Nullable Epoch started(long now) {
+    count(1);
+    if (gates.isEmpty()) {
+      return null;
+    }
+    gates.forEach(gate -> gate.started(this, now));
+    turn = Objects.requireNonNull(permits).nextTurn();
+    if (gates.stream().noneMatch(Gate::limitsConcurrency)) {
+      return null;
+    }
+    countedInEpoch++;
+    return epoch;
+  }
+
+  /** The job of a lease with that epoch is known not to run. */
+  public void ended(@Nullable Epoch leaseEpoch, long now) {
+    if (leaseEpoch == null || leaseEpoch.equals(epoch)) {
+      countedInEpoch -= leaseEpoch == null ? 0 : 1;
+      count(-1);
+      for (int i = 0; i < gates.size(); i++) {
+        gates.get(i).wake(now);
+      }
+    }
+  }
+
+  /** The lease may be open at its shard. It holds its slot until the leases are counted again. */
+  public void lost(Epoch leaseEpoch) {
+    if (leaseEpoch.equals(epoch)) {
+      lostInEpoch = true;
+      askForCountIfLost();
+    }
+  }
+
+  /** Like {@link #allows}, for a caller that has no job to start. */
+  public boolean isOpen(long now) {
+    return gates.isEmpty() || gates.stream().allMatch(gate -> gate.isOpen(now));
+  }
+
+  /** Its place among those that wait for a limit. It changes only while it waits for none. */
+  long turn() {
+    return turn;
+  }
+
+  /** A shared limit's slots are of no use to it until it has some of its own limit. */
+  boolean hasOwnSlots() {
+    return gates.stream().allMatch(gate -> gate.name.shared() || gate.hasSlots());
+  }
+
+  @Nullable QueuePermits permits() {
+    return permits;
+  }
+
+  void bind(@Nullable QueuePermits newPermits, List<Gate> newGates) {
+    newGates.forEach(gate -> gate.join(this, counted));
+    gates.stream()
+        .filter(gate -> !newGates.contains(gate))
+        .forEach(gate -> gate.leave(this, counted));
+    turn = permits == null && newPermits != null ? newPermits.nextTurn() : turn;
+    permits = newPermits;
+    gates = newGates;
+    Epoch current = newPermits == null ? null : newPermits.epoch();
+    if (current != null) {
+      enter(current);
+    }
+  }
+
+  void enter(Epoch next) {
+    if (!next.equals(epoch)) {
+      epoch = next;
+      count(-countedInEpoch);
+      countedInEpoch = 0;
+      lostInEpoch = false;
+    }
+    askForCountIfLost();
+  }
+
+  private void askForCountIfLost() {
+    if (lostInEpoch && permits != null) {
+      permits.loseTrack();
+    }
+  }
+
+  private void count(int change) {
+    counted += change;
+    for (int i = 0; i < gates.size(); i++) {
+      gates.get(i).count(change);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.log.limits.Issuer;
+import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.Message;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.NullUnmarked;
+
+/** The real issuer of permits, on a shard that never fails and has no leases of its own. */
+@NullUnmarked
+final class IssuerHost implements Issuer.Host, Network {
+  static final int NODE = 999;
+  static final ClusterMap.Shard SHARD =
+      new ClusterMap.Shard(1, 0, Long.MAX_VALUE, List.of(NODE), NODE);
+
+  private final Rig rig;
+  private final Issuer issuer;
+
+  IssuerHost(Rig rig) {
+    this.rig = rig;
+    issuer = new Issuer(this, new Platform(NODE, rig, null, this, null, null, null));
+  }
+
+  void receive(int from, LimitMessage.PermitsWanted wanted) {
+    issuer.receive(from, wanted);
+  }
+
+  @Override
+  public void send(int to, Message message) {
+    if (message instanceof LimitMessage.CountLeases ask) {
+      var none = new LimitMessage.Count(0, Long.MAX_VALUE, Map.of());
+      afterCommit(() ->
+          issuer.receive(
+              NODE, new LimitMessage.LeasesCounted(1, ask.queue(), ask.epoch(), 1, none)));
+    } else {
+      var granted = (LimitMessage.PermitsGranted) message;
+      rig.after(
+          Rig.HOP, () -> rig.node(to).handle(dispatcher -> dispatcher.receive(NODE, granted)));
+    }
+  }
+
+  @Override
+  public boolean isBroken(int node) {
+    return false;
+  }
+
+  @Override
+  public int shard() {
+    return SHARD.id();
+  }
+
+  @Override
+  public long term() {
+    return 1;
+  }
+
+  @Override
+  public boolean owns(long hash) {
+    return true;
+  }
+
+  @Override
+  public Topology topology() {
+    return rig.topology;
+  }
+
+  @Override
+  public void afterCommit(Runnable action) {
+    rig.after(2 * Nanos.MILLI, action);
+  }
+}

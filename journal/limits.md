@@ -1,0 +1,37 @@
+# Limits that hold through a failover
+
+A `concurrency` of 5 let 10 jobs of 8 s run once their dispatcher was killed. The count lived in that dispatcher's memory, and its successor began at zero.
+A queue that moved had the same fault for a moment. A wide queue had permits, from a dispatcher that won an election of its own ([before](wide-queues.md#limits)).
+
+Two things are needed: one issuer at a time, and a count of what runs that outlives any node. The shards already have leaders, and leases in their logs.
+
+## Who counts
+
+These were weighed on paper, and only the last was built.
+
+| Option | Against it |
+|---|---|
+| Wait out the longest lease after a loss | A renewed lease lasts 12 hours |
+| Everyone reports, and a new issuer listens for a while | A shard that takes longer than that to elect a leader is not heard. That is a condition on the promise |
+| One shard logs each slot, with its lease | Two commits in a row before each job, and new state for checkpoints, catch-up and splits |
+| Each shard holds a logged part of the limit | A limit of 5 among 32 shards moves a part for nearly every job |
+| The issuer keeps nothing. On any doubt it counts the leases in every shard, and fences out older permits | A count needs a leader for every shard |
+
+A lost dispatcher, a new issuer, a split and a cancelled job all take that one path, so no timeout decides anything but when to count.
+A permit for concurrency needs no expiry at all: a stale one yields a lease that no shard will record. `Mandates` went, and with it the empty request that stood for a vote.
+A rate has no such fence, so starts are sent only after a commit has shown that the issuer still leads.
+
+## Who records the lease
+
+The plan was for the dispatcher to record a lease and then deliver the job. But a dispatcher that dies between the two leaves a lease that no worker knows of. It holds its slot for 30 s and
+then costs an attempt. For jobs of a millisecond most slots are in that state at any moment. Curing that took a provisional status, a shorter first lease and a grace after elections.
+
+Instead the job is delivered at once, and the client extends the lease before it starts the handler. That is an ordinary outcome, which already has a final answer through any failover:
+`ok`, and the job runs, or `stale`, and nobody recorded it. No stored format changed, nor did the relay. It costs a limited job one round trip and one commit.
+
+## Wrong guesses
+
+- Types were to take turns in the order in which they came to wait. But all are woken together, the first takes everything, and they come back in the same order.
+  Two types split a rate 1,596 to about 400. They now wait in order of their last start. On three dispatchers the split is still 1,197 to about 800.
+- A type under two limits must get both at one dispatcher, so all limits were to favour the same dispatcher in a turn. Then one dispatcher had every type's own slot and only half of the shared ones,
+  and 3 jobs ran under a limit of 4. Now each limit draws its own order, and a type asks for the shared limit only once it has its own.

@@ -1,0 +1,138 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.consensus.Room;
+import io.tidewater.cron.Ticks;
+import io.tidewater.log.store.Changes.Range;
+import io.tidewater.log.store.Changes.Ticked;
+import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.ScopedId;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Definitions.Scheduled;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Schedule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the jobs of schedules. Each tick has an ID, and so a shard. That shard's leader adds the
+ * job and notes the tick in one log entry, so it happens once whoever leads, and however late.
+ */
+final class Schedules {
+  /** Bounds what one step costs the thread, where many are due at once or after an outage. */
+  private static final int TICKS_PER_STEP = 64;
+
+  /** A tick that has not been looked at. */
+  private record Next(String name, Scheduled scheduled, Ticks ticks, long atMillis) {
+    Next following() {
+      return new Next(name, scheduled, ticks, ticks.after(atMillis));
+    }
+
+    ScopedId jobId() {
+      return ScopedId.of(scheduled.schedule().job().queue(), Schedule.jobIdOf(name, atMillis));
+    }
+  }
+
+  private final ShardLeader leader;
+  private final Proposals proposals;
+  private final Admission admission;
+  private final PriorityQueue<Next> upcoming =
+      new PriorityQueue<>(Comparator.comparingLong(Next::atMillis).thenComparing(Next::name));
+  private ClusterMap map = ClusterMap.NONE;
+  private boolean reading;
+
+  Schedules(ShardLeader leader, Admission admission) {
+    this.leader = leader;
+    this.admission = admission;
+    proposals = leader.proposals;
+  }
+
+  void tick() {
+    if (reading) {
+      return;
+    }
+    follow(leader.topology().map());
+    long now = leader.clock.wallMillis();
+    if (upcoming.isEmpty() || upcoming.element().atMillis() > now || !mayMakeJobs()) {
+      return;
+    }
+    List<Next> due = new ArrayList<>();
+    while (due.size() < TICKS_PER_STEP && upcoming.element().atMillis() <= now) {
+      due.add(upcoming.remove());
+      upcoming.add(due.getLast().following());
+    }
+    List<Next> own = due.stream().filter(tick -> proposals.owns(tick.jobId().hash())).toList();
+    if (!own.isEmpty()) {
+      reading = true;
+      leader.reads.findIds(own.stream().map(Next::jobId).toList(), withId -> make(own, withId));
+    }
+  }
+
+  /** A split's child takes over the notes, which must not pass a tick that is now its own. */
+  private boolean mayMakeJobs() {
+    Ticked ticked = ticked();
+    return (ticked == null || ticked.mapVersion() <= map.version())
+        && !leader.hashRange().awaitsHeir()
+        && proposals.hasRoomForJobs()
+        && leader.group.majorityRoom() == Room.AVAILABLE;
+  }
+
+  private void make(List<Next> ticks, IdMatches withId) {
+    reading = false;
+    if (leader.hashRange().awaitsHeir()) {
+      upcoming.clear();
+      map = ClusterMap.NONE;
+      return;
+    }
+    for (Next tick : ticks) {
+      ScopedId id = tick.jobId();
+      if (proposals.owns(id.hash())) {
+        NewJob job = tick.scheduled().schedule().job().withId(id.id());
+        admission.admitScheduled(job, tick.atMillis(), id, withId);
+        Map<String, Long> last = new TreeMap<>(lastTicks());
+        last.keySet().retainAll(map.defined().schedules().keySet());
+        last.put(tick.name(), tick.atMillis());
+        proposals.setRange(range().with(new Ticked(map.version(), last)));
+      }
+    }
+  }
+
+  private void follow(ClusterMap latest) {
+    Map<String, Scheduled> schedules = latest.defined().schedules();
+    boolean same = latest.version() == map.version() || schedules.equals(map.defined().schedules());
+    map = latest;
+    if (same) {
+      return;
+    }
+    Map<String, Next> known = new HashMap<>();
+    upcoming.forEach(next -> known.put(next.name(), next));
+    upcoming.clear();
+    schedules.forEach((name, scheduled) -> {
+      Next next = known.get(name);
+      if (next == null || !next.scheduled().equals(scheduled)) {
+        long from = Math.max(scheduled.sinceMillis(), lastTicks().getOrDefault(name, 0L));
+        next = new Next(name, scheduled, Ticks.of(scheduled.schedule()), from).following();
+      }
+      upcoming.add(next);
+    });
+  }
+
+  private Map<String, Long> lastTicks() {
+    Ticked ticked = ticked();
+    return ticked == null ? Map.of() : ticked.lastMillis();
+  }
+
+  private @Nullable Ticked ticked() {
+    return range().ticked();
+  }
+
+  private Range range() {
+    return Objects.requireNonNull(proposals.range());
+  }
+}

@@ -1,0 +1,191 @@
+package io.tidewater.log.limits;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidewater.platform.Network;
+import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
+import io.tidewater.protocol.message.LimitMessage.Permit;
+import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
+import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
+import io.tidewater.protocol.message.LimitMessage.Want;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who holds how much of one queue's limits. For each concurrency, what its holders may run and the
+ * leases of the {@link Census} never add up to more. Whatever puts that sum in doubt starts a new
+ * epoch, so timeouts here can cost time and nothing else.
+ */
+final class QueueAccount {
+  /** Several of a dispatcher's repeats. */
+  private static final long SILENCE_MILLIS = 3 * LimitMessage.RESEND_MILLIS;
+
+  /** Handing a slot to another dispatcher takes two requests, so a turn lasts many. */
+  private static final long TURN_MILLIS = 10 * LimitMessage.ASK_MILLIS;
+
+  /** A queue whose jobs come this often needs no count before each. */
+  private static final long IDLE_MILLIS = 60_000;
+
+  /** One dispatcher's part of one limit. */
+  private record Share(int held, int demand, boolean lacksStarts) {}
+
+  private static final class Holder {
+    final long id;
+    Map<Limit.Name, Share> shares = new HashMap<>();
+    long heardAtMillis;
+    @Nullable PermitsGranted answer;
+
+    Holder(long id) {
+      this.id = id;
+    }
+  }
+
+  private final String queue;
+  private final Network network;
+  private final Supplier<Epoch> epochs;
+  private final Map<Long, Holder> holders = new LinkedHashMap<>();
+  private final Map<Limit.Name, StartBucket> buckets = new HashMap<>();
+  private Census census;
+  private long usedAtMillis;
+
+  QueueAccount(String queue, Network network, Supplier<Epoch> epochs) {
+    this.queue = queue;
+    this.network = network;
+    this.epochs = epochs;
+    census = new Census(queue, epochs.get(), network);
+  }
+
+  /** Null for a request that a later one has overtaken. */
+  @Nullable PermitsGranted grant(PermitsWanted wanted, Topology topology, long now) {
+    usedAtMillis = now;
+    Holder holder = holders.computeIfAbsent(wanted.holder(), Holder::new);
+    holder.heardAtMillis = now;
+    PermitsGranted last = holder.answer;
+    if (last != null && wanted.number() <= last.number()) {
+      return wanted.number() == last.number() ? last : null;
+    }
+    if (dropSilentHolders(now) || (wanted.lostTrack() && census.epoch.equals(wanted.epoch()))) {
+      recount();
+    }
+    // What a dispatcher says that it holds of another epoch is in the census.
+    boolean current = census.epoch.equals(wanted.epoch());
+    holder.shares = new HashMap<>();
+    Map<Limit.Name, Integer> inherited = census.openByLimit(topology);
+    List<Permit> permits = new ArrayList<>(wanted.wants().size());
+    boolean needsCensus = false;
+    for (Want want : wanted.wants()) {
+      Limit limit = topology.limitOf(queue, want.limit());
+      List<Holder> turns = holdersInTurn(want.limit(), now);
+      needsCensus |= limit.concurrency() > 0;
+      holder.shares.put(want.limit(), new Share(0, want.demand(), false));
+      int slots = limit.concurrency() - inherited.getOrDefault(want.limit(), 0);
+      int runningMax =
+          current && census.isComplete() ? slotsFor(holder, want.limit(), slots, turns) : 0;
+      int starts = limit.ratePerSecond() > 0 ? startsFor(holder, want, limit, turns, now) : 0;
+      int held = current ? Math.max(want.held(), runningMax) : 0;
+      holder.shares.put(want.limit(), new Share(held, want.demand(), starts == 0));
+      permits.add(new Permit(runningMax, starts));
+    }
+    if (needsCensus) {
+      census.ask(topology, now);
+    }
+    holder.answer = new PermitsGranted(queue, holder.id, wanted.number(), census.epoch, permits);
+    return holder.answer;
+  }
+
+  void receive(
+      int from,
+      LeasesCounted counted,
+      Topology topology,
+      long now,
+      Consumer<Runnable> afterCommit) {
+    if (!census.receive(from, counted, topology, now, afterCommit)) {
+      recount();
+    }
+  }
+
+  /** Returns true once there is nothing worth keeping. */
+  boolean tidy(long now) {
+    buckets.values().removeIf(bucket -> bucket.mayBeForgotten(now));
+    return buckets.isEmpty() && now - usedAtMillis > IDLE_MILLIS;
+  }
+
+  private void recount() {
+    census = new Census(queue, epochs.get(), network);
+    holders.values().forEach(holder -> holder.shares.clear());
+  }
+
+  /** Returns whether any of them may have had jobs running. */
+  private boolean dropSilentHolders(long now) {
+    boolean held = false;
+    for (var each = holders.values().iterator(); each.hasNext(); ) {
+      Holder holder = each.next();
+      if (now - holder.heardAtMillis > SILENCE_MILLIS) {
+        each.remove();
+        held |= holder.shares.values().stream().anyMatch(share -> share.held() > 0);
+      }
+    }
+    return held;
+  }
+
+  /** The order is drawn afresh for each limit and turn, so it keeps step with nothing. */
+  private List<Holder> holdersInTurn(Limit.Name limit, long now) {
+    long turn = now / TURN_MILLIS + ((long) limit.name().hashCode() << Integer.SIZE);
+    return holders.values().stream()
+        .sorted(
+            Comparator.comparingLong(each -> Hashing.xxh3_64().hashLongLongToLong(each.id, turn)))
+        .toList();
+  }
+
+  /** An equal part, or what it asks for if that is less, and an equal part of what is left over. */
+  private static int slotsFor(Holder holder, Limit.Name limit, int slots, List<Holder> turns) {
+    record Claim(Holder holder, Share share) {}
+    List<Claim> claims = new ArrayList<>();
+    long free = slots;
+    for (Holder each : turns.reversed()) {
+      Share share = each.shares.get(limit);
+      if (share != null) {
+        claims.add(new Claim(each, share));
+        free -= share.held();
+      }
+    }
+    // Those that come last get what does not divide evenly.
+    claims.sort(Comparator.comparingInt(claim -> claim.share().demand()));
+    int left = Math.max(0, slots);
+    int part = 0;
+    for (int i = 0; i < claims.size(); i++) {
+      int given = Math.min(claims.get(i).share().demand(), left / (claims.size() - i));
+      left -= given;
+      part = claims.get(i).holder() == holder ? given : part;
+    }
+    return Math.clamp(free, 0, part + left / claims.size());
+  }
+
+  private int startsFor(Holder holder, Want want, Limit limit, List<Holder> turns, long now) {
+    boolean waits = want.demand() == Want.ALL;
+    int takers = 1;
+    int ahead = 0;
+    boolean passed = false;
+    for (Holder each : turns) {
+      Share share = each.shares.get(want.limit());
+      passed |= each == holder;
+      if (each != holder && share != null && share.demand() == Want.ALL) {
+        takers++;
+        ahead += share.lacksStarts() && !(passed && waits) ? 1 : 0;
+      }
+    }
+    return buckets
+        .computeIfAbsent(want.limit(), _ -> new StartBucket(now))
+        .take(limit.ratePerSecond(), want.unusedStarts(), ahead, want.inUse() ? takers : 0, now);
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidewater.control;
+
+import io.tidewater.cron.Ticks;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Definitions;
+import io.tidewater.protocol.Definitions.Scheduled;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest.PutLimit;
+import io.tidewater.protocol.message.ControlRequest.PutSchedule;
+import io.tidewater.protocol.message.Refusal.Rejected;
+import io.tidewater.protocol.wire.Codec;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the control group's leader makes of requests about shared limits and schedules. */
+final class DefinitionOperations {
+  /** They travel in one frame with the policies. */
+  private static final int BYTES_MAX = 512 << 10;
+
+  /** A shard writes down how far it has got with each whenever one ticks. */
+  private static final int SCHEDULES_MAX = 2_000;
+
+  private static final Codec<Definitions> CODEC = Codec.of(Definitions.class);
+
+  private DefinitionOperations() {}
+
+  static @Nullable String check(PutLimit request) {
+    String problem = Limits.checkExactName("name", request.name());
+    return problem != null || request.limit() == null ? problem : request.limit().check();
+  }
+
+  static @Nullable String check(PutSchedule request) {
+    String problem = Limits.checkExactName("name", request.name());
+    Schedule schedule = request.schedule();
+    if (problem != null || schedule == null) {
+      return problem;
+    }
+    try {
+      problem = schedule.check();
+      return problem == null && Ticks.of(schedule).after(0) == Ticks.NEVER
+          ? "cron names a time that never comes"
+          : problem;
+    } catch (IllegalArgumentException e) {
+      return e.getMessage();
+    }
+  }
+
+  static @Nullable Rejected put(PutLimit request, Draft draft) {
+    String name = request.name();
+    TypeName user =
+        request.limit() == null ? draft.findPolicy(any -> name.equals(any.limit())) : null;
+    if (user != null) {
+      return new Rejected(
+          request.requestId(),
+          "limit_in_use",
+          "the policy of type %s in queue %s names this limit"
+              .formatted(user.type(), user.queue()));
+    }
+    Definitions before = draft.definitions();
+    Map<String, Limit> limits = with(before.limits(), name, request.limit());
+    return define(request.requestId(), new Definitions(limits, before.schedules()), draft);
+  }
+
+  static @Nullable Rejected put(PutSchedule request, Draft draft, long nowMillis) {
+    Definitions before = draft.definitions();
+    Schedule schedule = request.schedule();
+    Scheduled old = before.schedules().get(request.name());
+    // A deploy that sends the same times again must not pass over a tick that is just due.
+    Scheduled next =
+        schedule == null
+            ? null
+            : new Scheduled(
+                schedule,
+                old != null && old.schedule().hasTicksOf(schedule) ? old.sinceMillis() : nowMillis);
+    Map<String, Scheduled> schedules = with(before.schedules(), request.name(), next);
+    return define(request.requestId(), new Definitions(before.limits(), schedules), draft);
+  }
+
+  /** A limit that is misspelled would otherwise limit nothing, in silence. */
+  static @Nullable Rejected objectionTo(long requestId, Policy policy, Draft draft) {
+    return policy.limit() == null || draft.definitions().limits().containsKey(policy.limit())
+        ? null
+        : new Rejected(
+            requestId,
+            "invalid",
+            "limit names " + policy.limit() + ", which must be defined first");
+  }
+
+  /** Those with the name, or all if it is empty. */
+  static ControlReply.Defined reply(long requestId, Definitions all, String name, long nowMillis) {
+    var named = new Definitions(named(all.limits(), name), named(all.schedules(), name));
+    Map<String, Long> next = new TreeMap<>();
+    named
+        .schedules()
+        .forEach((key, each) -> next.put(key, Ticks.of(each.schedule()).after(nowMillis)));
+    return new ControlReply.Defined(requestId, named, next);
+  }
+
+  private static @Nullable Rejected define(long requestId, Definitions after, Draft draft) {
+    if (after.equals(draft.definitions())) {
+      return null;
+    }
+    if (!draft.base().hasFormat(3)) {
+      return new Rejected(
+          requestId, "invalid", ClusterMap.needsFormat("a shared limit or a schedule", 3));
+    }
+    if (after.schedules().size() > SCHEDULES_MAX || CODEC.encode(after).length > BYTES_MAX) {
+      return new Rejected(
+          requestId,
+          "too_many_definitions",
+          "there may be "
+              + SCHEDULES_MAX
+              + " schedules, and "
+              + BYTES_MAX
+              + " bytes of schedules and limits");
+    }
+    draft.define(after);
+    return null;
+  }
+
+  private static <T> Map<String, T> with(Map<String, T> all, String name, @Nullable T value) {
+    Map<String, T> changed = new TreeMap<>(all);
+    changed.compute(name, (_, _) -> value);
+    return changed;
+  }
+
+  private static <T> Map<String, T> named(Map<String, T> all, String name) {
+    T one = all.get(name);
+    return name.isEmpty() ? all : one == null ? Map.of() : Map.of(name, one);
+  }
+}

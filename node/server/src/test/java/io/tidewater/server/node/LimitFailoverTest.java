@@ -1,0 +1,117 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlRequest;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Limits as the workers see them, while nodes die, stand still, lose touch and join. */
+final class LimitFailoverTest {
+  private static final String QUEUE = "default";
+  private static final int RATE = 200;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 2));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void longJobsOfADeadDispatcherKeepTheirSlots(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    Traffic traffic = start(cluster, concurrency(5), 8_000);
+    // Half of the seeds strike before the leases are a second old.
+    cluster.world.runFor(seed % 2 * 1_500);
+    cluster.host(topology(cluster).dispatchersOf(QUEUE, 0).getFirst()).powerLoss();
+    cluster.world.runFor(20_000);
+    assertThat(traffic.runningPeak).isEqualTo(5);
+    assertThat(traffic.startMillis).hasSizeGreaterThanOrEqualTo(15);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aConcurrencyIsKeptAndSoonReachedAgainAsEachNodeStandsStill(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    Traffic traffic = start(cluster, concurrency(5), 50);
+    // Five jobs of 55 ms at once would be 90 a second.
+    pauseEachNode(cluster, traffic, 70);
+    assertThat(traffic.runningPeak).isEqualTo(5);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aRateIsKeptAndSoonReachedAgainAsEachNodeStandsStill(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    Traffic traffic =
+        start(
+            cluster, new Policy(null, null, null, null, (double) RATE, null, null, null, null), 0);
+    pauseEachNode(cluster, traffic, RATE * 9 / 10);
+    for (long from = 0; from < cluster.world.nowMillis(); from += 100) {
+      assertThat(startsIn(traffic, from, from + 1_000)).isLessThanOrEqualTo(RATE * 12 / 10);
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aConcurrencyIsKeptWhileTheQueueAndItsIssuerMove(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    Traffic traffic = start(cluster, concurrency(5), 700);
+    Topology before = topology(cluster);
+    IntStream.rangeClosed(4, 12).forEach(cluster::start);
+    cluster.world.await(
+        "the shards split", () -> topology(cluster).map().shards().size() == 12, 60_000);
+    cluster.world.runFor(5_000);
+    Topology after = topology(cluster);
+    assertThat(after.dispatchersOf(QUEUE, 0).getFirst())
+        .isNotEqualTo(before.dispatchersOf(QUEUE, 0).getFirst());
+    assertThat(homeIn(after)).isNotEqualTo(homeIn(before));
+    assertThat(traffic.runningPeak).isEqualTo(5);
+    long now = cluster.world.nowMillis();
+    assertThat(startsIn(traffic, now - 3_000, now)).isGreaterThanOrEqualTo(20);
+  }
+
+  private static void pauseEachNode(SmallCluster cluster, Traffic traffic, int startsPerSecond) {
+    for (int node = 1; node <= 3; node++) {
+      long from = cluster.world.nowMillis();
+      cluster.host(node).pause();
+      cluster.world.runFor(5_000);
+      cluster.host(node).resume();
+      cluster.world.runFor(5_000 + cluster.world.random().nextInt(100));
+      assertThat(startsIn(traffic, from + 3_000, from + 5_000)).isGreaterThan(2L * startsPerSecond);
+    }
+  }
+
+  private static Traffic start(SmallCluster cluster, Policy policy, long runMillis) {
+    var change = new PolicyChange(policy, List.of());
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(QUEUE, "type0"), change));
+    Traffic traffic = new Traffic(cluster.world, 100, List.of("1", "2", "3"), 1, 8);
+    traffic.runMillis = runMillis;
+    cluster.world.runFor(300);
+    return traffic;
+  }
+
+  private static Policy concurrency(int jobs) {
+    return new Policy(null, null, null, null, null, jobs, null, null, null);
+  }
+
+  private static Topology topology(SmallCluster cluster) {
+    return cluster.node(1).topology();
+  }
+
+  private static int homeIn(Topology topology) {
+    return Objects.requireNonNull(topology.shardOf(JobKey.hashOf(QUEUE))).id();
+  }
+
+  private static long startsIn(Traffic traffic, long fromMillis, long toMillis) {
+    return traffic.startMillis.stream().filter(at -> at >= fromMillis && at < toMillis).count();
+  }
+}

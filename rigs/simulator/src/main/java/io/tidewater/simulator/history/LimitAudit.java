@@ -1,0 +1,62 @@
+package io.tidewater.simulator.history;
+
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.simulator.history.JobStory.Run;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * Counts the handlers that run at once, as the workers see them. One stops counting only when it
+ * ends, its lease may have run out, or its job may have been finished by someone else.
+ */
+public final class LimitAudit {
+  private final History history;
+  private final Map<LeaseToken, JobStory> running = new LinkedHashMap<>();
+
+  public LimitAudit(History history) {
+    this.history = history;
+  }
+
+  public void started(LeaseToken lease) {
+    JobStory story = Objects.requireNonNull(history.storyOf(lease.key()));
+    Kind kind = story.submission.kind;
+    Integer own = kind.concurrency();
+    if (own == null && !kind.sharesLimit()) {
+      return;
+    }
+    running.put(lease, story);
+    String queue = story.submission.job.queue();
+    if (own != null) {
+      require(own, queue, kind::equals);
+    }
+    if (kind.sharesLimit()) {
+      require(Kind.SHARED_CONCURRENCY, queue, Kind::sharesLimit);
+    }
+  }
+
+  public void ended(LeaseToken lease) {
+    running.remove(lease);
+  }
+
+  private void require(int limit, String queue, Predicate<Kind> counts) {
+    List<JobStory> jobs =
+        running.entrySet().stream()
+            .filter(each -> isOpen(each.getKey(), each.getValue()))
+            .map(Map.Entry::getValue)
+            .filter(
+                job -> job.submission.job.queue().equals(queue) && counts.test(job.submission.kind))
+            .toList();
+    Check.CONCURRENCY_WITHIN_LIMIT.require(
+        jobs.size() <= limit, () -> "the limit is " + limit + ", but these run: " + jobs);
+  }
+
+  private boolean isOpen(LeaseToken lease, JobStory story) {
+    Run run = Objects.requireNonNull(story.runOf(lease));
+    return history.now() < run.endsAt - history.clockToleranceNanos()
+        && story.completableAt == History.NEVER
+        && history.removableAt(story.submission) == History.NEVER;
+  }
+}
