@@ -248,6 +248,7 @@ public final class Control implements Component {
   private void discardIfRolledBack(ControlMachine control) {
     if (control.leadingTerm() != 0
         && control.map().version() < cache.version()
+        && !control.group().acceptedLossSince(0)
         && control.group().voters().size() == 1
         && cache.map().controlNodes().size() > 1) {
       LOG.warn("This node's replica of the control group is from before the group grew");

@@ -10,6 +10,8 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.wire.Codec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** A replica of the control group. Its state is the map, and each entry of its log is a delta. */
@@ -20,6 +22,11 @@ final class ControlMachine implements Machine {
       new ControlMessage.State(Checkpoint.NONE, ClusterMap.NONE);
 
   private static final Codec<MapDelta> DELTAS = Codec.of(MapDelta.class);
+  private static final Codec<ClusterMap> MAPS = Codec.of(ClusterMap.class);
+
+  /** Opens an entry that is a whole map. A delta opens with its cluster's ID, which is never 0. */
+  private static final byte WHOLE_MAP = 0;
+
   private static final long RETRY_MILLIS = 500;
 
   private final Platform platform;
@@ -28,6 +35,7 @@ final class ControlMachine implements Machine {
   private final Checkpoint recovered;
   private ClusterMap map;
   private long leadingTerm;
+  private long restoredVersion;
   private boolean checkpointWanted;
   private boolean writing;
   private boolean closed;
@@ -89,6 +97,7 @@ final class ControlMachine implements Machine {
   }
 
   void tick() {
+    restoreFromCache();
     if (checkpointWanted
         && !writing
         && map.version() > 0
@@ -106,6 +115,12 @@ final class ControlMachine implements Machine {
 
   @Override
   public void apply(long index, byte[] data, long walPosition) {
+    if (data[0] == WHOLE_MAP) {
+      ClusterMap whole = MAPS.decode(Arrays.copyOfRange(data, 1, data.length));
+      map = whole.version() > map.version() ? whole : map;
+      cache.offer(map, List.of());
+      return;
+    }
     MapDelta delta = DELTAS.decode(data);
     if (delta.follows(map)) {
       map = delta.applyTo(map);
@@ -117,6 +132,7 @@ final class ControlMachine implements Machine {
   @Override
   public void startedLeading(long term) {
     leadingTerm = term;
+    restoredVersion = 0;
   }
 
   @Override
@@ -141,6 +157,18 @@ final class ControlMachine implements Machine {
   @Override
   public Room room() {
     return Room.AVAILABLE;
+  }
+
+  /** Every node caches the map, so an accepted loss of the group's log need not set it back. */
+  private void restoreFromCache() {
+    if (leadingTerm != 0
+        && Math.max(map.version(), restoredVersion) < cache.version()
+        && group.acceptedLossSince(0)
+        && group.canPropose()) {
+      restoredVersion = cache.version();
+      byte[] whole = MAPS.encode(cache.map());
+      group.propose(ByteBuffer.allocate(1 + whole.length).put(WHOLE_MAP).put(whole).array());
+    }
   }
 
   private void write(ControlMessage.State state, Runnable then) {
