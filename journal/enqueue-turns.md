@@ -24,5 +24,5 @@ Requests that a node passes on to another leader take no turn, since their time 
 ## Room for producers
 
 120 idle workers on nodes that take 100 clients let 7 of 30 enqueues through. A role in the handshake was the first idea. But one client may produce, work and administer, and much of the crowd is
-not yet anything: every client first asks its seed for the map, and then leaves that connection idle for up to a minute. So a connection's first real request gives it its role. Workers and producers
-may each take three quarters of the seats, and a connection that only follows the map gives way to a newcomer. Evicting workers instead was rejected, as each would dial again and evict another.
+not yet anything: every client first asks its seed for the map, and then leaves that connection idle for up to a minute. So a connection's first real request gives it its role. Workers may take
+three quarters of the seats and producers seven eighths, and a connection that only follows the map gives way to a newcomer. Evicting workers instead was rejected, as each would dial again and evict another.

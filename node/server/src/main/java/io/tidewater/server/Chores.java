@@ -4,9 +4,7 @@ import io.tidewater.platform.Background;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import io.tidewater.server.net.Clients;
-import io.tidewater.server.node.Node;
 import io.tidewater.server.security.Security;
-import io.tidewater.server.storage.DataDirectory;
 import io.tidewater.server.storage.RocksIndex;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -24,13 +22,7 @@ final class Chores {
   private long dueAtMillis = Long.MIN_VALUE;
   private boolean running;
 
-  Chores(
-      Platform platform,
-      Node node,
-      DataDirectory disk,
-      RocksIndex index,
-      Security security,
-      Clients clients) {
+  Chores(Platform platform, RocksIndex index, Security security, Clients clients) {
     this.platform = platform;
     this.index = index;
     this.security = security;

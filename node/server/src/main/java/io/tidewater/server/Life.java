@@ -90,7 +90,7 @@ final class Life implements AutoCloseable {
       Pools pools = open(new Pools(loop, cores));
       var platform = new Platform(book.self(), clock, random, peers, pools, disk, index);
       node = new Node(platform, settings, book);
-      chores = new Chores(platform, node, disk, index, security, clients);
+      chores = new Chores(platform, index, security, clients);
       doorman.startServing();
       LOG.info("Node {} listens on {} and {}", book.self(), config.advertise(), config.httpUrl());
     } catch (IOException | RuntimeException e) {

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Shares a node's client connections, so that no crowd of one kind keeps the others out. Workers
- * and producers may each have three quarters, and together seven eighths. A handshake does not say
+ * leave a quarter, producers an eighth, and both together a sixteenth. A handshake does not say
  * what a client is, so its requests do. Thread-safe.
  */
 final class Seats {
@@ -101,8 +101,11 @@ final class Seats {
           return;
         }
         if (shown == Role.WORKER || shown == Role.PRODUCER) {
-          int alike = shown == Role.WORKER ? workers : producers;
-          if (alike >= seatsMax - seatsMax / 4 || workers + producers >= seatsMax - seatsMax / 8) {
+          boolean hasShare =
+              shown == Role.WORKER
+                  ? workers >= seatsMax - seatsMax / 4
+                  : producers >= seatsMax - seatsMax / 8;
+          if (hasShare || workers + producers >= seatsMax - seatsMax / 16) {
             throw busy(
                 "%d workers and %d producers, and keeps the rest of its limit of %d for others"
                     .formatted(workers, producers, seatsMax));

@@ -45,17 +45,17 @@ class SeatsTest {
   @Test
   void workersLeaveRoomForProducersAndBothForOperators() {
     assertThat(crowd(WORK)).hasSize(60);
-    assertThat(crowd(ENQUEUE)).hasSize(10);
-    assertThat(crowd(STATS)).hasSize(10);
+    assertThat(crowd(ENQUEUE)).hasSize(15);
+    assertThat(crowd(STATS)).hasSize(5);
     assertThat(evicted).isZero();
   }
 
   @Test
   void producersLeaveRoomForWorkersAndTheirSeatsComeBack() {
     List<Seats.Seat> producers = crowd(ENQUEUE);
-    assertThat(crowd(WORK)).hasSize(10);
+    assertThat(crowd(WORK)).hasSize(5);
     producers.forEach(Seats.Seat::leave);
-    assertThat(crowd(WORK)).hasSize(50);
+    assertThat(crowd(WORK)).hasSize(55);
   }
 
   @Test
@@ -63,9 +63,9 @@ class SeatsTest {
     List<Seats.Seat> watchers = crowd(MAP);
     assertThatThrownBy(() -> seats.take(_ -> {})).hasMessageContaining("limit of 80");
     nowMillis += 250;
-    assertThat(crowd(ENQUEUE)).hasSize(60);
-    assertThat(evicted).isBetween(60, 61);
+    assertThat(crowd(ENQUEUE)).hasSize(70);
+    assertThat(evicted).isBetween(70, 71);
     watchers.forEach(Seats.Seat::leave);
-    assertThat(seats.taken()).isEqualTo(60);
+    assertThat(seats.taken()).isEqualTo(70);
   }
 }
