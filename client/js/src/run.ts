@@ -117,7 +117,9 @@ function outcomeOf(thrown: unknown): Outcome {
   try {
     const outcome: Outcome = thrown instanceof JobFailure ? thrown.outcome : { action: 'fail', error: inspect(thrown) };
     const { error = '' } = outcome;
-    return error.length > 2 * ERROR_END_CHARS ? { ...outcome, error: error.slice(0, ERROR_END_CHARS) + error.slice(-ERROR_END_CHARS) } : outcome;
+    return error.length > 2 * ERROR_END_CHARS
+      ? { ...outcome, error: error.slice(0, ERROR_END_CHARS) + error.slice(-ERROR_END_CHARS) }
+      : outcome;
   } catch {
     return { action: 'fail', error: 'the handler threw something that cannot be shown' };
   }

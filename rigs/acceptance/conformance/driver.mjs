@@ -25,7 +25,12 @@ if (command === 'work') {
   const results = [];
   for (let i = 0; i < first; i++) {
     const job = { queue, type: i === 1 ? '' : 't', payload: Uint8Array.of(255, i) };
-    results.push(client.enqueue(job).then(({ id }) => say('saved', id, i), (error) => say(error.name, error.code, i)));
+    results.push(
+      client.enqueue(job).then(
+        ({ id }) => say('saved', id, i),
+        (error) => say(error.name, error.code, i),
+      ),
+    );
     if (i % 20 === 19) await sleep(second);
   }
   await Promise.all(results);

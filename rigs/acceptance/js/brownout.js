@@ -18,7 +18,9 @@ const waits = { before: [], during: [] };
 const agent = new Agent({ keepAlive: true });
 const post = (path, body) =>
   new Promise((resolve, reject) => {
-    request(`${base}/v1/${path}`, { method: 'POST', agent }, async (response) => resolve(JSON.parse(Buffer.concat(await response.toArray()))))
+    request(`${base}/v1/${path}`, { method: 'POST', agent }, async (response) =>
+      resolve(JSON.parse(Buffer.concat(await response.toArray()))),
+    )
       .on('error', reject)
       .end(JSON.stringify(body));
   });
@@ -28,7 +30,8 @@ async function work(queue) {
     for (const job of (await post('leases', { queue })).jobs) {
       if (queue === 'default' && !slowTypes.has(job.type)) waits[phase].push(Date.now() - job.due_at_ms);
       await sleep(phase === 'during' && slowTypes.has(job.type) ? SLOW_MS : 5);
-      const failure = job.type === types[5] && Math.random() < 0.01 && { action: 'fail', error: 'card declined: insufficient funds', permanent: true };
+      const failure = job.type === types[5] &&
+        Math.random() < 0.01 && { action: 'fail', error: 'card declined: insufficient funds', permanent: true };
       await post('outcomes', { outcomes: [{ lease: job.lease, action: 'complete', ...failure }] });
     }
   }
@@ -41,8 +44,14 @@ for (let i = 0; i < 4; i++) work('mail');
 const payload = 'x'.repeat(2000);
 setInterval(() => {
   const jobs = Array.from({ length: RATE / 50 }, () => ({ type: types[Math.floor(4001 ** Math.random()) - 1], payload }));
-  const others = [['mail', 'digest.send', 0.8], ['mail', 'invite.remind', 0.2], ['exports', 'workspace.export', 0.05]];
-  post('jobs', { jobs: [...jobs, ...others.filter(([, , chance]) => Math.random() < chance).map(([queue, type]) => ({ queue, type, payload }))] });
+  const others = [
+    ['mail', 'digest.send', 0.8],
+    ['mail', 'invite.remind', 0.2],
+    ['exports', 'workspace.export', 0.05],
+  ];
+  post('jobs', {
+    jobs: [...jobs, ...others.filter(([, , chance]) => Math.random() < chance).map(([queue, type]) => ({ queue, type, payload }))],
+  });
 }, 20);
 
 await sleep(10_000);

@@ -38,11 +38,15 @@ async function openAt(type) {
 async function bury(type, count) {
   await call('POST', 'jobs', { jobs: Array.from({ length: count }, () => ({ queue, type })) });
   for (let i = 0; i < count; i++) {
-    const { jobs: [{ lease }] } = await call('POST', 'leases', { queue, types: [type] });
+    const {
+      jobs: [{ lease }],
+    } = await call('POST', 'leases', { queue, types: [type] });
     await call('POST', 'outcomes', { outcomes: [{ lease, action: 'fail', permanent: true }] });
   }
   await openAt(type);
-  await rowOf(type).getByRole('button', { name: `${count}`, exact: true }).click();
+  await rowOf(type)
+    .getByRole('button', { name: `${count}`, exact: true })
+    .click();
   await page.getByText(`${count} dead letters shown`).waitFor();
 }
 
@@ -58,11 +62,14 @@ test('a cluster that refuses enqueues is not well', async () => {
 
 test('a stuck type keeps the backlog from clearing, and a failing one is not keeping up', async () => {
   let draining = 100_000;
-  await openWith((stats) => (stats.types = [
-    typeWith({ type: 'draining', cause: 'none', waiting: (draining -= 1000), completed: 100_000 - draining, oldest_age_ms: 9000 }),
-    typeWith({ type: 'orphan', cause: 'no_workers', waiting: 5, oldest_age_ms: 5000 }),
-    typeWith({ type: 'doomed', cause: 'failing' }),
-  ]));
+  await openWith(
+    (stats) =>
+      (stats.types = [
+        typeWith({ type: 'draining', cause: 'none', waiting: (draining -= 1000), completed: 100_000 - draining, oldest_age_ms: 9000 }),
+        typeWith({ type: 'orphan', cause: 'no_workers', waiting: 5, oldest_age_ms: 5000 }),
+        typeWith({ type: 'doomed', cause: 'failing' }),
+      ]),
+  );
   await page.locator('#clears', { hasText: 'Not clearing' }).getByText('orphan').waitFor();
   await rowOf('doomed').getByText('Failing').waitFor();
 });
@@ -133,8 +140,10 @@ test("on a phone a type's name stays beside its buttons, which set its limits", 
   await page.keyboard.press('Enter');
   await page.locator('#limits').waitFor({ state: 'hidden' });
   assert.deepEqual((await call('GET', `policies/${queue}/limited`)).own, { concurrency: 4 });
-  const [left, scrolled] = await page.evaluate(() =>
-    [document.querySelector('#types td').getBoundingClientRect().left, document.querySelector('#types').scrollLeft]);
+  const [left, scrolled] = await page.evaluate(() => [
+    document.querySelector('#types td').getBoundingClientRect().left,
+    document.querySelector('#types').scrollLeft,
+  ]);
   assert.ok(scrolled > 0 && left >= 0, `the name is at ${left}, scrolled by ${scrolled}`);
 });
 

@@ -13,7 +13,9 @@ let page;
 before(async () => {
   const types = Array.from({ length: 4000 }, (_, i) => ({ queue, type: `board.type${i}` }));
   await call('POST', 'jobs', { jobs: [...types, { id: markup, queue: markup, type: markup, payload: markup }] });
-  const { jobs: [{ lease }] } = await call('POST', 'leases', { queue: markup });
+  const {
+    jobs: [{ lease }],
+  } = await call('POST', 'leases', { queue: markup });
   await call('POST', 'outcomes', { outcomes: [{ lease, action: 'fail', error: markup, permanent: true }] });
 
   browser = await launch();
@@ -60,9 +62,15 @@ test('a job is looked up, and its text stays text', async () => {
 
 test('dead letters are counted and then redriven', async () => {
   await page.click('#redrive-all');
-  await page.locator('#redrive').getByText(/^1 dead letter of .* would run again/).waitFor();
+  await page
+    .locator('#redrive')
+    .getByText(/^1 dead letter of .* would run again/)
+    .waitFor();
   await page.click('#redrive-start');
-  await page.locator('#redrive').getByText(/^Redrove 1 dead letter/).waitFor();
+  await page
+    .locator('#redrive')
+    .getByText(/^Redrove 1 dead letter/)
+    .waitFor();
   assert.notEqual((await call('GET', `jobs/${encodeURIComponent(markup)}`)).state, 'dead');
   assert.deepEqual(complaints, []);
 });
@@ -74,7 +82,9 @@ test('a page of another origin cannot enqueue', async () => {
   await other.goto(`http://127.0.0.1:${server.address().port}`).finally(() => server.close());
   const body = JSON.stringify({ jobs: [{ id: 'from-elsewhere', type: 't' }] });
   const kind = await other.evaluate(
-    async ([url, body]) => (await fetch(url, { method: 'POST', mode: 'no-cors', body })).type, [`${base}/v1/jobs`, body]);
+    async ([url, body]) => (await fetch(url, { method: 'POST', mode: 'no-cors', body })).type,
+    [`${base}/v1/jobs`, body],
+  );
   assert.equal(kind, 'opaque');
   assert.equal((await call('GET', 'jobs/from-elsewhere')).status, 404);
 });

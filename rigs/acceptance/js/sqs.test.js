@@ -13,7 +13,9 @@ test('the SDK sends, receives and deletes', async () => {
   const { QueueUrl } = await sqs.createQueue({ QueueName: randomUUID() });
   const MessageAttributes = { a: { DataType: 'String', StringValue: 'b' } };
   const { MessageId } = await sqs.sendMessage({ QueueUrl, MessageBody: 'é😀', MessageAttributes });
-  const { Messages: [message] } = await sqs.receiveMessage({ QueueUrl, WaitTimeSeconds: 20, MessageAttributeNames: ['All'] });
+  const {
+    Messages: [message],
+  } = await sqs.receiveMessage({ QueueUrl, WaitTimeSeconds: 20, MessageAttributeNames: ['All'] });
   assert.deepEqual([message.MessageId, message.Body, message.MessageAttributes], [MessageId, 'é😀', MessageAttributes]);
   await sqs.deleteMessage({ QueueUrl, ReceiptHandle: message.ReceiptHandle });
   assert.equal((await call('GET', `jobs/${MessageId}`)).status, 404);

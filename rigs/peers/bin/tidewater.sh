@@ -6,7 +6,10 @@ start() {
   read -ra extra <<<"${TIDEWATER_EXTRA:-}"
   launch dev "$ROOT/../../tidewater" dev --nodes 3 --dir "$DATA/cluster" --port 19390 --disk-quota 10GB "${extra[@]}"
   mv "$DATA/pids" "$DATA/launcher"
-  await test -f "$DATA/cluster/cluster.json" || { tail "$DATA/dev.log" "$DATA"/cluster/*.log >&2; exit 1; }
+  await test -f "$DATA/cluster/cluster.json" || {
+    tail "$DATA/dev.log" "$DATA"/cluster/*.log >&2
+    exit 1
+  }
   sed -n 's/.*"pid" *: *\([0-9]*\).*/\1/p' "$DATA/cluster/cluster.json" >"$DATA/pids"
 }
 

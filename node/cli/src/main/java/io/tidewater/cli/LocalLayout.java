@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 /** The ports, directories and command lines of a {@link LocalCluster}'s nodes. */
 final class LocalLayout {
   private static final String HOST = "127.0.0.1";
+  private static final String RIGS = ".*/tidewater-(bench|chaos)-[^/]*";
   private static final int SEEDS_MAX = 3;
 
   /** Below the ports that kernels give to outgoing connections, which could take a dead node's. */
@@ -126,7 +128,8 @@ final class LocalLayout {
     command.addAll(
         memory.jvmFlags(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), settings.nodes)));
     command.addAll(settings.jvmFlags);
-    command.addAll(List.of("-cp", classPath(), Main.class.getName(), "server"));
+    command.addAll(
+        List.of("-cp", classPath(entry -> !entry.matches(RIGS)), Main.class.getName(), "server"));
     command.addAll(List.of("--id", Integer.toString(id), "--data", dataOf(id).toString()));
     command.addAll(List.of("--listen", addressOf(id), "--join", seeds()));
     command.addAll(List.of("--memory", Long.toString(memory.totalBytes())));
@@ -152,7 +155,12 @@ final class LocalLayout {
 
   /** Absolute, so that the command works from any directory. */
   static String classPath() {
+    return classPath(_ -> true);
+  }
+
+  private static String classPath(Predicate<String> wanted) {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .filter(wanted)
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
   }

@@ -25,40 +25,47 @@ import picocli.CommandLine.Command;
     versionProvider = Main.Version.class,
     sortOptions = false,
     abbreviateSynopsis = true,
-    usageHelpAutoWidth = true,
-    subcommands = {
-      DemoCommand.class,
-      DevCommand.class,
-      ServerCommand.class,
-      InitCommand.class,
-      StatusCommand.class,
-      EnqueueCommand.class,
-      WorkCommand.class,
-      JobCommands.class,
-      DeadCommands.class,
-      PolicyCommands.class,
-      PolicyCommands.Pause.class,
-      PolicyCommands.Resume.class,
-      BulkCommand.Purge.class,
-      BulkCommand.RetryNow.class,
-      NodeCommands.class,
-      BenchCommand.class,
-      ChaosCommand.class,
-      CertsCommand.class,
-      TokenCommand.class,
-      AutoComplete.GenerateCompletion.class,
-      CommandLine.HelpCommand.class
-    })
+    usageHelpAutoWidth = true)
 public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    // A node's class path lacks the rigs that some other commands run.
+    boolean isNode = args.length > 0 && args[0].equals("server");
+    System.exit((isNode ? commandLine(ServerCommand.class) : commandLine()).execute(args));
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .registerConverter(Duration.class, Units::duration)
+    return commandLine(
+        DemoCommand.class,
+        DevCommand.class,
+        ServerCommand.class,
+        InitCommand.class,
+        StatusCommand.class,
+        EnqueueCommand.class,
+        WorkCommand.class,
+        JobCommands.class,
+        DeadCommands.class,
+        PolicyCommands.class,
+        PolicyCommands.Pause.class,
+        PolicyCommands.Resume.class,
+        BulkCommand.Purge.class,
+        BulkCommand.RetryNow.class,
+        NodeCommands.class,
+        BenchCommand.class,
+        ChaosCommand.class,
+        CertsCommand.class,
+        TokenCommand.class,
+        AutoComplete.GenerateCompletion.class,
+        CommandLine.HelpCommand.class);
+  }
+
+  private static CommandLine commandLine(Class<?>... commands) {
+    CommandLine root = new CommandLine(new Main());
+    for (Class<?> command : commands) {
+      root.addSubcommand(command);
+    }
+    return root.registerConverter(Duration.class, Units::duration)
         .setCaseInsensitiveEnumValuesAllowed(true)
         // A job's ID or a worker's argument may start with '@'.
         .setExpandAtFiles(false)
@@ -113,7 +120,12 @@ public final class Main {
     @Override
     public String[] getVersion() {
       String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"tidewater " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      String build = System.getProperty("tidewater.build");
+      return new String[] {
+        "tidewater "
+            + Objects.requireNonNullElse(version, "(unpackaged)")
+            + (build == null ? "" : " (" + build + ")")
+      };
     }
   }
 }

@@ -21,9 +21,12 @@ export function showCluster(stats) {
   const troubles = [
     ...(stats.refusing ? [stats.refusal] : []),
     ...unwell(nodes).map((node) => `Node ${node.id} (${node.address}): ${node.state}`),
-    ...(stats.missing_shards.length ? [`The types below lack the jobs of ${plural(stats.missing_shards.length, 'shard')} with no leader`] : []),
+    ...(stats.missing_shards.length
+      ? [`The types below lack the jobs of ${plural(stats.missing_shards.length, 'shard')} with no leader`]
+      : []),
     ...[...Map.groupBy(unwell(shards), (shard) => shard.state)].map(
-      ([state, alike]) => `${alike.length > 1 ? plural(alike.length, 'shard') : alike[0].name}: ${state}`),
+      ([state, alike]) => `${alike.length > 1 ? plural(alike.length, 'shard') : alike[0].name}: ${state}`,
+    ),
   ];
   if (troubles.length === 0) showHealth(`${plural(nodes.length, 'node')}, all well`, 'good', []);
   else if (stats.refusing) showHealth('Refusing enqueues', 'bad', troubles);
@@ -45,7 +48,10 @@ function judgeNode(node) {
 }
 
 function judgeShards({ nodes, missing_shards, copies }) {
-  const replicas = Map.groupBy(nodes.flatMap((node) => node.replicas.map((replica) => ({ ...replica, node: node.id }))), ({ shard }) => shard);
+  const replicas = Map.groupBy(
+    nodes.flatMap((node) => node.replicas.map((replica) => ({ ...replica, node: node.id }))),
+    ({ shard }) => shard,
+  );
   return [...new Set([...replicas.keys(), ...missing_shards])].map((id) => {
     const own = replicas.get(id) ?? [];
     const name = id === 0 ? 'The control group' : `Shard ${id}`;
@@ -61,10 +67,14 @@ function judgeShards({ nodes, missing_shards, copies }) {
 function nodeItem(node) {
   const meter = (label, value, max) =>
     max ? [el('label', {}, label, el('progress', { max, value }), el('span', {}, `${bytes(value)} / ${bytes(max)}`))] : [];
-  return el('li', {},
+  return el(
+    'li',
+    {},
     el('p', {}, el('b', {}, `Node ${node.id}`), el('small', { title: node.zone ?? '' }, node.address ?? ''), pill(node.state, node.tone)),
     ...meter('Disk', node.disk_bytes, node.disk_quota_bytes),
-    ...meter('Dispatch', node.dispatch_bytes, node.dispatch_limit_bytes));
+    ...meter('Dispatch', node.dispatch_bytes, node.dispatch_limit_bytes),
+  );
 }
 
-const shardItem = ({ id, name, tone, state }) => el('li', { className: `pill ${tone}`, title: `${name}: ${state}` }, id === 0 ? 'control' : id);
+const shardItem = ({ id, name, tone, state }) =>
+  el('li', { className: `pill ${tone}`, title: `${name}: ${state}` }, id === 0 ? 'control' : id);

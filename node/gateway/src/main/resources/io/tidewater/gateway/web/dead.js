@@ -53,15 +53,20 @@ async function redrive(job) {
 }
 
 function draw(summary) {
-  redraw($('#dead tbody'), view.jobs.map((job) => row(
-    job.key,
-    link(job.id, () => showJob(job)),
-    typeName(job),
-    el('span', { title: job.error ?? '' }, job.error ?? ''),
-    job.attempts,
-    new Date(job.died_at_ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' }),
-    link('Redrive', () => redrive(job)),
-  )));
+  redraw(
+    $('#dead tbody'),
+    view.jobs.map((job) =>
+      row(
+        job.key,
+        link(job.id, () => showJob(job)),
+        typeName(job),
+        el('span', { title: job.error ?? '' }, job.error ?? ''),
+        job.attempts,
+        new Date(job.died_at_ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' }),
+        link('Redrive', () => redrive(job)),
+      ),
+    ),
+  );
   $('#dead-shown').textContent = summary;
   $('#more-dead').hidden = !view.cursor;
   $('#redrive-all').disabled = view.jobs.length === 0;
@@ -94,16 +99,25 @@ async function openRedrive() {
   say('Counting…');
   dialog.showModal();
 
-  progress.max = (await sweep({ ...request, dry_run: true }, () => open, (total) => say(`${what(total)} would run again.`)).catch(sayError)) || 1;
+  progress.max =
+    (await sweep(
+      { ...request, dry_run: true },
+      () => open,
+      (total) => say(`${what(total)} would run again.`),
+    ).catch(sayError)) || 1;
   start.disabled = false;
   start.form.onsubmit = async (event) => {
     event.preventDefault();
     start.disabled = true;
     close.textContent = 'Stop';
-    await sweep({ ...request, rate_per_s: start.form.rate.valueAsNumber }, () => open, (done) => {
-      progress.value = done;
-      say(note(`Redrove ${what(done)}.`));
-    }).catch(sayError);
+    await sweep(
+      { ...request, rate_per_s: start.form.rate.valueAsNumber },
+      () => open,
+      (done) => {
+        progress.value = done;
+        say(note(`Redrove ${what(done)}.`));
+      },
+    ).catch(sayError);
     close.textContent = 'Close';
     load();
   };

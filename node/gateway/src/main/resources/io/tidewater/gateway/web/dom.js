@@ -10,7 +10,7 @@ export function el(tag, properties = {}, ...children) {
 
 export function svg(tag, attributes, ...children) {
   const element = document.createElementNS('http://www.w3.org/2000/svg', tag);
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
 }
@@ -28,7 +28,7 @@ export function redraw(parent, children) {
     parent.replaceChildren(...children);
     return;
   }
-  old.forEach((child) => child === held || child.remove());
+  for (const child of old) if (child !== held) child.remove();
   held.before(...children.slice(0, at));
   held.after(...children.slice(at + 1));
   for (const { name, value } of twin.attributes) held.setAttribute(name, value);
@@ -44,5 +44,4 @@ export const pill = (text, tone) => el('span', { className: `pill ${tone}` }, te
 /** The second half of a double click would act on whatever the first half has put in that place. */
 export const link = (text, action) => el('button', { className: 'link', onclick: ({ detail }) => detail > 1 || action() }, text);
 export const row = (key, ...cells) => el('tr', { key }, ...cells.map((cell) => el('td', {}, cell)));
-export const typeName = ({ queue, type }) =>
-  el('span', { title: `${type} in ${queue}` }, el('b', {}, type), el('small', {}, queue));
+export const typeName = ({ queue, type }) => el('span', { title: `${type} in ${queue}` }, el('b', {}, type), el('small', {}, queue));

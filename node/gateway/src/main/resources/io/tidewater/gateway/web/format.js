@@ -5,7 +5,12 @@ export const count = (value) => (value < 10_000 ? round(value) : compact.format(
 export const plural = (value, noun) => `${value.toLocaleString('en')} ${noun}${value === 1 ? '' : 's'}`;
 
 export function duration(ms) {
-  const units = [[86_400_000, 2, 'd'], [3_600_000, 1.5, 'h'], [60_000, 2, 'min'], [1000, 1, 's']];
+  const units = [
+    [86_400_000, 2, 'd'],
+    [3_600_000, 1.5, 'h'],
+    [60_000, 2, 'min'],
+    [1000, 1, 's'],
+  ];
   const [size, , name] = units.find(([size, least]) => ms >= size * least) ?? [1, 0, 'ms'];
   return `${round(ms / size)} ${name}`;
 }

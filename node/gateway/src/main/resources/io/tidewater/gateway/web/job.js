@@ -13,7 +13,11 @@ function show(title, fields = [], payload = '') {
 }
 
 function offer(textContent, action) {
-  const onclick = () => action().then((outcome) => outcome && show(outcome), ({ message }) => show(message));
+  const onclick = () =>
+    action().then(
+      (outcome) => outcome && show(outcome),
+      ({ message }) => show(message),
+    );
   Object.assign($('#job-action'), { hidden: false, textContent, onclick });
 }
 
@@ -26,12 +30,16 @@ export async function redriveOne({ id, key }) {
 export function showJob(job) {
   const { id, payload, payload_base64, headers = {}, ...rest } = job;
   const fields = Object.entries(rest).map(([name, value]) =>
-    name.endsWith('_at_ms') ? [name.slice(0, -3).replaceAll('_', ' '), new Date(value).toLocaleString()] : [name, value]);
+    name.endsWith('_at_ms') ? [name.slice(0, -3).replaceAll('_', ' '), new Date(value).toLocaleString()] : [name, value],
+  );
   show(id, [...fields, ...Object.entries(headers), ...(payload_base64 ? [['payload', 'shown in Base64']] : [])], payload ?? payload_base64);
   if (job.state === 'dead') {
     offer('Redrive', () => redriveOne(job));
   } else {
-    offer('Cancel job', async () => confirm(`Cancel ${id}? It will not run.`) && (await call('DELETE', pathOf(id, job.queue))) && `Cancelled ${id}`);
+    offer(
+      'Cancel job',
+      async () => confirm(`Cancel ${id}? It will not run.`) && (await call('DELETE', pathOf(id, job.queue))) && `Cancelled ${id}`,
+    );
   }
 }
 

@@ -32,7 +32,10 @@ export async function editLimits(name) {
   form.onsubmit = (event) => {
     event.preventDefault();
     const change = Object.fromEntries(FIELDS.map((field) => [field, form[field].value ? form[field].valueAsNumber : null]));
-    call('PUT', pathOf(name), change).then(() => dialog.close(), ({ message }) => say(message));
+    call('PUT', pathOf(name), change).then(
+      () => dialog.close(),
+      ({ message }) => say(message),
+    );
   };
   dialog.showModal();
 }

@@ -22,7 +22,11 @@ export function showSummary(stats, history) {
   figure('#waiting', count(sum(types, 'waiting')), `${count(sum(types, 'running'))} running, ${count(sum(types, 'delayed'))} delayed`);
   const failing = types.filter(({ cause }) => cause === 'failing' || cause === 'hung');
   if (behind.length === 0) {
-    figure('#oldest', 'None', ...(failing.length ? [`${plural(failing.length, 'type')} failing or hung`, 'warn'] : ['no type is behind', 'good']));
+    figure(
+      '#oldest',
+      'None',
+      ...(failing.length ? [`${plural(failing.length, 'type')} failing or hung`, 'warn'] : ['no type is behind', 'good']),
+    );
   } else {
     figure('#oldest', duration(behind[0].oldest_age_ms), `${behind[0].type} · ${plural(behind.length, 'type')} behind`, 'warn');
   }
@@ -30,8 +34,25 @@ export function showSummary(stats, history) {
   showFilling(stats);
   figure('#dead-count', count(stats.dead), `in ${plural(types.filter((type) => type.dead > 0).length, 'type')}`, stats.dead ? 'bad' : '');
 
-  drawChart($('#rate-chart'), history, [['enqueued', 'in', 'second'], ['completed', 'done', 'accent'], ['failed', 'failed', 'bad']], count);
-  drawChart($('#backlog-chart'), history, [['waiting', 'waiting', 'accent'], ['delayed', 'delayed', 'second']], count);
+  drawChart(
+    $('#rate-chart'),
+    history,
+    [
+      ['enqueued', 'in', 'second'],
+      ['completed', 'done', 'accent'],
+      ['failed', 'failed', 'bad'],
+    ],
+    count,
+  );
+  drawChart(
+    $('#backlog-chart'),
+    history,
+    [
+      ['waiting', 'waiting', 'accent'],
+      ['delayed', 'delayed', 'second'],
+    ],
+    count,
+  );
   drawChart($('#age-chart'), history, [['oldest', 'age', 'warn']], duration);
 }
 

@@ -40,12 +40,17 @@ function draw() {
   const rank = (type) => (view.sort === 'oldest_age_ms' && !isBehind(type) ? 0 : (type[view.sort] ?? 0));
   shown.sort(view.sort === 'type' ? (a, b) => (a.type < b.type ? -1 : 1) : (a, b) => rank(b) - rank(a) || b.enqueued - a.enqueued);
 
-  redraw($('#causes'), Object.entries(CAUSES).flatMap(([cause, [label, tone]]) => {
-    const size = found.filter((type) => causeOf(type) === cause).length;
-    const chosen = view.cause === cause;
-    const onclick = () => change({ cause: chosen ? undefined : cause });
-    return size || chosen ? el('button', { key: cause, className: `chip ${tone}`, ariaPressed: chosen, onclick }, `${label} ${count(size)}`) : [];
-  }));
+  redraw(
+    $('#causes'),
+    Object.entries(CAUSES).flatMap(([cause, [label, tone]]) => {
+      const size = found.filter((type) => causeOf(type) === cause).length;
+      const chosen = view.cause === cause;
+      const onclick = () => change({ cause: chosen ? undefined : cause });
+      return size || chosen
+        ? el('button', { key: cause, className: `chip ${tone}`, ariaPressed: chosen, onclick }, `${label} ${count(size)}`)
+        : [];
+    }),
+  );
   for (const button of document.querySelectorAll('[data-sort]')) {
     button.parentElement.ariaSort = button.dataset.sort === view.sort ? 'other' : null;
   }
@@ -71,9 +76,12 @@ function rowOf(type) {
     known(type.mean_run_us / 1000, duration),
     known(behind ? type.clearsInMs : 0, duration),
     known(type.dead, (dead) => link(count(dead), () => showDeadOf(type))),
-    el('span', { className: 'controls' },
+    el(
+      'span',
+      { className: 'controls' },
       control('Limits', () => editLimits(type)),
-      cause === 'paused' ? control('Resume', () => resume(type)) : control('Pause', () => pause(type))),
+      cause === 'paused' ? control('Resume', () => resume(type)) : control('Pause', () => pause(type)),
+    ),
   );
 }
 
