@@ -1,0 +1,41 @@
+# Getting jobs back from a damaged replica
+
+## The problem
+
+A damaged index made a node move its index, log and spill files to `damaged/`, and delete them once each of its shards showed a leader. With two indexes damaged, that leader was the third copy, which was behind.
+The only files with the missing jobs were deleted within seconds. With one copy the files stayed, and nothing could read them.
+
+The earlier checks never damaged more than a minority, and the simulator wiped the disk where the server moved files aside. So the code that deleted them had run only in cases where deleting was right.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Rebuild the index in place, and let that replica stand for election once a risk is accepted | Jobs keep their keys, and nothing is copied | Without the index nobody knows exactly which jobs had finished, so the replica differs from its peers at the same log position. Every rule of consensus would need a third kind of replica. It also has to follow each change of the store's layout |
+| Enqueue the jobs again through a client | No new request | Attempts, dead letters and remembered IDs are lost, and the simulator cannot run it |
+| **Send the jobs, with their states, to the shard's leader** | Salvaged state never touches consensus. Splits, moves and two salvagers at once need nothing special. `restore` uses the same request | Keys change, and the bytes are written again |
+
+Only the third was built.
+
+## Decisions within it
+
+**The node keeps its log.** It used to lose its terms, its votes and the control group with the index. Now the log is copied, and a shard whose log reaches back to its start is rebuilt exactly, with no operator.
+
+**When to delete.** "Once this replica has caught up" deadlocks on a disk that is over half full, as the old files take the room. The node instead asks the leader, which answers after a commit. Such an answer with no accepted loss means that a majority has
+every job, whether or not this replica is part of it. The accepted loss is read from the term, so a node that was down at the time learns of it too.
+
+**Which jobs had finished.** Spill files keep finished jobs until they are trimmed. Finishing is final, so any readable row or log entry that says so can be believed, however stale the rest is. The absence of a row is never believed, since the index may have a hole.
+A remembered ID is stored as a job with no payload. If its state is unreadable it becomes a dead letter, so that no worker gets an empty job.
+
+**One job for an ID.** The first idea was to send the newest first, and let the usual check drop the rest. That drops the wrong job when the surviving copy still has an ID's earlier one. So the leader compares enqueue times, and the later job wins.
+
+**One copy does not wait for an operator** when only the index was lost, as no job is at risk. It holds the shard's requests until the salvage ends, since `saved` and "not found" could both be wrong before that.
+
+## What it leaves
+
+- A job that the surviving copy finishes during the salvage runs again. Recording the survivor's next sequence number at the accepted loss would prevent most of that.
+- Records are found by their checksums. A payload that itself holds a job's record, in a job that is half trimmed or damaged, would be salvaged as a job.
+- A diverged replica sets all the node's replicas aside, because they share an index. It waits until the others are well.
+
+The first test found a fault in consensus: a replica that had just installed a checkpoint from before the accepted loss took a late heartbeat as proof that it had diverged.
+The planted bug is `old-files-deleted-after-loss`.
