@@ -1,12 +1,17 @@
 package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.*;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.security.TokenFile;
@@ -117,6 +122,23 @@ class SecureClusterTest {
 
       assertThat(complete(own, lease(own, "mail"))).containsExactly(Outcome.Status.OK);
       assertThat(root.admin().lookUp("m1")).isEmpty();
+    }
+  }
+
+  @Test
+  void aConnectionThroughAnotherNodeHasItsOwnTokensRightsAndGoesNoFurther() throws Exception {
+    try (Transport transport = new Transport(1)) {
+      Settings settings = Settings.of(Node.codec()).withTls(cluster.access().tls());
+      var hello = Handshake.Hello.ofClient(0, 1, mail);
+      Probe probe = new Probe(transport, cluster.addresses().getFirst(), hello, settings);
+      probe.connection.send(new Routing.Proxy(2));
+
+      probe.connection.send(new ControlRequest.FetchMap(1, 0, 0));
+      assertThat(((ControlReply.MapUpdate) probe.next()).node()).isEqualTo(2);
+      probe.connection.send(new ControlRequest.ListNodes(2));
+      assertThat(((Refusal.Rejected) probe.next()).code()).isEqualTo("forbidden");
+      probe.connection.send(new Routing.Proxy(1));
+      probe.ended.get();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidewater.server.net;
 
 import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Tag;
 import io.tidewater.server.node.DispatchSide;
@@ -27,14 +28,22 @@ final class ClientSession implements Receiver {
   private final Seats.Seat seat;
   private final ReadGate gate;
   private final Function<Desk, ClientLink> links;
+  private final ClientProxy.Dialer members;
   private final ClientLink logLink;
 
   /** Made at the first worker's request. */
   private @Nullable ClientLink dispatchLink;
 
+  private @Nullable ClientProxy proxy;
   private boolean isProducer;
 
-  ClientSession(Clients clients, Seats.Seat seat, ReadGate gate, Function<Desk, ClientLink> links) {
+  ClientSession(
+      Clients clients,
+      Seats.Seat seat,
+      ReadGate gate,
+      Function<Desk, ClientLink> links,
+      ClientProxy.Dialer members) {
+    this.members = members;
     this.clients = clients;
     this.seat = seat;
     this.gate = gate;
@@ -49,15 +58,30 @@ final class ClientSession implements Receiver {
 
   @Override
   public void received(Connection connection, List<Message> messages, int bytes) {
+    try {
+      for (Message message : messages) {
+        seat.noteRequest(message);
+      }
+    } catch (TransportException e) {
+      connection.turnAway(e);
+      return;
+    }
+    if (proxy == null && !messages.isEmpty() && messages.getFirst() instanceof Routing.Proxy to) {
+      proxy = new ClientProxy(connection, to.node(), members);
+      messages = messages.subList(1, messages.size());
+    }
+    if (proxy == null) {
+      serve(connection, messages, bytes);
+    } else {
+      gate.arrived(bytes, 0);
+      proxy.fromClient(messages, () -> gate.handled(bytes));
+    }
+  }
+
+  private void serve(Connection connection, List<Message> messages, int bytes) {
     long enqueueBytes = 0;
     int forDispatch = 0;
     for (Message message : messages) {
-      try {
-        seat.noteRequest(message);
-      } catch (TransportException e) {
-        connection.turnAway(e);
-        return;
-      }
       forDispatch += DispatchSide.takesFromClient(message) ? 1 : 0;
       enqueueBytes += ClientLink.chargeOf(message);
     }
@@ -100,6 +124,9 @@ final class ClientSession implements Receiver {
     LOG.debug("The client at {} has gone: {}", connection.remoteAddress(), cause.getMessage());
     seat.leave();
     gate.close();
+    if (proxy != null) {
+      proxy.clientClosed();
+    }
     inTurn(
         ClientLink::closed,
         () -> {

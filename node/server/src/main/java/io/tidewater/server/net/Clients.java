@@ -46,14 +46,15 @@ public final class Clients {
   }
 
   /** Called on the connection's I/O thread. Without a pass the client may do everything. */
-  Receiver accept(Connection connection, Guard.@Nullable Pass pass) throws TransportException {
+  Receiver accept(Connection connection, Guard.@Nullable Pass pass, ClientProxy.Dialer members)
+      throws TransportException {
     Seats.Seat seat = seats.take(connection::turnAway);
     connection.limitFrames(FRAME_BYTES_MAX);
     int readBytes = limits.readBytesAmong(seats.taken());
     connection.limitReads(readBytes);
     ReadGate gate = new ReadGate(connection::setReading, readBytes, enqueues, partialFrames);
     return new ClientSession(
-        this, seat, gate, desk -> new ClientLink(desk, enqueues, connection, gate, pass));
+        this, seat, gate, desk -> new ClientLink(desk, enqueues, connection, gate, pass), members);
   }
 
   public void tickLogSide() {

@@ -51,6 +51,9 @@ public final class Doorman implements Acceptor {
       security.admitPeer(connection.tlsSession(), hello.token());
       return peers.accept(hello.fromNode());
     }
-    return clients.accept(connection, security.admitClient(hello.token()));
+    return clients.accept(
+        connection,
+        security.admitClient(hello.token()),
+        (node, receiver) -> peers.connectAsClient(node, hello.token(), receiver));
   }
 }

@@ -202,6 +202,13 @@ public final class Peers implements Network {
     return connection;
   }
 
+  /** For a client that cannot reach the member itself. Null if that is none. */
+  @Nullable Connection connectAsClient(int node, String token, Receiver receiver) {
+    String address = node > 0 && node != book.self() ? book.addressOf(node) : null;
+    var hello = Handshake.Hello.ofClient(book.clusterId(), node, token);
+    return address == null ? null : transport.connect(address, hello, settings, receiver);
+  }
+
   boolean hasRoomBehind(long queuedBytes) {
     return queuedBytes < KEEPING_UP_BYTES
         || (queuedBytes < unsentBytesMax / 2 && unsentBytes < unsentBytesMax);
