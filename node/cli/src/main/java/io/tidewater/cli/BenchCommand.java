@@ -98,6 +98,7 @@ final class BenchCommand implements Callable<Integer> {
   @Mixin private ReportOptions report = new ReportOptions();
   @Mixin private Sandbox.Options local = new Sandbox.Options();
   @Mixin private ClusterOptions remote = new ClusterOptions();
+  @Mixin private PoolOption pool = new PoolOption();
 
   static final class Share {
     @Option(
@@ -134,7 +135,11 @@ final class BenchCommand implements Callable<Integer> {
     try (Sandbox sandbox = new Sandbox(local, out)) {
       LocalCluster cluster = ownCluster ? sandbox.start(trial.workload()) : null;
       Endpoint endpoint =
-          cluster == null ? Sandbox.endpointOf(remote) : Sandbox.endpointOf(cluster);
+          cluster == null ? pool.applyTo(Sandbox.endpointOf(remote)) : Sandbox.endpointOf(cluster);
+      if (endpoint.clusters() > trial.workload().producers()) {
+        throw misuse(
+            "--pooled needs a producer for each of the " + endpoint.clusters() + " clusters");
+      }
       List<Bench.Interlude> interludes = new ArrayList<>();
       if (cluster != null) {
         kills.forEach((node, time) -> interludes.add(kill(cluster, node, time.toMillis() / 1e3)));
@@ -186,6 +191,9 @@ final class BenchCommand implements Callable<Integer> {
     }
     if (restarts.keySet().stream().anyMatch(node -> node < 1 || node > local.nodes)) {
       throw misuse("--restart must name a node from 1 to " + local.nodes);
+    }
+    if (ownCluster && pool.isGiven()) {
+      throw misuse("--pooled needs --servers");
     }
     if (share == null) {
       return new Bench.Settings(0, 1, processes, 0, generatorFlags);

@@ -28,13 +28,14 @@ final class BenchMergeCommand implements Callable<Integer> {
 
   @Mixin private ReportOptions report = new ReportOptions();
   @Mixin private ClusterOptions remote = new ClusterOptions();
+  @Mixin private PoolOption pool = new PoolOption();
 
   @Override
   public Integer call() throws IOException {
     report.check();
     PrintWriter out = spec.commandLine().getOut();
     Recording recording = Recording.merge(files);
-    Endpoint endpoint = Sandbox.endpointOf(remote);
+    Endpoint endpoint = pool.applyTo(Sandbox.endpointOf(remote));
     // The queue is left as it is, so that a second merge finds the same.
     try (Bench bench = new Bench(recording.header().trial(), endpoint, out)) {
       return report.publish(

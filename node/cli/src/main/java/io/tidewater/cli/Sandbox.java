@@ -144,7 +144,7 @@ final class Sandbox implements AutoCloseable {
 
   private static Endpoint endpointOf(List<String> servers, Access access, Duration timeout) {
     return new Endpoint(
-        servers, access.token(), Objects.toString(access.authority(), ""), timeout.toMillis());
+        servers, 1, access.token(), Objects.toString(access.authority(), ""), timeout.toMillis());
   }
 
   /** Whether --servers is absent. With it, options that shape a new cluster are refused. */

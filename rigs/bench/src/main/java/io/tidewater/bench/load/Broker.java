@@ -12,6 +12,16 @@ public interface Broker {
   /** Empty {@code types} means all. */
   Worker connectWorker(String queue, List<String> types, int slots, Consumer<Delivery> handler);
 
+  /** How many independent clusters it stands for. The clients are dealt out to them in turn. */
+  default int clusters() {
+    return 1;
+  }
+
+  /** The one that the producer or worker with this number uses. */
+  default Broker clusterOf(int client) {
+    return this;
+  }
+
   /** An independent client. */
   interface Client {
     CompletableFuture<?> connected();

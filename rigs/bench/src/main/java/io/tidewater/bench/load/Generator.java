@@ -55,7 +55,8 @@ public final class Generator {
     steps = Roster.of(workload).stream().filter(step -> part.owns(step.worker())).toList();
     producers = new Broker.Producer[workload.producers()];
     for (int producer = 0; producer < producers.length; producer++) {
-      producers[producer] = part.owns(producer) ? broker.connectProducer(queue) : null;
+      producers[producer] =
+          part.owns(producer) ? broker.clusterOf(producer).connectProducer(queue) : null;
     }
     steps.stream().filter(step -> step.atSeconds() == Roster.BEFORE).forEach(this::join);
     try {
@@ -100,7 +101,8 @@ public final class Generator {
     stage = started;
     Thread.Builder builder = Thread.ofPlatform().daemon();
     threads.add(builder.name("timers").start(started.timers));
-    threads.add(builder.name("pacer").start(new Pacer(started, catalog, producers)));
+    threads.add(
+        builder.name("pacer").start(new Pacer(started, catalog, producers, broker.clusters())));
     threads.add(builder.name("fleet").start(this::changeFleet));
   }
 
@@ -125,8 +127,10 @@ public final class Generator {
     Hand hand = new Hand(step.worker(), workload.pools().get(step.pool()));
     int slots = workload.pools().get(step.pool()).slots();
     Broker.Worker client =
-        broker.connectWorker(
-            queue, typesOfPool.get(step.pool()), slots, job -> hand.start(stage(), job));
+        broker
+            .clusterOf(step.worker())
+            .connectWorker(
+                queue, typesOfPool.get(step.pool()), slots, job -> hand.start(stage(), job));
     crews.put(step.worker(), new Crew(client, hand));
   }
 

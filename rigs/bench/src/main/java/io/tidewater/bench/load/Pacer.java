@@ -21,11 +21,13 @@ final class Pacer implements Runnable {
   private final Stage stage;
   private final Catalog catalog;
   private final Broker.@Nullable Producer[] producers;
+  private final int clusters;
   private final Arrivals arrivals;
   private final AtomicLong unansweredBytes = new AtomicLong();
 
   /** {@code producers} is null where a producer belongs to another process. */
-  Pacer(Stage stage, Catalog catalog, Broker.@Nullable Producer[] producers) {
+  Pacer(Stage stage, Catalog catalog, Broker.@Nullable Producer[] producers, int clusters) {
+    this.clusters = clusters;
     this.stage = stage;
     this.catalog = catalog;
     this.producers = producers;
@@ -36,7 +38,7 @@ final class Pacer implements Runnable {
   public void run() {
     while (arrivals.hasNext() && !Thread.currentThread().isInterrupted()) {
       Send send = arrivals.next();
-      Broker.Producer producer = producers[send.producer()];
+      Broker.Producer producer = producers[producerOf(send)];
       if (producer != null) {
         long atNanos = (long) Math.ceil(send.atSeconds() * 1e9);
         for (long left; (left = atNanos - stage.clock.nanos()) > 0; ) {
@@ -48,6 +50,12 @@ final class Pacer implements Runnable {
         send(send, producer);
       }
     }
+  }
+
+  /** Only the cluster that has a job knows a repeat of it, so the ID picks among neighbours. */
+  private int producerOf(Send send) {
+    int neighbour = send.producer() - send.producer() % clusters + send.original() % clusters;
+    return neighbour < producers.length ? neighbour : neighbour - clusters;
   }
 
   private void send(Send send, Broker.Producer producer) {

@@ -57,17 +57,18 @@ public final class Bench implements AutoCloseable {
     inspector.configure(workload.leaseSeconds(), workload.retrySeconds());
     List<NodeStats> nodes = inspector.nodesAtRest();
     int copies = inspector.copies();
+    long connections = Generators.connectionsFor(workload, nodes.size() / endpoint.clusters());
     int processes =
         settings.processes() > 0
             ? settings.processes()
-            : Generators.processesFor(workload, settings.machines(), nodes.size());
+            : Generators.processesFor(workload, settings.machines(), connections);
     out.printf(
         "Warming up, then connecting %,d producers and %,d workers%s%n",
         workload.producers(),
         workload.pools().stream().mapToInt(Workload.Pool::workers).sum(),
         processes > 1 ? " from " + processes + " processes" : "");
     out.flush();
-    generators.launch(trial, endpoint, settings, processes, scratch);
+    generators.launch(trial, endpoint, settings, processes, connections, scratch);
     long soonest = System.currentTimeMillis() + LEAD_MILLIS;
     if (settings.startMillis() != 0 && settings.startMillis() < soonest) {
       throw new IOException(

@@ -63,7 +63,7 @@ public final class GeneratorMain {
     Assignment assignment = JsonMapper.shared().readValue(orders.readLine(), Assignment.class);
     Workload workload = assignment.trial().workload();
     Part part = assignment.part();
-    Broker broker = new TidewaterBroker(assignment.endpoint(), assignment.threads());
+    Broker broker = TidewaterBroker.of(assignment.endpoint(), assignment.threads());
     warmUp(workload, part.machines() * part.processes(), broker);
     Downstreams lines = Downstreams.sharedThrough(Path.of(assignment.linesFile()), workload, part);
     Generator generator = new Generator(workload, assignment.trial().run(), part, broker, lines);
@@ -115,7 +115,7 @@ public final class GeneratorMain {
             1,
             WARM_UP_SECONDS,
             0,
-            8,
+            8 * broker.clusters(),
             Schedule.of(rate),
             0,
             List.of(),
@@ -124,7 +124,14 @@ public final class GeneratorMain {
             List.of(new Workload.Downstream("warm", Schedule.of(10 * WARM_UP_RATE_MAX), null)),
             List.of(group),
             List.of(
-                new Pool("warm", 16, 16, new int[] {0}, List.of(), Schedule.ZERO, Schedule.of(1))),
+                new Pool(
+                    "warm",
+                    16 * broker.clusters(),
+                    16,
+                    new int[] {0},
+                    List.of(),
+                    Schedule.ZERO,
+                    Schedule.of(1))),
             List.of());
     Generator generator =
         new Generator(

@@ -6,6 +6,7 @@ import io.tidewater.bench.load.Progress;
 import io.tidewater.bench.log.Records;
 import io.tidewater.bench.plan.Roster;
 import io.tidewater.bench.workload.Workload;
+import io.tidewater.client.core.ClientCore;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -26,6 +27,9 @@ final class Generators implements AutoCloseable {
   private static final int FILES_A_WORKER = 4;
   private static final int RECORD_BYTES_A_JOB = 70;
 
+  /** With its share of a client and its map, and as much again for the collector to work in. */
+  private static final int HEAP_BYTES_A_CONNECTION = 24_000;
+
   private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final List<Path> recordFiles = new ArrayList<>();
   private final int groups;
@@ -34,26 +38,38 @@ final class Generators implements AutoCloseable {
     groups = workload.groups().size();
   }
 
+  /** The most that all clients have open: a producer has up to two to each node that it uses. */
+  static long connectionsFor(Workload workload, int nodes) {
+    long workers = Roster.of(workload).stream().filter(s -> s.move() == Roster.Move.JOIN).count();
+    return workers * FILES_A_WORKER
+        + (long) workload.producers() * Math.min(2 * nodes, ClientCore.CONNECTIONS_DEFAULT);
+  }
+
   /** Enough for the peak rate, and for every client's sockets under the limit on open files. */
-  static int processesFor(Workload workload, int machines, int nodes) {
+  static int processesFor(Workload workload, int machines, long connections) {
     long filesMax =
         ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
             .getMaxFileDescriptorCount();
-    long workers = Roster.of(workload).stream().filter(s -> s.move() == Roster.Move.JOIN).count();
-    double files =
-        (double) workers * FILES_A_WORKER + workload.producers() * (Math.min(nodes, 32) + 2.0);
     double forSpeed =
         Math.max(
             workload.peakSendsPerSecond() / SENDS_A_PROCESS,
             workload.peakBytesPerSecond() / BYTES_A_PROCESS);
     int cores = Runtime.getRuntime().availableProcessors();
     double needed =
-        Math.max(Math.min(cores, forSpeed / machines), files / machines / (0.8 * filesMax));
+        Math.max(
+            Math.min(cores, forSpeed / machines),
+            (double) connections / machines / (0.8 * filesMax));
     return (int) Math.max(1, Math.ceil(needed));
   }
 
   /** Returns once every process has warmed up and connected its clients. */
-  void launch(Trial trial, Endpoint endpoint, Bench.Settings settings, int count, Path directory)
+  void launch(
+      Trial trial,
+      Endpoint endpoint,
+      Bench.Settings settings,
+      int count,
+      long connections,
+      Path directory)
       throws IOException {
     Workload workload = trial.workload();
     int parts = count * settings.machines();
@@ -63,6 +79,7 @@ final class Generators implements AutoCloseable {
         (long)
             (96
                 + (jobs * RECORD_BYTES_A_JOB
+                        + connections * HEAP_BYTES_A_CONNECTION
                         + 12 * workload.peakBytesPerSecond()
                         + 15_000 * workload.peakSendsPerSecond())
                     / parts

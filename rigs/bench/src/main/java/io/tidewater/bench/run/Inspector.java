@@ -14,7 +14,9 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply.Stats;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -26,22 +28,23 @@ public final class Inspector implements AutoCloseable {
   private static final int PAGE_JOBS = 500;
   private static final int LOOK_UPS_AT_ONCE = 2_000;
 
-  private final Tidewater client;
-  private final Admin admin;
+  private final List<Tidewater> clients;
+  private final List<Admin> admins;
   private final String queue;
-  private long unfinishedOfOthers;
+  private final Map<Admin, Long> unfinishedOfOthers = new HashMap<>();
 
   public Inspector(Endpoint endpoint, String queue) {
     this.queue = queue;
-    client = endpoint.client().timeout(Duration.ofMillis(endpoint.timeoutMillis())).connect();
-    admin = client.admin();
+    Duration timeout = Duration.ofMillis(endpoint.timeoutMillis());
+    clients = endpoint.clients().stream().map(client -> client.timeout(timeout).connect()).toList();
+    admins = clients.stream().map(Tidewater::admin).toList();
   }
 
   /** Tells the queue the only two settings that a workload may tell it. */
   void configure(double leaseSeconds, List<Double> retrySeconds) {
     Duration[] waits = retrySeconds.stream().map(Inspector::duration).toArray(Duration[]::new);
-    admin.changePolicy(
-        queue, TypeName.ANY, new PolicyEdit().lease(duration(leaseSeconds)).retries(waits));
+    var policy = new PolicyEdit().lease(duration(leaseSeconds)).retries(waits);
+    admins.forEach(admin -> admin.changePolicy(queue, TypeName.ANY, policy));
   }
 
   private static Duration duration(double seconds) {
@@ -50,36 +53,51 @@ public final class Inspector implements AutoCloseable {
 
   /** The nodes before the run. */
   List<NodeStats> nodesAtRest() {
-    Stats stats = admin.stats(false);
-    unfinishedOfOthers = stats.unfinished();
-    return stats.nodes();
+    List<NodeStats> nodes = new ArrayList<>();
+    for (Admin admin : admins) {
+      Stats stats = admin.stats(false);
+      unfinishedOfOthers.put(admin, stats.unfinished());
+      nodes.addAll(stats.nodes());
+    }
+    return nodes;
   }
 
   /** The nodes that answer now; none if the cluster takes too long, as it may during a fault. */
   public List<NodeStats> nodes() throws InterruptedException {
     try {
-      return admin.async().stats(false).get(3, TimeUnit.SECONDS).nodes();
+      List<NodeStats> nodes = new ArrayList<>();
+      for (var stats : admins.stream().map(admin -> admin.async().stats(false)).toList()) {
+        nodes.addAll(stats.get(3, TimeUnit.SECONDS).nodes());
+      }
+      return nodes;
     } catch (ExecutionException | TimeoutException _) {
       return List.of();
     }
   }
 
   public int copies() {
-    return admin.topology().map().copies();
+    return admins.getFirst().topology().map().copies();
   }
 
   /** The node that hands out the queue's jobs, or the first of them. */
   public int dispatcher() {
-    return admin.topology().dispatchersOf(queue, 0).getFirst();
+    return admins.getFirst().topology().dispatchersOf(queue, 0).getFirst();
   }
 
   CompletableFuture<Boolean> isDrained() {
+    return admins.stream()
+        .map(this::isDrained)
+        .reduce((some, more) -> some.thenCombine(more, Boolean::logicalAnd))
+        .orElseThrow();
+  }
+
+  private CompletableFuture<Boolean> isDrained(Admin admin) {
     return admin
         .async()
         .stats(true)
         .thenApply(stats ->
             stats.shardsMissing().isEmpty()
-                && stats.unfinished() <= unfinishedOfOthers
+                && stats.unfinished() <= unfinishedOfOthers.getOrDefault(admin, 0L)
                 && stats.logTypes().stream()
                     .noneMatch(type -> type.name().queue().equals(queue) && type.unfinished() > 0))
         .exceptionally(_ -> false);
@@ -96,19 +114,21 @@ public final class Inspector implements AutoCloseable {
       @Override
       public List<Found> deadLetters() {
         List<Found> found = new ArrayList<>();
-        String cursor = null;
-        do {
-          var page = admin.listDead(Selections.queue(queue), PAGE_JOBS, cursor);
-          page.jobs().stream().map(read).forEach(found::add);
-          cursor = page.cursor();
-        } while (cursor != null);
+        for (Admin admin : admins) {
+          String cursor = null;
+          do {
+            var page = admin.listDead(Selections.queue(queue), PAGE_JOBS, cursor);
+            page.jobs().stream().map(read).forEach(found::add);
+            cursor = page.cursor();
+          } while (cursor != null);
+        }
         return found;
       }
 
       @Override
       public List<Found> unfinished(List<Integer> originals) {
         return originals.stream()
-            .map(id -> admin.async().lookUp(payloads.id(id)))
+            .flatMap(id -> admins.stream().map(admin -> admin.async().lookUp(payloads.id(id))))
             .map(view -> view.thenApply(job -> job.filter(Inspector::isUnfinished).map(read)))
             .gather(java.util.stream.Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
             .flatMap(batch -> batch.stream().flatMap(found -> found.join().stream()))
@@ -122,13 +142,15 @@ public final class Inspector implements AutoCloseable {
   }
 
   void removeQueue() {
-    admin.purge(Selections.queue(queue)).run();
-    admin.deleteDead(Selections.queue(queue)).run();
-    admin.deletePolicy(queue, TypeName.ANY);
+    for (Admin admin : admins) {
+      admin.purge(Selections.queue(queue)).run();
+      admin.deleteDead(Selections.queue(queue)).run();
+      admin.deletePolicy(queue, TypeName.ANY);
+    }
   }
 
   @Override
   public void close() {
-    client.close();
+    clients.forEach(Tidewater::close);
   }
 }

@@ -9,6 +9,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.transport.Transport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +27,39 @@ final class TidewaterBroker implements Broker {
   private final Tidewater.Builder producers;
   private final Tidewater.Builder workers;
 
-  TidewaterBroker(Endpoint endpoint, int threads) {
-    producers = endpoint.client().transport(new Transport(Math.ceilDiv(threads, 2)));
-    workers = endpoint.client().transport(new Transport(threads));
+  private final List<TidewaterBroker> pool;
+
+  private TidewaterBroker(
+      Tidewater.Builder producers, Tidewater.Builder workers, List<TidewaterBroker> pool) {
+    this.producers = producers;
+    this.workers = workers;
+    this.pool = pool;
+  }
+
+  static Broker of(Endpoint endpoint, int threads) {
+    var forProducers = new Transport(Math.ceilDiv(threads, 2));
+    var forWorkers = new Transport(threads);
+    List<Tidewater.Builder> producers = endpoint.clients();
+    List<Tidewater.Builder> workers = endpoint.clients();
+    List<TidewaterBroker> pool = new ArrayList<>();
+    for (int i = 0; i < endpoint.clusters(); i++) {
+      pool.add(
+          new TidewaterBroker(
+              producers.get(i).transport(forProducers),
+              workers.get(i).transport(forWorkers),
+              pool));
+    }
+    return pool.getFirst();
+  }
+
+  @Override
+  public int clusters() {
+    return pool.size();
+  }
+
+  @Override
+  public Broker clusterOf(int client) {
+    return pool.get(client % pool.size());
   }
 
   @Override
