@@ -3,17 +3,22 @@ package io.tidewater.client;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlReply.PolicyState;
 import io.tidewater.protocol.message.ShardRequest.Operation;
 import io.tidewater.protocol.message.ShardRequest.Selection;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's calls. Each blocks, and throws a {@link TidewaterException} if it fails. */
@@ -97,6 +102,44 @@ public final class Admin {
   /** Every policy that is set, in order of name. */
   public Map<TypeName, Policy> policies() {
     return engine.await(async::policies);
+  }
+
+  /** Defines or replaces a limit that policies can then name. */
+  public void putLimit(String name, Limit limit) {
+    engine.await(() -> async.putLimit(name, Objects.requireNonNull(limit, "limit")));
+  }
+
+  /** Refused while a policy names it. */
+  public void deleteLimit(String name) {
+    engine.await(() -> async.putLimit(name, null));
+  }
+
+  /** The shared limits, in order of name. */
+  public Map<String, Limit> limits() {
+    return new TreeMap<>(engine.await(() -> async.definitions("")).definitions().limits());
+  }
+
+  /** Defines or replaces a schedule, which {@link Schedules} makes, and returns its next tick. */
+  public Instant putSchedule(String name, Schedule schedule) {
+    Objects.requireNonNull(schedule, "schedule");
+    var defined = engine.await(() -> async.putSchedule(name, schedule));
+    return Instant.ofEpochMilli(defined.nextTickMillis().getOrDefault(name, Long.MAX_VALUE));
+  }
+
+  /** The jobs that it has made stay. */
+  public void deleteSchedule(String name) {
+    engine.await(() -> async.putSchedule(name, null));
+  }
+
+  /** The schedules, in order of name. */
+  public Map<String, Schedule> schedules() {
+    Map<String, Schedule> all = new TreeMap<>();
+    engine
+        .await(() -> async.definitions(""))
+        .definitions()
+        .schedules()
+        .forEach((name, each) -> all.put(name, each.schedule()));
+    return all;
   }
 
   /** The members and shards, as a node has them now. */

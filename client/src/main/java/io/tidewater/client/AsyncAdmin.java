@@ -5,11 +5,14 @@ import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlReply.Defined;
 import io.tidewater.protocol.message.ControlReply.Done;
 import io.tidewater.protocol.message.ControlReply.PolicyState;
 import io.tidewater.protocol.message.ControlRequest;
@@ -91,6 +94,27 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Map<TypeName, Policy>> policies() {
     return topology().thenApply(topology -> new TreeMap<>(topology.map().policies()));
+  }
+
+  /** Null deletes it. */
+  public CompletableFuture<Defined> putLimit(String name, @Nullable Limit limit) {
+    Objects.requireNonNull(name, "name");
+    return ask(Defined.class, id -> new ControlRequest.PutLimit(id, name, limit));
+  }
+
+  /** Null deletes it. */
+  public CompletableFuture<Defined> putSchedule(String name, @Nullable Schedule schedule) {
+    Objects.requireNonNull(name, "name");
+    String problem = schedule == null ? null : schedule.check();
+    return problem != null
+        ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
+        : ask(Defined.class, id -> new ControlRequest.PutSchedule(id, name, schedule));
+  }
+
+  /** The limits and schedules with this name, or all if it is empty. */
+  public CompletableFuture<Defined> definitions(String name) {
+    Objects.requireNonNull(name, "name");
+    return ask(Defined.class, id -> new ControlRequest.GetDefinitions(id, name));
   }
 
   public CompletableFuture<Topology> topology() {

@@ -16,6 +16,7 @@ public final class PolicyEdit {
   private @Nullable Long rememberMillis;
   private @Nullable Double ratePerSecond;
   private @Nullable Integer concurrency;
+  private @Nullable String limit;
   private @Nullable Double weight;
   private @Nullable Boolean paused;
   private @Nullable Long queueQuotaBytes;
@@ -57,6 +58,14 @@ public final class PolicyEdit {
     return this;
   }
 
+  /**
+   * Shares a limit, which {@link Admin#putLimit} has defined, with the queue's types that name it.
+   */
+  public PolicyEdit limit(String name) {
+    limit = name;
+    return this;
+  }
+
   /** The type's share of worker slots against other backlogged types, whose default is 1. */
   public PolicyEdit weight(double share) {
     weight = share;
@@ -83,15 +92,16 @@ public final class PolicyEdit {
   public PolicyChange toChange() {
     return new PolicyChange(
         new Policy(
-            retryMillis,
-            leaseMillis,
-            maxRunMillis,
-            rememberMillis,
-            ratePerSecond,
-            concurrency,
-            weight,
-            paused,
-            queueQuotaBytes),
+                retryMillis,
+                leaseMillis,
+                maxRunMillis,
+                rememberMillis,
+                ratePerSecond,
+                concurrency,
+                weight,
+                paused,
+                queueQuotaBytes)
+            .withLimit(limit),
         List.copyOf(cleared));
   }
 }

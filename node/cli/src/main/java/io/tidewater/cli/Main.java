@@ -49,6 +49,8 @@ public final class Main {
         PolicyCommands.class,
         PolicyCommands.Pause.class,
         PolicyCommands.Resume.class,
+        LimitCommands.class,
+        ScheduleCommands.class,
         BulkCommand.Purge.class,
         BulkCommand.RetryNow.class,
         NodeCommands.class,

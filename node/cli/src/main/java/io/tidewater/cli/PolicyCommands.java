@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -88,6 +89,7 @@ final class PolicyCommands {
       table.add(
           "concurrency",
           policy.concurrency() > 0 ? Integer.toString(policy.concurrency()) : "unlimited");
+      table.add("limit", Objects.requireNonNullElse(policy.limit(), "none"));
       table.add("weight", policy.weight());
       table.add("paused", policy.paused());
       table.add(
@@ -129,6 +131,7 @@ final class PolicyCommands {
             "remember", PolicyChange.Field.REMEMBER_MS,
             "rate", PolicyChange.Field.RATE_PER_S,
             "concurrency", PolicyChange.Field.CONCURRENCY,
+            "limit", PolicyChange.Field.LIMIT,
             "weight", PolicyChange.Field.WEIGHT,
             "paused", PolicyChange.Field.PAUSED,
             "queue-quota", PolicyChange.Field.QUEUE_QUOTA_BYTES);
@@ -170,6 +173,12 @@ final class PolicyCommands {
     private @Nullable Integer concurrency;
 
     @Option(
+        names = "--limit",
+        paramLabel = "NAME",
+        description = "Share this limit with the queue's other types that name it.")
+    private @Nullable String limit;
+
+    @Option(
         names = "--weight",
         paramLabel = "N",
         description = "Its share of worker slots among backlogged types, whose default is 1.")
@@ -193,15 +202,16 @@ final class PolicyCommands {
     ControlReply.PolicyState apply(Admin admin) {
       Policy set =
           new Policy(
-              waits(),
-              millis(lease),
-              millis(maxRun),
-              millis(remember),
-              rate,
-              concurrency,
-              weight,
-              null,
-              queueQuota);
+                  waits(),
+                  millis(lease),
+                  millis(maxRun),
+                  millis(remember),
+                  rate,
+                  concurrency,
+                  weight,
+                  null,
+                  queueQuota)
+              .withLimit(limit);
       if (set.equals(Policy.EMPTY) && clear.isEmpty()) {
         throw new UserError("say what to change, such as --retry 1s,1m or --rate 100");
       }

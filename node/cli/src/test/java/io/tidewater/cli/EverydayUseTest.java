@@ -108,6 +108,18 @@ class EverydayUseTest {
   }
 
   @Test
+  void aScheduledJobRunsUnderASharedLimit() throws Exception {
+    run("limit", "set", "db", "--concurrency", "2").ok();
+    assertThat(run("policy", "set", "timed", "--limit", "db").ok()).containsPattern("limit +db");
+    run("limit", "delete", "db").failedWith("names this limit");
+    run("schedule", "set", "tick", "--cron", "* * * * * *", "-q", "timed", "-t", "t", "-p", "tock")
+        .ok();
+    assertThat(run("work", "-q", "timed", "--count", "1", "--", "cat").ok()).isEqualTo("tock");
+    assertThat(run("schedule", "list").ok()).contains("* * * * * * in UTC");
+    run("schedule", "delete", "tick").ok();
+  }
+
+  @Test
   void aCommandThatCannotStartCostsNoAttempt() throws Exception {
     run("enqueue", "-q", "typo", "-t", "t", "--id", "t1", "-p", "x").ok();
     run("work", "-q", "typo", "--", "./no-such-program").failedWith("no-such-program");

@@ -7,9 +7,11 @@ import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Map;
 import tools.jackson.core.JsonGenerator;
 
 /** Jobs and enqueue results as JSON. */
@@ -90,20 +92,36 @@ public final class JobForms {
     out.writeStringProperty("id", job.id());
     out.writeStringProperty("queue", job.queue());
     out.writeStringProperty("type", job.type());
-    if (isUtf8(job.payload())) {
+    writeContent(out, job.payload(), job.headers());
+    out.writeNumberProperty("enqueued_at_ms", job.enqueuedAtMillis());
+    out.writeNumberProperty("due_at_ms", job.dueAtMillis());
+  }
+
+  /** As {@link JobReader} reads it, for a job that has no ID and no due time yet. */
+  static JsonObject ofTemplate(NewJob job) {
+    return out -> {
+      out.writeStringProperty("queue", job.queue());
+      out.writeStringProperty("type", job.type());
+      writeContent(out, job.payload(), job.headers());
+      if (job.delayMillis() > 0) {
+        out.writeNumberProperty("delay_ms", job.delayMillis());
+      }
+    };
+  }
+
+  private static void writeContent(JsonGenerator out, byte[] payload, Map<String, String> headers) {
+    if (isUtf8(payload)) {
       out.writeName("payload");
-      out.writeUTF8String(job.payload(), 0, job.payload().length);
+      out.writeUTF8String(payload, 0, payload.length);
     } else {
-      byte[] base64 = Base64.getEncoder().encode(job.payload());
+      byte[] base64 = Base64.getEncoder().encode(payload);
       out.writeName("payload_base64");
       out.writeRawUTF8String(base64, 0, base64.length);
     }
-    if (!job.headers().isEmpty()) {
+    if (!headers.isEmpty()) {
       out.writeObjectPropertyStart("headers");
-      job.headers().forEach(out::writeStringProperty);
+      headers.forEach(out::writeStringProperty);
       out.writeEndObject();
     }
-    out.writeNumberProperty("enqueued_at_ms", job.enqueuedAtMillis());
-    out.writeNumberProperty("due_at_ms", job.dueAtMillis());
   }
 }

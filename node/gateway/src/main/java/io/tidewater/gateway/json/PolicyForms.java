@@ -34,6 +34,7 @@ public final class PolicyForms {
     Boolean paused = null;
     Long quota = null;
     Map<String, String> labels = null;
+    String limit = null;
     in.beginObject();
     for (String name = in.nextFieldEvenIfNull(); name != null; name = in.nextFieldEvenIfNull()) {
       Field field = fieldNamed(name, in);
@@ -51,12 +52,23 @@ public final class PolicyForms {
         case WEIGHT -> weight = in.positiveNumber();
         case PAUSED -> paused = in.bool();
         case QUEUE_QUOTA_BYTES -> quota = in.integer();
+        case LIMIT -> limit = in.string();
         case LABELS -> labels = in.map(ITEMS_READ_MAX, JsonInput::string);
       }
     }
     return new PolicyChange(
         new Policy(
-            retry, lease, maxRun, remember, rate, concurrency, weight, paused, quota, labels),
+            retry,
+            lease,
+            maxRun,
+            remember,
+            rate,
+            concurrency,
+            weight,
+            paused,
+            quota,
+            labels,
+            limit),
         clear);
   }
 
@@ -93,15 +105,16 @@ public final class PolicyForms {
   public static JsonObject of(PolicyInForce policy) {
     Policy filled =
         new Policy(
-            policy.retryMillis(),
-            policy.leaseMillis(),
-            policy.maxRunMillis(),
-            policy.rememberMillis(),
-            policy.ratePerSecond() > 0 ? policy.ratePerSecond() : null,
-            policy.concurrency() > 0 ? policy.concurrency() : null,
-            policy.weight(),
-            policy.paused(),
-            policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null);
+                policy.retryMillis(),
+                policy.leaseMillis(),
+                policy.maxRunMillis(),
+                policy.rememberMillis(),
+                policy.ratePerSecond() > 0 ? policy.ratePerSecond() : null,
+                policy.concurrency() > 0 ? policy.concurrency() : null,
+                policy.weight(),
+                policy.paused(),
+                policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null)
+            .withLimit(policy.limit());
     return out -> write(out, filled, true);
   }
 
@@ -116,6 +129,9 @@ public final class PolicyForms {
     writeNumber(out, "remember_ms", policy.rememberMillis(), withNulls);
     writeNumber(out, "rate_per_s", policy.ratePerSecond(), withNulls);
     writeNumber(out, "concurrency", policy.concurrency(), withNulls);
+    if (policy.limit() != null || withNulls) {
+      out.writeStringProperty("limit", policy.limit());
+    }
     writeNumber(out, "weight", policy.weight(), withNulls);
     if (policy.paused() != null) {
       out.writeBooleanProperty("paused", policy.paused());
@@ -128,7 +144,7 @@ public final class PolicyForms {
     }
   }
 
-  private static void writeNumber(
+  static void writeNumber(
       JsonGenerator out, String name, @Nullable Number value, boolean withNull) {
     if (value == null) {
       if (withNull) {

@@ -135,6 +135,96 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Policy"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/limits:
+    get:
+      operationId: listLimits
+      summary: Every shared limit
+      responses:
+        "200":
+          description: In order of name
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [limits]
+                properties:
+                  limits: {type: array, items: {$ref: "#/components/schemas/Limit"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/limits/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getLimit
+      summary: One shared limit
+      responses: &limit
+        "200":
+          description: The limit
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Limit"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putLimit
+      summary: Define or replace it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Limit"}
+      responses: *limit
+    delete:
+      operationId: deleteLimit
+      summary: Delete it, if it exists
+      responses: &deleted
+        "200":
+          description: It is gone
+          content:
+            application/json:
+              schema: {type: object, properties: {name: {type: string}, deleted: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schedules:
+    get:
+      operationId: listSchedules
+      summary: Every schedule
+      responses:
+        "200":
+          description: In order of name
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [schedules]
+                properties:
+                  schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schedules/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getSchedule
+      summary: One schedule
+      responses: &schedule
+        "200":
+          description: The schedule
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Schedule"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putSchedule
+      summary: Define or replace it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Schedule"}
+      responses: *schedule
+    delete:
+      operationId: deleteSchedule
+      summary: Delete it, if it exists
+      responses: *deleted
   /v1/dead:
     get:
       operationId: listDead
@@ -413,6 +503,7 @@ components:
         remember_ms: *optionalLong
         rate_per_s: {type: number, nullable: true}
         concurrency: {type: integer, nullable: true}
+        limit: {type: string, nullable: true}
         weight: {type: number, nullable: true}
         paused: {type: boolean, nullable: true}
         queue_quota_bytes: *optionalLong
@@ -430,10 +521,29 @@ components:
         remember_ms: *long
         rate_per_s: {type: number, nullable: true}
         concurrency: {type: integer, nullable: true}
+        limit: {type: string, nullable: true}
         weight: {type: number}
         paused: {type: boolean}
         queue_quota_bytes: *optionalLong
         own: {$ref: "#/components/schemas/Policy"}
+    Limit:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string, readOnly: true}
+        rate_per_s: {type: number, nullable: true}
+        concurrency: {type: integer, nullable: true}
+    Schedule:
+      type: object
+      additionalProperties: false
+      required: [job]
+      properties:
+        name: {type: string, readOnly: true}
+        cron: {type: string}
+        zone: {type: string, default: UTC}
+        every_ms: *long
+        job: {$ref: "#/components/schemas/NewJob"}
+        next_at_ms: {type: integer, format: int64, readOnly: true}
     Stats:
       type: object
       additionalProperties: false

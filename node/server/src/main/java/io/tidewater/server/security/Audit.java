@@ -50,6 +50,10 @@ public final class Audit {
                   change.name().queue(),
                   change.change().clear(),
                   change.change().set());
+      case ControlRequest.PutLimit put ->
+          (put.limit() == null ? "delete" : "set") + " the limit " + put.name();
+      case ControlRequest.PutSchedule put ->
+          (put.schedule() == null ? "delete" : "set") + " the schedule " + put.name();
       case ControlRequest.SetDuty _,
           ControlRequest.RaiseFormat _,
           ControlRequest.AcceptRisk _,

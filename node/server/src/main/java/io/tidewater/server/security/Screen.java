@@ -1,6 +1,9 @@
 package io.tidewater.server.security;
 
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
@@ -22,6 +25,7 @@ final class Screen {
               deliveries.jobs().stream().map(d -> sealed(seals, d)).toList(),
               deliveries.slackMillis());
       case ShardReply.Page page -> page(token, page);
+      case ControlReply.MapUpdate update -> withoutSchedules(update);
       case ControlReply.Stats stats -> stats(token, stats);
       default -> reply;
     };
@@ -63,5 +67,25 @@ final class Screen {
         stats.dispatchTypes().stream()
             .filter(t -> token.allowsAnything(t.name().queue()))
             .toList());
+  }
+
+  /** Every client is sent the map, and a schedule holds a payload. */
+  private static ControlReply.MapUpdate withoutSchedules(ControlReply.MapUpdate update) {
+    ClusterMap whole = update.whole();
+    return new ControlReply.MapUpdate(
+        update.requestId(),
+        update.node(),
+        whole == null ? null : whole.with(whole.defined().withoutSchedules()),
+        update.deltas().stream().map(Screen::withoutSchedules).toList(),
+        update.leaders());
+  }
+
+  private static MapDelta withoutSchedules(MapDelta delta) {
+    Definitions.Change change = delta.definitions();
+    return change == null
+        ? delta
+        : delta.with(
+            new Definitions.Change(
+                change.put().withoutSchedules(), change.limitsDeleted(), List.of()));
   }
 }

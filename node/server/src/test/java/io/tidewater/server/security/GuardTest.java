@@ -3,6 +3,7 @@ package io.tidewater.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -12,9 +13,11 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
+import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
@@ -109,6 +112,18 @@ class GuardTest {
             EnqueueResult.failed(
                 EnqueueResult.Status.FORBIDDEN, "token t has no produce right on queue pay"),
             EnqueueResult.duplicateOf("mail", "send"));
+  }
+
+  @Test
+  void theMapShowsATokenNoSchedulesPayload() {
+    var job = new NewJob("", "pay", "t", 0, 0, Map.of(), new byte[] {1});
+    var scheduled = new Definitions.Scheduled(new Schedule("", "UTC", 1_000, job), 0);
+    var defined = new Definitions(Map.of(), Map.of("secret", scheduled));
+    Client client = new Client("mail", Right.WORK);
+    client.guard.send(
+        new ControlReply.MapUpdate(1, 1, ClusterMap.NONE.with(defined), List.of(), Map.of()));
+    var update = (ControlReply.MapUpdate) client.heard.getLast();
+    assertThat(update.whole()).isEqualTo(ClusterMap.NONE.with(Definitions.NONE));
   }
 
   @Test
