@@ -29,6 +29,7 @@ abstract class Courier<T extends Errand> implements Part {
   /** A node takes a batch whole, so other senders wait for as long as one takes. */
   private static final int BATCH_ERRANDS_MAX = 512;
 
+  private static final long DELAY_MEMORY_MILLIS = 2_000;
   private static final int WINDOW_BYTES = 8 << 20;
 
   /** With this many out, a batch that is not full waits for company. */
@@ -136,6 +137,18 @@ abstract class Courier<T extends Errand> implements Part {
     unrouted.clear();
   }
 
+  /** How long the shard has lately taken to answer, or has kept a batch so far. 0 if unknown. */
+  final long delayMillisAt(int shard) {
+    Lane lane = lanes.get(shard);
+    if (lane == null) {
+      return 0;
+    }
+    long now = cluster.scheduler.now();
+    return Math.max(
+        now - lane.answeredAtMillis < DELAY_MEMORY_MILLIS ? lane.tookMillis : 0,
+        lane.inFlight.isEmpty() ? 0 : now - lane.inFlight.get(0).sentAtMillis);
+  }
+
   private void stir(int shard) {
     Lane lane = lanes.get(shard);
     if (lane != null) {
@@ -154,6 +167,8 @@ abstract class Courier<T extends Errand> implements Part {
     private final List<Batch> inFlight = new ArrayList<>();
     private long queuedBytes;
     private long inFlightBytes;
+    private long tookMillis;
+    private long answeredAtMillis;
     private boolean isStirred;
 
     Lane(int shardId) {
@@ -227,6 +242,7 @@ abstract class Courier<T extends Errand> implements Part {
     private final Peer peer;
     private final List<T> errands = new ArrayList<>();
     private final List<T> firstTries = new ArrayList<>();
+    private final long sentAtMillis = cluster.scheduler.now();
     private int bytes;
 
     Batch(Lane lane, Peer peer) {
@@ -262,6 +278,8 @@ abstract class Courier<T extends Errand> implements Part {
 
     @Override
     void answered(Reply reply) {
+      lane.answeredAtMillis = cluster.scheduler.now();
+      lane.tookMillis = lane.answeredAtMillis - sentAtMillis;
       if (reply instanceof Refusal.Redirect redirect) {
         if (isPassedOn()) {
           errands.forEach(errand -> errand.lost(true));

@@ -5,22 +5,16 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 
 /** Names, checks and saves jobs. A job keeps its serial, by which a shard knows a resend. */
 final class Enqueues extends Courier<Enqueues.Pending> {
   private static final long SEARCH_ROUND_MILLIS = 50;
-  private static final int ID_DRAWS_MAX = 32;
-
-  /** Generated IDs stay with one shard for this long a run, which evens out a large burst. */
-  private static final int RUN_BYTES = 256 << 10;
 
   final class Pending extends Errand {
     private final NewJob job;
@@ -42,12 +36,12 @@ final class Enqueues extends Courier<Enqueues.Pending> {
   }
 
   private final long sender;
-  private int runShard;
-  private int runBytes;
+  private final HomeShards homes;
 
   Enqueues(Cluster cluster, long timeoutMillis) {
     super(cluster, new Ledger<>(cluster, timeoutMillis), Call.Kind.BULK, SEARCH_ROUND_MILLIS);
     sender = cluster.random.nextLong();
+    homes = new HomeShards(cluster, sender, this::delayMillisAt);
   }
 
   void enqueue(NewJob given, ClientCore.EnqueueListener listener) {
@@ -65,7 +59,7 @@ final class Enqueues extends Courier<Enqueues.Pending> {
 
   @Override
   public void flush() {
-    runShard = 0;
+    homes.endRun();
     super.flush();
   }
 
@@ -106,6 +100,13 @@ final class Enqueues extends Courier<Enqueues.Pending> {
       EnqueueResult result = enqueued.results().get(i);
       if (result.status() != EnqueueResult.Status.UNKNOWN && ledger.finish(pending)) {
         conclude(pending, result);
+        ClusterMap.Shard full =
+            result.status() == EnqueueResult.Status.QUOTA_EXHAUSTED
+                ? cluster.topology().shardOf(pending.hash)
+                : null;
+        if (full != null) {
+          homes.leave(full.id());
+        }
       }
     }
   }
@@ -122,9 +123,8 @@ final class Enqueues extends Courier<Enqueues.Pending> {
   }
 
   private NewJob named(NewJob job) {
-    runBytes += ClientCore.bytesOf(job);
     return new NewJob(
-        pickId(),
+        homes.nextId(ClientCore.bytesOf(job)),
         job.queue(),
         job.type(),
         job.delayMillis(),
@@ -132,42 +132,5 @@ final class Enqueues extends Courier<Enqueues.Pending> {
         job.headers(),
         job.payload(),
         job.plainBytes());
-  }
-
-  /**
-   * An ID on the shard whose batch is filling, else on a healthy shard for which no connection need
-   * be given up, else on any healthy one, else anywhere.
-   */
-  private String pickId() {
-    Topology topology = cluster.topology();
-    boolean inRun =
-        runShard != 0 && runBytes < RUN_BYTES && topology.map().shards().size() <= ID_DRAWS_MAX;
-    String healthy = null;
-    for (int draw = 1; ; draw++) {
-      String id = drawId();
-      ClusterMap.Shard shard = topology.shardOf(JobKey.hashOf(id));
-      if (shard == null || (inRun && shard.id() == runShard)) {
-        return id;
-      }
-      Peer leader = cluster.leaders.healthyLeader(shard);
-      if (leader != null) {
-        healthy = id;
-        if (!inRun && (leader.hasChannelFor(Call.Kind.BULK) || !cluster.channels.isFull())) {
-          runShard = shard.id();
-          runBytes = 0;
-          return id;
-        }
-      }
-      if (draw == ID_DRAWS_MAX) {
-        return healthy != null ? healthy : id;
-      }
-    }
-  }
-
-  /** A version 4 UUID. The sender keeps two clients apart even if their generators overlap. */
-  private String drawId() {
-    long high = ((cluster.random.nextLong() ^ sender) & ~0xF000L) | 0x4000L;
-    long low = (cluster.random.nextLong() >>> 2) | Long.MIN_VALUE;
-    return new UUID(high, low).toString();
   }
 }

@@ -10,6 +10,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -138,6 +139,8 @@ final class EnqueuesTest {
     IntStream.range(0, 20).forEach(i -> enqueue("probe-" + i, 10));
     cluster.run(500);
     cluster.take(Enqueue.class).forEach(arrival -> answer(arrival, EnqueueResult.SAVED));
+    // Those answers were slow, which is remembered for a while.
+    cluster.run(2_100);
     Set<Integer> used = new HashSet<>();
     for (int round = 0; round < 30; round++) {
       IntStream.range(0, 10).forEach(i -> enqueue("", 10));
@@ -169,8 +172,45 @@ final class EnqueuesTest {
         shards.add(batch.message().shard());
         answer(batch, EnqueueResult.SAVED);
       }
+      cluster.run(2_000);
     }
     assertThat(shards).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void generatedIdsKeepToTwoShardsOfManyAndLeaveOneThatIsSlow() {
+    cluster.grow(90);
+    cluster.publish(90, Map.of());
+    enqueue("first", 10);
+    answer(cluster.expect(Enqueue.class, 10), EnqueueResult.SAVED);
+    List<Integer> before = shardsOfJobs(20, 10, 0);
+    assertThat(new HashSet<>(before)).hasSize(2);
+
+    List<Integer> after = shardsOfJobs(20, 10, before.get(0));
+    assertThat(after).filteredOn(before.get(0)::equals).hasSize(1);
+    assertThat(new HashSet<>(after.subList(2, 20))).hasSize(2).contains(before.get(1));
+  }
+
+  @Test
+  void aLoneProducersGeneratedIdsFillEveryShardAlike() {
+    cluster.grow(6);
+    cluster.publish(6, Map.of());
+    List<Integer> shards = shardsOfJobs(3_000, 100_000, 0);
+    for (int shard = 1; shard <= 6; shard++) {
+      assertThat(Collections.frequency(shards, shard)).isBetween(350, 650);
+    }
+  }
+
+  private List<Integer> shardsOfJobs(int count, int bytes, int slowShard) {
+    List<Integer> shards = new ArrayList<>();
+    while (shards.size() < count) {
+      enqueue("", bytes);
+      Arrival<Enqueue> batch = cluster.expect(Enqueue.class, 10);
+      shards.add(batch.message().shard());
+      cluster.run(batch.message().shard() == slowShard ? 50 : 2);
+      answer(batch, EnqueueResult.SAVED);
+    }
+    return shards;
   }
 
   @Test
