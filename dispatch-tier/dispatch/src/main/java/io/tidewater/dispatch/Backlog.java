@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import io.tidewater.protocol.message.RelayMessage.Pulled;
 import java.util.BitSet;
@@ -72,11 +73,18 @@ final class Backlog {
     pullable.andNot(sessions);
   }
 
-  void forgetAll() {
-    pullable.clear();
+  void emptiedAt(Session session) {
+    pullable.clear(session.index);
   }
 
-  Pull nextPull(String type, long bufferBytesMax) {
+  /** Returns the indexes of the sessions that had jobs waiting. */
+  BitSet forgetAll() {
+    BitSet had = (BitSet) pullable.clone();
+    pullable.clear();
+    return had;
+  }
+
+  Pull nextPull(TypeName type, long bufferBytesMax) {
     int jobs = Math.min(windowJobs / 2, pullJobs);
     long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
     long bytes = Math.min(bytesMax, jobs * (meanJobBytes + meanJobBytes / 4L));

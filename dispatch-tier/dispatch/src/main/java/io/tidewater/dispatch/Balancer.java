@@ -130,8 +130,7 @@ final class Balancer {
   }
 
   private static int shardsOf(JobQueue queue) {
-    return (int)
-        Math.max(1, queue.sessions.values().stream().filter(session -> session.inRound).count());
+    return Math.max(1, queue.fedBy.cardinality());
   }
 
   private static boolean isHungry(JobType type, long now) {

@@ -1,15 +1,19 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.dispatch.TypeEviction.Victims;
 import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,42 +26,89 @@ final class Catalog {
   /** Bridges the gap between one poll and the next. */
   private static final long POOL_LINGER = 5 * Nanos.SECOND;
 
-  /** Tidying looks at every type, and one feed may name thousands. */
-  private static final long TIDY_EVERY = 10 * Nanos.MILLI;
+  /**
+   * A narrow queue with no worker is noted only to explain it, and to call polls from the first.
+   */
+  private static final int WORKERLESS_QUEUES_MAX = 64;
 
-  private static final int TYPE_BYTES = 384 + Claim.BYTES;
+  /** A type with no record calls no worker here, so a wide queue's are asked for again. */
+  private static final long STRANDED_MAX = 10 * Nanos.SECOND;
+
+  static final int TYPE_BYTES = 384 + Claim.BYTES;
 
   /** Nothing runs until the policies are known. */
   private static final PolicyInForce UNKNOWN_POLICY =
       PolicyInForce.of(new Policy(null, null, null, null, null, null, null, true, null));
 
-  /** A shard names its waiting types again about this often, while any goes unnoted. */
-  private static final long TYPE_TURN = 2 * Nanos.SECOND;
-
   private final Memory memory;
-  private final Records records;
   private final Limiter limiter;
   private final Agenda agenda;
-  private final Rota<JobType> rota;
+  private final SessionTable sessions;
+  private final TypeEviction eviction;
+  private final Listings listings;
   private final ObjLongConsumer<JobType> changed;
   private final Map<String, JobQueue> queues = new LinkedHashMap<>();
   private @Nullable Topology topology;
   private long claimsMade;
-  private long tidiesAt;
+  private int workerlessQueues;
+  private long strandedAskedAt;
 
   /** Calls {@code changed} for a type whose policy, limits or pools change, or that must leave. */
   Catalog(
       Memory memory,
-      Records records,
+      SessionTable sessions,
       Limiter limiter,
       Agenda agenda,
       ObjLongConsumer<JobType> changed) {
     this.memory = memory;
-    this.records = records;
+    this.sessions = sessions;
     this.limiter = limiter;
     this.agenda = agenda;
     this.changed = changed;
-    rota = records.newRota(Use.TYPES, TYPE_TURN, new TypeTurns());
+    eviction = new TypeEviction(memory, changed, this::evict);
+    listings = new Listings(memory, sessions, eviction);
+  }
+
+  Listings listings() {
+    return listings;
+  }
+
+  Session sessionAt(int index) {
+    return sessions.at(index);
+  }
+
+  @Nullable JobType find(TypeName name) {
+    JobQueue queue = queues.get(name.queue());
+    return queue == null ? null : queue.types.get(name.type());
+  }
+
+  boolean isServed(TypeName name) {
+    JobQueue queue = queues.get(name.queue());
+    return queue != null
+        && queue.isHandled(name.type())
+        && !policyOf(name.queue(), name.type()).paused();
+  }
+
+  boolean hasIdleWorkerFor(TypeName name) {
+    JobQueue queue = queues.get(name.queue());
+    return queue != null
+        && queue.pools.values().stream()
+            .anyMatch(pool -> hasIdleWorker(pool) && pool.handles(name.type()));
+  }
+
+  static boolean hasIdleWorker(Pool pool) {
+    return pool.freeSlots > 0 && pool.lanes.isEmpty();
+  }
+
+  /** The types here that the pool handles. */
+  static List<JobType> typesOf(Pool pool) {
+    return pool.key.types().isEmpty()
+        ? List.copyOf(pool.queue.types.values())
+        : pool.key.types().stream()
+            .distinct()
+            .map(pool.queue.types::get)
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   Collection<JobQueue> queues() {
@@ -83,31 +134,87 @@ final class Catalog {
     return queue;
   }
 
-  /** Null if memory is short, in which case the session will have to be told again. */
-  @Nullable JobType type(Session session, String name, long now) {
-    JobQueue queue = session.queue;
-    JobType type = queue.types.get(name);
-    int bytes = TYPE_BYTES + 2 * name.length() + session.index / 64 * 16;
-    if (type != null && bytes <= type.recordBytes) {
-      return type;
-    }
-    PolicyInForce policy = policyOf(queue.name, name);
-    boolean served = !policy.paused() && queue.isHandled(name);
-    // In a wide queue, only a type that is noted here can call a worker from another dispatcher.
-    boolean callsWorkers = queue.peers.wide() && !policy.paused();
-    boolean fits =
-        (served || callsWorkers)
-            ? records.makeRoom(rota, bytes, now)
-            : !memory.isShortOfRecords() && rota.fits(bytes);
-    type = queue.types.get(name);
-    if (!fits || !memory.tryRecord(Use.TYPES, bytes - (type == null ? 0 : type.recordBytes))) {
+  /** Null if no record is kept. The session is then asked again when the type may run. */
+  @Nullable JobType type(Session session, TypeName name, Victims victims, long now) {
+    JobQueue queue = queues.get(name.queue());
+    queue = queue != null ? queue : queueWithoutWorkers(name.queue());
+    if (queue == null) {
       session.missedTypes = true;
-      session.missedWork |= served;
       return null;
     }
-    type = type == null ? add(queue, name, now) : type;
+    queue.fedBy.set(session.index);
+    JobType type = queue.types.get(name.type());
+    int bytes = TYPE_BYTES + 2 * name.type().length() + session.index / 64 * 16;
+    if (type != null && bytes <= type.recordBytes) {
+      type.namedAgain = true;
+      return type;
+    }
+    boolean fits = makeRoom(queue, name.type(), bytes, victims, now);
+    type = queue.types.get(name.type());
+    if (!fits || !memory.tryRecord(Use.TYPES, bytes - (type == null ? 0 : type.recordBytes))) {
+      missed(queue, name.type(), session);
+      return null;
+    }
+    type = type == null ? add(queue, name.type()) : type;
     type.recordBytes = bytes;
     return type;
+  }
+
+  private @Nullable JobQueue queueWithoutWorkers(String name) {
+    boolean wide = topology != null && topology.widthOf(name) > 1;
+    if (!wide && (workerlessQueues >= WORKERLESS_QUEUES_MAX || memory.isShortOfRecords())) {
+      return null;
+    }
+    workerlessQueues++;
+    return queue(name);
+  }
+
+  private boolean makeRoom(JobQueue queue, String type, int bytes, Victims victims, long now) {
+    boolean paused = policyOf(queue.name, type).paused();
+    if (paused || !queue.isHandled(type)) {
+      // In a wide queue, only a type that is noted here can call a worker from another dispatcher.
+      return (queue.peers.wide() && !paused)
+          ? eviction.makeRoom(bytes, Victims.IDLE, now)
+          : !memory.isShortOfRecords();
+    }
+    return eviction.makeRoom(bytes, victims, now);
+  }
+
+  /** Jobs of a type that has no record wait at this session's shard. */
+  private void missed(JobQueue queue, String type, Session session) {
+    session.missedTypes = true;
+    if (!policyOf(queue.name, type).paused()) {
+      queue.missedStranded |= queue.peers.wide() && !queue.isHandled(type);
+      for (Pool pool : queue.pools.values()) {
+        if (pool.handles(type)) {
+          listings.want(queue, pool, session);
+        }
+      }
+    }
+  }
+
+  /** The session's relay has not named all of its waiting types. */
+  void relist(Session session) {
+    session.missedTypes = true;
+    for (JobQueue queue : queues.values()) {
+      queue.missedStranded |= queue.peers.wide();
+      queue.pools.values().forEach(pool -> listings.want(queue, pool, session));
+    }
+  }
+
+  /** Types that were not worth a record may be now. */
+  private void lookAgain(JobQueue queue, @Nullable Pool pool) {
+    for (Session session : sessions.all()) {
+      if (session.missedTypes && session.inRound && !session.recalled) {
+        listings.want(queue, pool, session);
+      }
+    }
+  }
+
+  /** Gives back the room that workers and sessions have come to need. */
+  void tick(long now) {
+    eviction.tick(now);
+    eviction.makeRoom(0, Victims.ANY, now);
   }
 
   /** For what is worth knowing only while there is room to spare. */
@@ -115,16 +222,16 @@ final class Catalog {
     JobType type = queue.types.get(name);
     int bytes = TYPE_BYTES + 2 * name.length();
     if (type == null && !memory.isShortOfRecords() && memory.tryRecord(Use.TYPES, bytes)) {
-      type = add(queue, name, now);
+      type = add(queue, name);
       type.recordBytes = bytes;
       type.activeAt = now;
     }
     return type;
   }
 
-  private JobType add(JobQueue queue, String name, long now) {
-    var type = new JobType(queue, name, policyOf(queue.name, name), agenda, now);
-    rota.add(type);
+  private JobType add(JobQueue queue, String name) {
+    var type = new JobType(queue, name, policyOf(queue.name, name), agenda);
+    eviction.add(type);
     limiter.bind(type.throttle, queue.name, name);
     queue.types.put(name, type);
     for (Pool pool : queue.pools.values()) {
@@ -140,8 +247,8 @@ final class Catalog {
     }
     var pool = new Pool(queue, key);
     queue.pools.put(key, pool);
-    queue.types.values().forEach(type -> link(type, pool));
-    queue.lookAgainForMissedTypes();
+    typesOf(pool).forEach(type -> link(type, pool));
+    lookAgain(queue, pool);
     return pool;
   }
 
@@ -153,12 +260,16 @@ final class Catalog {
     topology = next;
     limiter.topologyChanged(next);
     for (JobQueue queue : queues.values()) {
-      boolean wasWide = queue.peers.wide();
+      Peers before = queue.peers;
       queue.peers = Peers.of(next, queue.name);
-      if (samePolicies && wasWide == queue.peers.wide()) {
+      if (!before.equals(queue.peers)) {
+        queue.fedBy.clear();
+        queue.missedStranded |= queue.peers.wide();
+      }
+      if (samePolicies && before.wide() == queue.peers.wide()) {
         continue;
       }
-      queue.lookAgainForMissedTypes();
+      queue.pools.values().forEach(pool -> lookAgain(queue, pool));
       for (JobType type : queue.types.values()) {
         PolicyInForce policy = policyOf(queue.name, type.name);
         if (policy.limit() != null || !policy.equals(type.policy)) {
@@ -171,31 +282,47 @@ final class Catalog {
   }
 
   void forgetIdle(long now) {
+    boolean asksForStranded = now - strandedAskedAt >= STRANDED_MAX;
+    strandedAskedAt = asksForStranded ? now : strandedAskedAt;
+    workerlessQueues = 0;
     for (JobQueue queue : List.copyOf(queues.values())) {
+      if (asksForStranded && queue.missedStranded) {
+        queue.missedStranded = false;
+        lookAgain(queue, null);
+      }
       for (Pool pool : List.copyOf(queue.pools.values())) {
         if (pool.isUnused() && now - pool.usedAt > POOL_LINGER) {
           forget(pool, now);
         }
       }
       long linger = memory.isShortOfRecords() ? 0 : TYPE_LINGER;
-      List<JobType> idle = new ArrayList<>();
+      boolean surplus = !queue.isWanted() && ++workerlessQueues > WORKERLESS_QUEUES_MAX;
+      List<JobType> leaving = new ArrayList<>();
       for (JobType type : queue.types.values()) {
-        if (type.isIdle(now) && (type.claims.isEmpty() || now - type.activeAt > linger)) {
-          idle.add(type);
+        boolean idle = type.isIdle(now) && (type.claims.isEmpty() || now - type.activeAt > linger);
+        if (idle || (surplus && !type.isPinned(now))) {
+          leaving.add(type);
         }
       }
-      idle.forEach(this::forget);
+      leaving.forEach(type -> evict(type, now));
       forgetIfUnused(queue);
     }
   }
 
   void forgetIfUnused(JobQueue queue) {
     if (queue.isUnused() && queues.remove(queue.name, queue)) {
+      listings.forget(queue, null);
       memory.free(Use.WORKERS, JobQueue.BYTES);
     }
   }
 
-  /** Without lingering, as its room is needed. */
+  /** Without lingering, as their room is needed. */
+  void forgetUnusedPools(long now) {
+    for (JobQueue queue : List.copyOf(queues.values())) {
+      List.copyOf(queue.pools.values()).forEach(pool -> forgetIfUnused(pool, now));
+    }
+  }
+
   void forgetIfUnused(Pool pool, long now) {
     if (pool.isUnused()) {
       forget(pool, now);
@@ -206,20 +333,26 @@ final class Catalog {
   private void forget(Pool pool, long now) {
     pool.queue.pools.remove(pool.key);
     memory.free(Use.WORKERS, pool.key.bytes());
-    for (JobType type : pool.queue.types.values()) {
-      if (pool.handles(type.name)) {
-        type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
-        type.claims.removeIf(claim -> claim.pool == pool);
-        changed.accept(type, now);
-      }
+    listings.forget(pool.queue, pool);
+    for (JobType type : typesOf(pool)) {
+      type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
+      type.claims.removeIf(claim -> claim.pool == pool);
+      changed.accept(type, now);
     }
   }
 
-  private void forget(JobType type) {
+  private void evict(JobType type, long now) {
+    if (!type.isIdle(now)) {
+      type.leaving = true;
+      changed.accept(type, now);
+      BitSet waitsAt = type.backlog.forgetAll();
+      waitsAt.andNot(sessions.lapsed());
+      waitsAt.stream().forEach(index -> missed(type.queue, type.name, sessions.at(index)));
+    }
     type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
     type.queue.types.remove(type.name);
     limiter.unbind(type.throttle);
-    rota.remove(type);
+    eviction.remove(type);
     memory.free(Use.TYPES, type.recordBytes);
   }
 
@@ -235,56 +368,5 @@ final class Catalog {
 
   PolicyInForce policyOf(String queue, String type) {
     return topology == null ? UNKNOWN_POLICY : topology.policyOf(queue, type);
-  }
-
-  private final class TypeTurns implements Rota.Rules<JobType> {
-    /** Forgets the types that have nothing to run, and can call no worker. */
-    @Override
-    public void tidy(long now) {
-      if (now < tidiesAt) {
-        return;
-      }
-      List<JobType> all = new ArrayList<>();
-      forEachType(all::add);
-      tidiesAt = now + TIDY_EVERY * (1 + all.size() / 4_096);
-      for (JobType type : all) {
-        boolean callsWorkers = type.queue.peers.wide() && !type.policy.paused();
-        boolean useless = !type.isServed() && !(callsWorkers && !hasHadTurn(type, now));
-        if (type.isIdle(now) || (useless && !type.isPinned(now))) {
-          evict(type, now);
-        }
-      }
-    }
-
-    @Override
-    public boolean hasHadTurn(JobType type, long now) {
-      return now - type.admittedAt >= TYPE_TURN;
-    }
-
-    @Override
-    public boolean isPinned(JobType type, long now) {
-      return type.isPinned(now);
-    }
-
-    @Override
-    public void leavingChanged(JobType type, long now) {
-      changed.accept(type, now);
-    }
-
-    @Override
-    public void evict(JobType type, long now) {
-      if (!type.isIdle(now)) {
-        boolean hasWork = !type.claims.isEmpty() && !type.policy.paused();
-        for (Session session : type.queue.sessions.values()) {
-          session.missedTypes = true;
-          session.missedWork |= hasWork;
-        }
-        type.leaving = true;
-        changed.accept(type, now);
-        type.backlog.forgetAll();
-      }
-      forget(type);
-      forgetIfUnused(type.queue);
-    }
   }
 }

@@ -39,6 +39,10 @@ final class Credit {
     return grantable(session) > session.creditBytesWanted / 8;
   }
 
+  boolean canTopUp(Session session) {
+    return grantable(session) > 0;
+  }
+
   /** Whether it sits on credit that others lack. Only a new round can take credit back. */
   boolean isHoarding(Session session) {
     return session.inflowBytes == 0

@@ -32,7 +32,7 @@ public final class Dispatcher implements Component {
   private final long origin;
   private final Memory memory;
   private final Agenda agenda = new Agenda();
-  private final Records records;
+  private final Listings listings;
   private final Catalog catalog;
   private final Prefetcher prefetcher;
   private final Hearsay hearsay;
@@ -54,9 +54,10 @@ public final class Dispatcher implements Component {
     clock = platform.clock();
     origin = clock.monotonicNanos();
     memory = new Memory(memoryBytesMax);
-    records = new Records(memory, platform.random());
+    var table = new SessionTable();
     limiter = new Limiter(platform.network(), platform.random());
-    catalog = new Catalog(memory, records, limiter, agenda, this::typeChanged);
+    catalog = new Catalog(memory, table, limiter, agenda, this::typeChanged);
+    listings = catalog.listings();
     prefetcher = new Prefetcher(clock, memory, catalog);
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
@@ -64,9 +65,9 @@ public final class Dispatcher implements Component {
     leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays, hearsay);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
-    intake = new Intake(platform, memory, catalog, agenda, leases, prefetcher);
-    sessions = new Sessions(platform.network(), memory, records, catalog, intake, leases);
-    takers = new Takers(memory, records, catalog, agenda, strays, prefetcher);
+    intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher);
+    sessions = new Sessions(platform.network(), memory, table, prefetcher, intake, leases);
+    takers = new Takers(platform.random(), memory, catalog, agenda, strays, prefetcher);
     workers = new Workers(takers, catalog, agenda, leases, strays);
     balancer = new Balancer(platform.self(), platform.network(), catalog, takers);
   }
@@ -107,7 +108,8 @@ public final class Dispatcher implements Component {
     sessions.tick(now);
     leases.tick(now);
     workers.tick(now);
-    records.tick(now);
+    catalog.tick(now);
+    listings.tick();
     scheduler.tick();
     balancer.tick(now);
     hearsay.tell(now);
@@ -118,7 +120,7 @@ public final class Dispatcher implements Component {
         queue.measureStarts(now - tidiedAt);
       }
       tidiedAt = now;
-      sessions.trim(now);
+      sessions.trim();
       leases.trim();
       catalog.forgetIdle(now);
     }
@@ -136,6 +138,7 @@ public final class Dispatcher implements Component {
     outbox.send(poll -> takers.end(poll, now), now);
     intake.limitFresh(now);
     prefetcher.pull(now);
+    listings.flush(now);
     sessions.flush(now);
     limiter.flush(now);
   }
@@ -177,7 +180,7 @@ public final class Dispatcher implements Component {
     Map<String, Long> rates = new LinkedHashMap<>();
     for (JobQueue queue : catalog.queues()) {
       // Without workers a queue has no such load, but a crowd of shards still sends heartbeats.
-      long rate = Math.max(queue.loadPerSecond, queue.sessions.size() >= CROWD ? CROWD : 0);
+      long rate = Math.max(queue.loadPerSecond, queue.fedBy.cardinality() >= CROWD ? CROWD : 0);
       if (queue.peers.isActive(self)) {
         rate = Math.max(rate, queue.smallWorkers());
       }

@@ -1,20 +1,20 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
-import io.tidewater.platform.Platform;
+import io.tidewater.dispatch.TypeEviction.Victims;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Feed;
+import io.tidewater.protocol.message.RelayMessage.Listed;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import io.tidewater.protocol.message.RelayMessage.Pulled;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import io.tidewater.protocol.message.RelayMessage.Verdict;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what a relay feeds, and undoes it when a round ends. */
@@ -23,26 +23,26 @@ final class Intake {
   private static final long OLD_BACKLOG_MILLIS = 2_500;
 
   private final Clock clock;
-  private final RandomGenerator random;
+  private final BitSet lapsed;
   private final Memory memory;
   private final Catalog catalog;
   private final Agenda agenda;
   private final Leases leases;
   private final Prefetcher prefetcher;
-  private final Set<JobQueue> withLapsedSessions = new LinkedHashSet<>();
 
   /** Fresh jobs since the last flush. */
   private final List<BufferedJob> fresh = new ArrayList<>();
 
   Intake(
-      Platform platform,
+      Clock clock,
       Memory memory,
+      SessionTable sessions,
       Catalog catalog,
       Agenda agenda,
       Leases leases,
       Prefetcher prefetcher) {
-    clock = platform.clock();
-    random = platform.random();
+    this.clock = clock;
+    lapsed = sessions.lapsed();
     this.memory = memory;
     this.catalog = catalog;
     this.agenda = agenda;
@@ -52,7 +52,7 @@ final class Intake {
 
   /** Returns false if the relay sent what was not asked for, so that the round cannot go on. */
   boolean apply(Session session, Feed feed, long now) {
-    if (session.queue.lapsed.get(session.index)) {
+    if (lapsed.get(session.index)) {
       sweepLapsed(now);
     }
     for (Verdict verdict : feed.verdicts()) {
@@ -71,11 +71,26 @@ final class Intake {
         return false;
       }
     }
-    // Every round names the types in the same order, and there may be no room for the last.
-    List<Waiting> waiting = feed.waiting();
-    int first = waiting.size() > 1 ? random.nextInt(waiting.size()) : 0;
-    for (int i = 0; i < waiting.size(); i++) {
-      noteWaiting(session, waiting.get((first + i) % waiting.size()), now);
+    for (TypeName name : feed.emptied()) {
+      JobType type = catalog.find(name);
+      if (type != null) {
+        type.backlog.emptiedAt(session);
+      }
+    }
+    for (Waiting waiting : feed.waiting()) {
+      // An evicted type's jobs are named again, so without an idle worker two would swap for ever.
+      boolean isUrgent =
+          catalog.find(waiting.name()) == null && catalog.hasIdleWorkerFor(waiting.name());
+      noteWaiting(session, waiting, isUrgent ? Victims.ANY : Victims.IDLE, now);
+    }
+    for (Listed page : feed.listed()) {
+      Listings.PageTaker taker = victims -> takePage(session, page, victims, now);
+      if (!session.recalled && !catalog.listings().answered(session, page, taker, now)) {
+        return false;
+      }
+    }
+    if (feed.relist() && !session.recalled) {
+      catalog.relist(session);
     }
     if (feed.recall() && !session.recalled) {
       recall(session);
@@ -85,7 +100,7 @@ final class Intake {
   }
 
   /** Returns what is buffered, and takes no more in this round. */
-  void recall(Session session) {
+  private void recall(Session session) {
     session.recalled = true;
     bufferedOf(session).forEach(prefetcher::giveBack);
     lapse(session);
@@ -103,7 +118,7 @@ final class Intake {
   }
 
   /** Forgets what is waiting at the shard and what was asked of it. */
-  void forgetBacklog(Session session, long now) {
+  void forgetBacklog(Session session) {
     for (Pull pull : List.copyOf(session.openPulls.values())) {
       closePull(session, pull);
     }
@@ -111,8 +126,8 @@ final class Intake {
   }
 
   private void lapse(Session session) {
-    session.queue.lapsed.set(session.index);
-    withLapsedSessions.add(session.queue);
+    lapsed.set(session.index);
+    catalog.listings().forget(session);
   }
 
   /**
@@ -120,14 +135,17 @@ final class Intake {
    * so once for all the sessions that a stall has ended.
    */
   void sweepLapsed(long now) {
-    for (JobQueue queue : withLapsedSessions) {
+    if (lapsed.isEmpty()) {
+      return;
+    }
+    for (JobQueue queue : catalog.queues()) {
+      queue.fedBy.andNot(lapsed);
       for (JobType type : queue.types.values()) {
-        type.backlog.forget(queue.lapsed);
+        type.backlog.forget(lapsed);
         prefetcher.consider(type, now);
       }
-      queue.lapsed.clear();
     }
-    withLapsedSessions.clear();
+    lapsed.clear();
   }
 
   /** The next round's opening will not name them, so the shard will offer them again. */
@@ -158,7 +176,7 @@ final class Intake {
     session.creditBytes -= bytes;
     memory.free(Use.CREDIT, bytes);
     memory.take(Use.BUFFER, bytes);
-    JobType type = catalog.type(session, relayed.job().type(), now);
+    JobType type = catalog.type(session, nameOf(relayed), Victims.ANY, now);
     BufferedJob job = buffer(session, type, relayed, bytes, false, now, now);
     if (job != null) {
       fresh.add(job);
@@ -167,7 +185,7 @@ final class Intake {
   }
 
   private boolean takePulled(Session session, Pulled pulled, long now) {
-    Pull pull = session.openPulls.get(pulled.type());
+    Pull pull = session.openPulls.get(pulled.name());
     if (pull == null) {
       return false;
     }
@@ -192,9 +210,9 @@ final class Intake {
   }
 
   private JobType closePull(Session session, Pull pull) {
-    JobType type = Objects.requireNonNull(session.queue.types.get(pull.type()));
-    session.openPulls.remove(pull.type());
-    session.queue.openPulls--;
+    JobType type = Objects.requireNonNull(catalog.find(pull.name()));
+    session.openPulls.remove(pull.name());
+    type.queue.openPulls--;
     type.backlog.close(pull);
     memory.free(Use.BUFFER, pull.bytesMax());
     return type;
@@ -211,14 +229,14 @@ final class Intake {
       long now) {
     long sequence = relayed.key().sequence();
     session.inflowBytes += bytes;
-    session.servedSince = Math.min(session.servedSince, now);
+
     if (session.jobs.containsKey(sequence)) {
       memory.free(Use.BUFFER, bytes);
       return null;
     }
     if (type == null || !type.isServed() || session.recalled) {
       memory.free(Use.BUFFER, bytes);
-      session.hold(relayed.job().type());
+      session.hold(nameOf(relayed));
       session.giveBack(sequence);
       return null;
     }
@@ -230,12 +248,31 @@ final class Intake {
     return job;
   }
 
-  private void noteWaiting(Session session, Waiting waiting, long now) {
+  private static TypeName nameOf(Relayed relayed) {
+    return new TypeName(relayed.job().queue(), relayed.job().type());
+  }
+
+  private Listings.Taken takePage(Session session, Listed page, Victims victims, long now) {
+    Listings.Taken taken = Listings.Taken.ALL_KNOWN;
+    for (Waiting waiting : page.waiting()) {
+      boolean wanted = catalog.find(waiting.name()) == null && catalog.isServed(waiting.name());
+      noteWaiting(session, waiting, victims, now);
+      if (wanted && taken != Listings.Taken.SOME_REFUSED) {
+        taken =
+            catalog.find(waiting.name()) == null
+                ? Listings.Taken.SOME_REFUSED
+                : Listings.Taken.ADMITTED;
+      }
+    }
+    return taken;
+  }
+
+  private void noteWaiting(Session session, Waiting waiting, Victims victims, long now) {
     // The answer to an open pull will say whether any are left.
-    if (session.recalled || session.openPulls.containsKey(waiting.type())) {
+    if (session.recalled || session.openPulls.containsKey(waiting.name())) {
       return;
     }
-    JobType type = catalog.type(session, waiting.type(), now);
+    JobType type = catalog.type(session, waiting.name(), victims, now);
     if (type != null) {
       boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > OLD_BACKLOG_MILLIS;
       if (old && type.startedAt == Nanos.NEVER) {

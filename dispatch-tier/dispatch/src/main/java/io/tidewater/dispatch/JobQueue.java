@@ -1,14 +1,10 @@
 package io.tidewater.dispatch;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** What this dispatcher knows of one queue: its types, its pools of workers and its shards. */
+/** What this dispatcher knows of one queue: its types and its pools of workers. */
 final class JobQueue {
   /** The least that the Java client gives each dispatcher when it divides a worker's slots. */
   private static final int LARGE_WORKER_SLOTS = 16;
@@ -18,11 +14,12 @@ final class JobQueue {
   final String name;
   final Map<String, JobType> types = new LinkedHashMap<>();
   final Map<Pool.Key, Pool> pools = new LinkedHashMap<>();
-  final Map<Integer, Session> sessions = new LinkedHashMap<>();
-  private final List<@Nullable Session> sessionsByIndex = new ArrayList<>();
 
-  /** The indexes of sessions whose rounds have ended, and which types still name. */
-  final BitSet lapsed = new BitSet(0);
+  /** The indexes of the sessions that have sent something of it in their present rounds. */
+  final BitSet fedBy = new BitSet(0);
+
+  /** Whether a type that could have called workers from another dispatcher has no record. */
+  boolean missedStranded;
 
   Peers peers = Peers.UNKNOWN;
 
@@ -61,34 +58,8 @@ final class JobQueue {
         .count();
   }
 
-  Session addSession(int shard, List<Session> speakers, long now) {
-    int index = sessionsByIndex.indexOf(null);
-    if (index < 0) {
-      index = sessionsByIndex.size();
-      sessionsByIndex.add(null);
-    }
-    var session = new Session(this, shard, index, speakers, now);
-    sessionsByIndex.set(index, session);
-    sessions.put(shard, session);
-    return session;
-  }
-
-  void removeSession(Session session) {
-    sessionsByIndex.set(session.index, null);
-    sessions.remove(session.shard);
-  }
-
-  Session sessionAt(int index) {
-    return Objects.requireNonNull(sessionsByIndex.get(index));
-  }
-
   boolean isHandled(String type) {
     return pools.values().stream().anyMatch(pool -> pool.handles(type));
-  }
-
-  /** Types that were not worth remembering may be now. */
-  void lookAgainForMissedTypes() {
-    sessions.values().forEach(session -> session.missedWork |= session.missedTypes);
   }
 
   /** Whether a worker is here for its jobs, or can be called from another dispatcher. */
@@ -97,6 +68,6 @@ final class JobQueue {
   }
 
   boolean isUnused() {
-    return types.isEmpty() && pools.isEmpty() && sessions.isEmpty();
+    return types.isEmpty() && pools.isEmpty();
   }
 }

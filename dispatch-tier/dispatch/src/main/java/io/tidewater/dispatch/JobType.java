@@ -2,6 +2,7 @@ package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.limits.Throttle;
 import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,12 +10,13 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** One type in one queue: its buffered jobs in order of arrival, and who can run them. */
-final class JobType extends Tenant implements Throttle.Owner {
+final class JobType implements Throttle.Owner {
   /** A type is behind once its next job has waited this long. */
   static final long BEHIND = 250 * Nanos.MILLI;
 
   final JobQueue queue;
   final String name;
+  final TypeName fullName;
   final List<Claim> claims = new ArrayList<>(1);
   final Backlog backlog = new Backlog();
   final Throttle throttle = new Throttle(this);
@@ -37,6 +39,12 @@ final class JobType extends Tenant implements Throttle.Owner {
   /** Whether the scheduler is to look at it in the next flush. */
   boolean offered;
 
+  /** For {@link TypeEviction}. */
+  boolean namedAgain;
+
+  /** Its record is being given up. */
+  boolean leaving;
+
   /** The claim to try first, so that pools take turns. */
   int nextClaim;
 
@@ -46,8 +54,8 @@ final class JobType extends Tenant implements Throttle.Owner {
   private @Nullable BufferedJob oldest;
   private @Nullable BufferedJob newest;
 
-  JobType(JobQueue queue, String name, PolicyInForce policy, Agenda agenda, long now) {
-    super(now);
+  JobType(JobQueue queue, String name, PolicyInForce policy, Agenda agenda) {
+    fullName = new TypeName(queue.name, name);
     this.queue = queue;
     this.name = name;
     this.policy = policy;

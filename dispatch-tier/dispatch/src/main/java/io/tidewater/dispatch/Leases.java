@@ -70,7 +70,7 @@ final class Leases {
     taker.busy++;
     taker.worker.leases++;
     type.leases++;
-    job.session.leases++;
+
     type.running++;
     type.startedAt = now;
     type.queue.starts++;
@@ -316,7 +316,7 @@ final class Leases {
     lease.session.jobs.remove(lease.key.sequence());
     byId.remove(lease.token.leaseId());
     lease.type.leases--;
-    lease.session.leases--;
+
     memory.free(Use.LEASES, Lease.BYTES);
   }
 

@@ -1,8 +1,5 @@
 package io.tidewater.dispatch;
 
-import java.util.EnumMap;
-import java.util.Map;
-
 /**
  * The byte bound. A job is paid for before it is asked for, and its bytes then only change their
  * use or are freed, so a full dispatcher still drains.
@@ -27,9 +24,6 @@ final class Memory {
   private final long limitBytes;
   private final long[] bytesByUse = new long[Use.values().length];
   private long usedBytes;
-
-  /** By kind, what it was about to hold when a record last did not fit. */
-  private final Map<Use, Long> expectedBytes = new EnumMap<>(Use.class);
 
   Memory(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -62,39 +56,17 @@ final class Memory {
     return bytesForJobs() / 2;
   }
 
-  long recordRoomBytes() {
-    return recordBytesMax() - recordBytes();
+  /** What workers or types may hold. Types have what the others leave, and a little in any case. */
+  long recordBudgetBytes(Use use) {
+    return use == Use.WORKERS
+        ? limitBytes * 7 / 16
+        : Math.max(
+            limitBytes / 16, limitBytes * 9 / 16 - bytesOf(Use.WORKERS) - bytesOf(Use.SESSIONS));
   }
 
-  /**
-   * What one kind of record may hold. Workers come first, then sessions, then types. Each leaves
-   * some for those after it, and lends them the rest but for a margin.
-   */
-  long budgetBytes(Use use) {
-    return switch (use) {
-      case WORKERS -> limitBytes * 7 / 16;
-      case SESSIONS -> {
-        long left = bytesLeftByWorkers();
-        yield left - Math.max(limitBytes * 3 / 64, Math.min(expectedOf(Use.TYPES), left / 4));
-      }
-      case TYPES -> {
-        long wanted = Math.max(bytesOf(Use.SESSIONS), expectedOf(Use.SESSIONS)) + limitBytes / 64;
-        yield bytesLeftByWorkers() - Math.min(wanted, budgetBytes(Use.SESSIONS));
-      }
-      case CREDIT, BUFFER, UNSENT, LEASES -> throw new IllegalArgumentException("not a record");
-    };
-  }
-
-  /** Calls in what a kind has lent, until {@link #expectNothing}. False if that was done before. */
-  boolean expect(Use use, long moreBytes) {
-    long bytes = bytesOf(use) + moreBytes;
-    long before = expectedOf(use);
-    expectedBytes.put(use, Math.max(before, bytes));
-    return bytes > before;
-  }
-
-  void expectNothing() {
-    expectedBytes.clear();
+  /** Negative for types after workers have come, until some are evicted. */
+  long recordRoomBytes(Use use) {
+    return recordBudgetBytes(use) - bytesOf(use);
   }
 
   /** Whether records that only inform, such as those of idle types, should make way. */
@@ -102,10 +74,8 @@ final class Memory {
     return recordBytes() > limitBytes * 3 / 8;
   }
 
-  /** Those that count as workers' may use the margin, but never what sessions and types need. */
   boolean tryRecord(Use use, long bytes) {
-    boolean spares = use != Use.WORKERS || bytesOf(use) + bytes <= limitBytes * 15 / 32;
-    return spares && bytes <= recordRoomBytes() && tryTake(use, bytes);
+    return bytes <= recordRoomBytes(use) && tryTake(use, bytes);
   }
 
   boolean tryTake(Use use, long bytes) {
@@ -132,22 +102,8 @@ final class Memory {
     add(to, bytes);
   }
 
-  private long expectedOf(Use use) {
-    return expectedBytes.getOrDefault(use, 0L);
-  }
-
-  private long recordBytesMax() {
-    return limitBytes * 9 / 16;
-  }
-
   private long recordBytes() {
     return bytesOf(Use.WORKERS) + bytesOf(Use.SESSIONS) + bytesOf(Use.TYPES);
-  }
-
-  private long bytesLeftByWorkers() {
-    long held = bytesOf(Use.WORKERS);
-    long wanted = Math.min(expectedOf(Use.WORKERS), budgetBytes(Use.WORKERS));
-    return recordBytesMax() - Math.max(held, wanted) - limitBytes / 64;
   }
 
   private long bytesForJobs() {

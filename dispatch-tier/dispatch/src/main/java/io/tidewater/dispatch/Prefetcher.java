@@ -88,7 +88,7 @@ final class Prefetcher {
   /** Evicts jobs if that is what it takes to have these bytes free. */
   void makeRoom(long bytes, long now) {
     long lacking = bytes - (memory.limitBytes() - memory.usedBytes());
-    if (lacking > 0 && bytes <= memory.recordRoomBytes()) {
+    if (lacking > 0) {
       evict(lacking + memory.limitBytes() / 32, now, true, now);
     }
   }
@@ -110,7 +110,7 @@ final class Prefetcher {
     while (!types.isEmpty()) {
       JobType type = types.getFirst();
       if (wantsPull(type)) {
-        Pull pull = type.backlog.nextPull(type.name, memory.bufferBytesMax());
+        Pull pull = type.backlog.nextPull(type.fullName, memory.bufferBytesMax());
         boolean outsize = pull.bytesMax() > bufferBytesMax;
         if (pull.bytesMax() > (outsize ? memory.roomBytes() : roomBytes(bufferBytesMax))) {
           if (outsize) {
@@ -120,11 +120,11 @@ final class Prefetcher {
           return false;
         }
         memory.take(Use.BUFFER, pull.bytesMax());
-        Session session = type.queue.sessionAt(type.backlog.open(pull));
+        Session session = catalog.sessionAt(type.backlog.open(pull));
         session.pull(pull);
         // Where pulls are all that a type waits for, its fresh jobs had better not join them.
         if (type.backlog.held && !isStarved(type, now)) {
-          session.hold(type.name);
+          session.hold(type.fullName);
         }
         type.queue.openPulls++;
       }
@@ -136,7 +136,7 @@ final class Prefetcher {
 
   private static void hold(Session session, JobType type) {
     type.backlog.held = true;
-    session.hold(type.name);
+    session.hold(type.fullName);
   }
 
   private static boolean isStarved(JobType type, long now) {
@@ -161,9 +161,14 @@ final class Prefetcher {
       if (wantsPull(type) && (hasIdleWorker(type, now) || isUnsuspected(type, now))) {
         workersIdle |= hasIdleWorker(type, now);
         urgent.addFirst(type);
-        neededBytes += type.backlog.nextPull(type.name, memory.bufferBytesMax()).bytesMax();
+        neededBytes += type.backlog.nextPull(type.fullName, memory.bufferBytesMax()).bytesMax();
       }
     }
+    // Those that a worker is idle for go first of all.
+    urgent.reversed().stream()
+        .filter(type -> hasIdleWorker(type, now))
+        .toList()
+        .forEach(urgent::addFirst);
     if (neededBytes > 0) {
       long bytes = Math.min(neededBytes, memory.bufferBytesMax() / 2);
       evict(bytes - roomBytes(memory.bufferBytesMax()), now - STALE_AFTER, workersIdle, now);

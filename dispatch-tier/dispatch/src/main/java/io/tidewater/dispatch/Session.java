@@ -1,6 +1,9 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Beat;
 import io.tidewater.protocol.message.RelayMessage.Demand;
+import io.tidewater.protocol.message.RelayMessage.ListTypes;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import java.util.ArrayList;
@@ -13,8 +16,8 @@ import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
-/** This side of the conversation with one shard about one queue, and what it has yet to say. */
-final class Session extends Tenant {
+/** This side of the conversation with one shard, and what it has yet to say. */
+final class Session {
   static final int BYTES = 1_024;
 
   /** After this much silence, workers are sent to the shard with their outcomes. */
@@ -22,15 +25,14 @@ final class Session extends Tenant {
 
   private static final long[] NO_SEQUENCES = {};
 
-  final JobQueue queue;
   final int shard;
 
-  /** Its place among the queue's sessions, by which types remember where their jobs wait. */
+  /** Its place in the {@link SessionTable}, by which types remember where their jobs wait. */
   final int index;
 
   final Long2ObjectHashMap<HeldJob> jobs = LongMaps.create();
   final Long2ObjectHashMap<PendingReport> reports = LongMaps.create();
-  final Map<String, Pull> openPulls = new LinkedHashMap<>();
+  final Map<TypeName, Pull> openPulls = new LinkedHashMap<>();
 
   int relay;
   long epoch;
@@ -39,20 +41,14 @@ final class Session extends Tenant {
   long heardAt;
   long spokeAt;
   long feedNumber;
-  int leases;
-
-  /** When its first job came. */
-  long servedSince = Long.MAX_VALUE;
+  int openLists;
 
   boolean inRound;
   boolean closed;
   boolean recalled;
 
-  /** Whether a type that waits at the shard went unnoted, for lack of memory. */
+  /** Whether jobs may wait at the shard in types that have no record here. */
   boolean missedTypes;
-
-  /** Whether a new round would now let one of those types run. */
-  boolean missedWork;
 
   long creditBytes;
   long creditBytesWanted;
@@ -61,17 +57,16 @@ final class Session extends Tenant {
   long inflowBytes;
 
   private final List<Session> speakers;
-  private final Set<String> holds = new LinkedHashSet<>();
+  private final Set<TypeName> holds = new LinkedHashSet<>();
   private final LongArrayList returned = new LongArrayList();
   private final List<PendingReport> unsentReports = new ArrayList<>();
   private final List<Pull> unsentPulls = new ArrayList<>();
+  private final List<ListTypes> unsentLists = new ArrayList<>();
   private long demandNumber;
   private boolean speaking;
 
   /** The session adds itself to {@code speakers} when it has something to send. */
-  Session(JobQueue queue, int shard, int index, List<Session> speakers, long now) {
-    super(now);
-    this.queue = queue;
+  Session(int shard, int index, List<Session> speakers) {
     this.shard = shard;
     this.index = index;
     this.speakers = speakers;
@@ -87,9 +82,9 @@ final class Session extends Tenant {
     demandNumber = 0;
     inRound = true;
     closed = false;
-    recalled = leaving;
+    recalled = false;
     missedTypes = false;
-    missedWork = false;
+    unsentLists.clear();
     holds.clear();
     returned.clear();
     unsentPulls.clear();
@@ -103,7 +98,7 @@ final class Session extends Tenant {
     return now - heardAt > OUT_OF_TOUCH;
   }
 
-  void hold(String type) {
+  void hold(TypeName type) {
     holds.add(type);
     speak();
   }
@@ -124,8 +119,13 @@ final class Session extends Tenant {
   }
 
   void pull(Pull pull) {
-    openPulls.put(pull.type(), pull);
+    openPulls.put(pull.name(), pull);
     unsentPulls.add(pull);
+    speak();
+  }
+
+  void list(ListTypes request) {
+    unsentLists.add(request);
     speak();
   }
 
@@ -135,6 +135,15 @@ final class Session extends Tenant {
       speaking = true;
       speakers.add(this);
     }
+  }
+
+  boolean isSpeaking() {
+    return speaking;
+  }
+
+  Beat nextBeat(long now) {
+    spokeAt = now;
+    return new Beat(shard, round, ++demandNumber);
   }
 
   void spoke() {
@@ -151,18 +160,19 @@ final class Session extends Tenant {
     var demand =
         new Demand(
             shard,
-            queue.name,
             round,
             ++demandNumber,
             moreCreditBytes,
             holds.isEmpty() ? List.of() : List.copyOf(holds),
             returned.isEmpty() ? NO_SEQUENCES : returned.toLongArray(),
             toReport,
-            unsentPulls.isEmpty() ? List.of() : List.copyOf(unsentPulls));
+            unsentPulls.isEmpty() ? List.of() : List.copyOf(unsentPulls),
+            unsentLists.isEmpty() ? List.of() : List.copyOf(unsentLists));
     holds.clear();
     returned.clear();
     unsentReports.clear();
     unsentPulls.clear();
+    unsentLists.clear();
     spokeAt = now;
     return demand;
   }

@@ -4,6 +4,7 @@ import io.tidewater.dispatch.Memory.Use;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.RelayMessage.Beat;
 import io.tidewater.protocol.message.RelayMessage.Close;
 import io.tidewater.protocol.message.RelayMessage.Feed;
 import io.tidewater.protocol.message.RelayMessage.Held;
@@ -13,14 +14,13 @@ import io.tidewater.protocol.message.RelayMessage.Referral;
 import io.tidewater.protocol.message.RelayMessage.Reopen;
 import io.tidewater.protocol.message.RelayMessage.Ruling;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds of every session: opening, numbering, heartbeats, silence and closing. */
 final class Sessions {
-
   private static final long SILENCE = RelayMessage.SILENCE_MILLIS * Nanos.MILLI;
   private static final long HEARTBEAT = RelayMessage.HEARTBEAT_MILLIS * Nanos.MILLI * 3 / 4;
   private static final long FORGET_AFTER = 30 * Nanos.SECOND;
@@ -29,50 +29,42 @@ final class Sessions {
   /** A round lasts at least this long before it is ended only to tidy up. */
   private static final long ROUND_MIN = 2 * Nanos.SECOND;
 
-  /** Ending one that holds no job makes no job travel twice. */
-  private static final long EMPTY_ROUND_MIN = 250 * Nanos.MILLI;
-
-  /** A type that went unnoted calls no worker here, so the shard is made to name it again. */
-  private static final long STRANDED_MAX = 10 * Nanos.SECOND;
-
-  /** A relay that was put off asks again about this often. An idle session stays as long. */
-  private static final long IDLE_TURN = RelayMessage.HEARTBEAT_MILLIS * Nanos.MILLI;
-
-  private static final long BUSY_TURN = 500 * Nanos.MILLI;
-
   private final Network network;
-  private final Records records;
-  private final Rota<Session> rota;
-  private final Fences fences = new Fences();
   private final Memory memory;
-  private final Catalog catalog;
+  private final SessionTable table;
+  private final Prefetcher prefetcher;
   private final Intake intake;
   private final Leases leases;
   private final Credit credit;
-  private final Set<Session> all = new LinkedHashSet<>();
   private final List<Session> speakers = new ArrayList<>();
   private long creditDividedAt = Nanos.NEVER;
 
   Sessions(
       Network network,
       Memory memory,
-      Records records,
-      Catalog catalog,
+      SessionTable table,
+      Prefetcher prefetcher,
       Intake intake,
       Leases leases) {
-    this.records = records;
-    rota = records.newRota(Use.SESSIONS, IDLE_TURN, new SessionTurns());
     this.network = network;
     this.memory = memory;
-    this.catalog = catalog;
+    this.table = table;
+    this.prefetcher = prefetcher;
     this.intake = intake;
     this.leases = leases;
     this.credit = new Credit(memory);
   }
 
   void receive(int from, RelayMessage.ToDispatcher message, long now) {
-    JobQueue queue = catalog.find(message.queue());
-    Session session = queue == null ? null : queue.sessions.get(message.shard());
+    switch (message) {
+      case RelayMessage.RelayHeartbeat heartbeat ->
+          heartbeat.beats().forEach(beat -> receiveInSession(from, Feed.of(beat), now));
+      case RelayMessage.FromShard fromShard -> receiveInSession(from, fromShard, now);
+    }
+  }
+
+  private void receiveInSession(int from, RelayMessage.FromShard message, long now) {
+    Session session = table.ofShard(message.shard());
     if (session != null) {
       // If this node was paused, the message is old, and the shard may have moved on.
       checkSilence(session, now);
@@ -86,20 +78,14 @@ final class Sessions {
               referral.outcome(),
               status ->
                   network.send(
-                      from,
-                      new Ruling(
-                          referral.shard(),
-                          referral.queue(),
-                          referral.round(),
-                          referral.id(),
-                          status)),
+                      from, new Ruling(referral.shard(), referral.round(), referral.id(), status)),
               now);
         }
       }
       case Close close -> {
         if (session != null && close.round() >= session.round) {
           // It stays a while, so that a late copy of its opening is known to be old.
-          leaveRound(session, now);
+          leaveRound(session);
           intake.forgetAll(session, now);
           session.round = close.round();
           session.closed = true;
@@ -111,13 +97,14 @@ final class Sessions {
   void tick(long now) {
     if (now - creditDividedAt >= DIVIDE_CREDIT_EVERY) {
       creditDividedAt = now;
-      credit.divide(all);
+      credit.divide(table.all());
     }
     List<Session> gone = new ArrayList<>();
-    for (Session session : all) {
+    Map<Integer, List<Beat>> beatsByNode = new TreeMap<>();
+    for (Session session : table.all()) {
       checkSilence(session, now);
       if (session.inRound) {
-        tend(session, now);
+        tend(session, beatsByNode, now);
       } else if (now - session.heardAt > (session.closed ? ROUND_MIN : FORGET_AFTER)) {
         gone.add(session);
       } else if (session.isOutOfTouch(now)) {
@@ -125,19 +112,44 @@ final class Sessions {
       }
     }
     gone.forEach(session -> forget(session, now));
+    if (!beatsByNode.isEmpty()) {
+      sendHeartbeats(beatsByNode, now);
+    }
+  }
+
+  private void tend(Session session, Map<Integer, List<Beat>> beatsByNode, long now) {
+    boolean quiet = now - session.spokeAt >= HEARTBEAT;
+    if (now - session.openedAt > ROUND_MIN && credit.isHoarding(session)) {
+      endRound(session, now);
+    } else if (credit.isLow(session) || (quiet && credit.canTopUp(session))) {
+      session.speak();
+    } else if (quiet && !session.isSpeaking()) {
+      beatsByNode.put(session.relay, new ArrayList<>());
+    }
+  }
+
+  /** One speaks for all of a node's sessions. */
+  private void sendHeartbeats(Map<Integer, List<Beat>> beatsByNode, long now) {
+    for (Session session : table.all()) {
+      List<Beat> beats = beatsByNode.get(session.relay);
+      if (beats != null && session.inRound && !session.isSpeaking()) {
+        beats.add(session.nextBeat(now));
+      }
+    }
+    beatsByNode.forEach(
+        (node, beats) -> network.send(node, new RelayMessage.DispatcherHeartbeat(beats)));
   }
 
   boolean isEmpty() {
-    return all.isEmpty();
+    return table.all().isEmpty();
   }
 
   boolean isAnyInRound() {
-    return all.stream().anyMatch(session -> session.inRound);
+    return table.all().stream().anyMatch(session -> session.inRound);
   }
 
-  void trim(long now) {
-    fences.trim(now);
-    for (Session session : all) {
+  void trim() {
+    for (Session session : table.all()) {
       LongMaps.trim(session.jobs);
       LongMaps.trim(session.reports);
     }
@@ -153,68 +165,39 @@ final class Sessions {
     speakers.clear();
   }
 
-  private void tend(Session session, long now) {
-    boolean mayBeStranded =
-        session.missedTypes && session.queue.peers.wide() && now - session.openedAt > STRANDED_MAX;
-    long roundMin = session.missedWork && session.jobs.isEmpty() ? EMPTY_ROUND_MIN : ROUND_MIN;
-    if (mayBeStranded
-        || (now - session.openedAt > roundMin
-            && (session.missedWork || credit.isHoarding(session)))) {
-      endRound(session, now);
-    } else if (now - session.spokeAt >= HEARTBEAT || credit.isLow(session)) {
-      session.speak();
-    }
-  }
-
   private void open(int from, @Nullable Session known, Open open, long now) {
     if (known != null && open.round() <= known.round) {
       if (open.round() == known.round && !known.inRound && !known.closed) {
-        askForRound(from, open, open.round());
+        askForRound(from, open);
       }
       return;
     }
-    if (known == null && fences.bars(open)) {
-      return;
-    }
-    Session session = known != null ? known : add(open, now);
+    Session session = known != null ? known : add(open.shard(), now);
     if (session == null) {
-      network.send(from, Reopen.later(open.shard(), open.queue(), open.round()));
       return;
     }
-    leaveRound(session, now);
+    leaveRound(session);
     if (session.epoch != open.epoch()) {
       intake.forgetAll(session, now);
     }
     session.startRound(from, open.epoch(), open.round(), now);
-    session.creditBytesWanted = Math.max(session.creditBytesWanted, credit.baseBytes(all.size()));
+    session.creditBytesWanted =
+        Math.max(session.creditBytesWanted, credit.baseBytes(table.all().size()));
     List<Held> held = new ArrayList<>(session.jobs.size());
-    session.jobs.values().forEach(job -> held.add(new Held(job.key.sequence(), job.type.name)));
-    network.send(from, new Opened(open.shard(), open.queue(), open.round(), held));
+    session.jobs.values().forEach(job -> held.add(new Held(job.key.sequence(), job.type.fullName)));
+    network.send(from, new Opened(open.shard(), open.round(), held));
   }
 
-  /** Null if memory is short. */
-  private @Nullable Session add(Open open, long now) {
-    JobQueue known = catalog.find(open.queue());
-    int bytes = Session.BYTES + (known == null ? JobQueue.BYTES : 0);
-    boolean wanted = known == null ? catalog.peersOf(open.queue()).wide() : known.isWanted();
-    boolean fits = wanted ? records.makeRoom(rota, bytes, now) : rota.fits(bytes);
-    JobQueue queue = fits ? catalog.queue(open.queue()) : null;
-    if (queue == null || !memory.tryRecord(Use.SESSIONS, Session.BYTES)) {
-      return null;
-    }
-    Session session = queue.addSession(open.shard(), speakers, now);
-    all.add(session);
-    rota.add(session);
-    return session;
+  /** Null if leases fill the memory. The relay asks again, and in time turns to another node. */
+  private @Nullable Session add(int shard, long now) {
+    prefetcher.makeRoom(Session.BYTES, now);
+    return memory.tryTake(Use.SESSIONS, Session.BYTES) ? table.add(shard, speakers) : null;
   }
 
   private void forget(Session session, long now) {
     intake.forgetAll(session, now);
-    all.remove(session);
-    rota.remove(session);
-    session.queue.removeSession(session);
+    table.remove(session);
     memory.free(Use.SESSIONS, Session.BYTES);
-    catalog.forgetIfUnused(session.queue);
   }
 
   private void feed(int from, @Nullable Session session, Feed feed, long now) {
@@ -222,7 +205,7 @@ final class Sessions {
       return;
     }
     if (session == null || feed.round() > session.round || !session.inRound) {
-      askForRound(from, feed, feed.round());
+      askForRound(from, feed);
     } else if (feed.number() > session.feedNumber) {
       session.heardAt = now;
       if (feed.number() != ++session.feedNumber || !intake.apply(session, feed, now)) {
@@ -240,54 +223,20 @@ final class Sessions {
   }
 
   private void endRound(Session session, long now) {
-    leaveRound(session, now);
+    leaveRound(session);
     intake.forgetBuffered(session, now);
-    network.send(session.relay, new Reopen(session.shard, session.queue.name, session.round));
+    network.send(session.relay, new Reopen(session.shard, session.round));
   }
 
-  private void leaveRound(Session session, long now) {
+  private void leaveRound(Session session) {
     if (session.inRound) {
       session.inRound = false;
       credit.revoke(session);
-      intake.forgetBacklog(session, now);
+      intake.forgetBacklog(session);
     }
   }
 
-  private void askForRound(int relay, RelayMessage about, long round) {
-    network.send(relay, new Reopen(about.shard(), about.queue(), round));
-  }
-
-  private final class SessionTurns implements Rota.Rules<Session> {
-    @Override
-    public boolean hasHadTurn(Session session, long now) {
-      if (session.jobs.isEmpty() && session.openPulls.isEmpty()) {
-        boolean hasSpoken = session.feedNumber > 0 || !session.inRound;
-        return hasSpoken && now - session.admittedAt >= IDLE_TURN;
-      }
-      // However slow its reads are, a turn brings some job.
-      return now - BUSY_TURN >= session.servedSince;
-    }
-
-    @Override
-    public boolean isPinned(Session session, long now) {
-      return session.leases > 0;
-    }
-
-    @Override
-    public void leavingChanged(Session session, long now) {
-      if (session.inRound && session.leaving) {
-        intake.recall(session);
-      } else if (session.inRound) {
-        endRound(session, now);
-      }
-    }
-
-    @Override
-    public void evict(Session session, long now) {
-      leaveRound(session, now);
-      forget(session, now);
-      fences.raise(session, now + FORGET_AFTER);
-      network.send(session.relay, Reopen.later(session.shard, session.queue.name, session.round));
-    }
+  private void askForRound(int relay, RelayMessage.FromShard about) {
+    network.send(relay, new Reopen(about.shard(), about.round()));
   }
 }

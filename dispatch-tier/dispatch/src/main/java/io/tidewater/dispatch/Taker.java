@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription or a waiting poll: slots that a worker offers to one pool. */
-final class Taker extends Tenant {
+final class Taker {
   static final int BYTES = 256;
 
   /** A subscription takes this many jobs in a row, and then another has its turn. */
@@ -17,6 +17,7 @@ final class Taker extends Tenant {
   final Worker worker;
   final long id;
   final Pool pool;
+  final long admittedAt;
 
   /** Zero leaves it to each type's policy. */
   long leaseMillis;
@@ -52,7 +53,7 @@ final class Taker extends Tenant {
   private int offeredSlots;
 
   Taker(Worker worker, long id, Pool pool, long serial, long now) {
-    super(now);
+    admittedAt = now;
     this.worker = worker;
     this.id = id;
     this.pool = pool;

@@ -7,9 +7,12 @@ import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The workers' open subscriptions and polls, and the memory that their records take. */
@@ -17,9 +20,9 @@ final class Takers {
   /** The Java client asks again this long after it was refused. */
   private static final long RETRY = 5 * Nanos.SECOND;
 
+  private final RandomGenerator random;
   private final Memory memory;
-  private final Records records;
-  private final Rota<Taker> rota;
+
   private final Catalog catalog;
   private final Agenda agenda;
   private final Strays strays;
@@ -29,18 +32,26 @@ final class Takers {
       new TreeSet<>(
           Comparator.<Taker>comparingLong(poll -> poll.deadline)
               .thenComparingLong(poll -> poll.serial));
+
+  /** In order of arrival. */
+  private final SequencedSet<Taker> all = new LinkedHashSet<>();
+
   private long takersMade;
+  private long tidiesAt;
+  private long drawEndsAt;
+  private int rivals;
+  private int rivalsBefore;
 
   Takers(
+      RandomGenerator random,
       Memory memory,
-      Records records,
       Catalog catalog,
       Agenda agenda,
       Strays strays,
       Prefetcher prefetcher) {
+    this.random = random;
     this.memory = memory;
-    this.records = records;
-    rota = records.newRota(Use.WORKERS, RETRY, new WorkerTurns());
+
     this.catalog = catalog;
     this.agenda = agenda;
     this.strays = strays;
@@ -61,10 +72,10 @@ final class Takers {
     int bytes = Taker.BYTES + (byLink.containsKey(link) ? 0 : Worker.BYTES);
     long allBytes = bytes + (pool == null ? JobQueue.BYTES + key.bytes() : 0);
     // Nobody is evicted for the sake of slots that would be idle.
-    boolean fits =
-        (pool == null || pool.freeSlots == 0 || rota.fits(allBytes))
-            && records.makeRoom(rota, allBytes, now);
-    prefetcher.makeRoom(allBytes, now);
+    boolean fits = makeRoom(allBytes, pool == null || pool.freeSlots == 0, now);
+    if (fits) {
+      prefetcher.makeRoom(allBytes, now);
+    }
     pool = fits ? poolOf(queueName, key, now) : null;
     Worker worker = byLink.get(link);
     if (pool == null
@@ -80,7 +91,7 @@ final class Takers {
     var taker = new Taker(worker, id, pool, takersMade++, now);
     worker.takers.put(id, taker);
     pool.takers.add(taker);
-    rota.add(taker);
+    all.add(taker);
     return taker;
   }
 
@@ -115,7 +126,7 @@ final class Takers {
     taker.pool.takers.remove(taker);
     taker.pool.usedAt = now;
     polls.remove(taker);
-    rota.remove(taker);
+    all.remove(taker);
     strays.forget(taker);
     memory.free(Use.WORKERS, Taker.BYTES);
   }
@@ -136,11 +147,9 @@ final class Takers {
     }
     Pool pool = queue == null ? null : catalog.addPool(queue, key);
     if (pool != null) {
-      for (JobType type : pool.queue.types.values()) {
-        if (pool.handles(type.name)) {
-          agenda.offer(type);
-          prefetcher.consider(type, now);
-        }
+      for (JobType type : Catalog.typesOf(pool)) {
+        agenda.offer(type);
+        prefetcher.consider(type, now);
       }
     }
     return pool;
@@ -151,41 +160,51 @@ final class Takers {
     return new Refusal.Rejected(requestId, "dispatch_memory_full", why);
   }
 
-  private final class WorkerTurns implements Rota.Rules<Taker> {
-    private long tidiesAt;
-
-    /** Forgets the connections and pools that have nothing open. */
-    @Override
-    public void tidy(long now) {
-      if (now >= tidiesAt) {
-        tidiesAt = now + RETRY / 50;
-        List.copyOf(byLink.values()).forEach(worker -> forgetIfUnused(worker, now));
-        List.copyOf(catalog.queues()).stream()
-            .flatMap(queue -> List.copyOf(queue.pools.values()).stream())
-            .forEach(pool -> catalog.forgetIfUnused(pool, now));
-      }
+  /** Where workers are too many for the memory, those that have had a turn make way. */
+  private boolean makeRoom(long bytes, boolean mayEvict, long now) {
+    if (!fits(bytes) && now >= tidiesAt) {
+      tidiesAt = now + RETRY / 50;
+      List.copyOf(byLink.values()).forEach(worker -> forgetIfUnused(worker, now));
+      catalog.forgetUnusedPools(now);
     }
-
-    @Override
-    public boolean hasHadTurn(Taker taker, long now) {
-      return now - taker.admittedAt >= RETRY / 2;
+    boolean wins = mayEvict && !fits(bytes) && winsDraw(now);
+    while (wins
+        && !fits(bytes)
+        && bytes <= memory.recordBudgetBytes(Use.WORKERS)
+        && !all.isEmpty()
+        && now - all.getFirst().admittedAt >= RETRY / 2) {
+      evict(all.getFirst(), now);
     }
+    return fits(bytes);
+  }
 
-    @Override
-    public void evict(Taker taker, long now) {
-      if (taker.pool.key.polled()) {
-        endEmpty(taker, now);
-      } else {
-        dismiss(taker, noRoomFor(taker.id), now);
-      }
-      forgetIfUnused(taker.worker, now);
-      catalog.forgetIfUnused(taker.pool, now);
+  /** Those that were refused ask again together, and the first must have no better chance. */
+  private boolean winsDraw(long now) {
+    if (now >= drawEndsAt) {
+      rivalsBefore = now >= drawEndsAt + RETRY ? 0 : rivals;
+      rivals = 0;
+      drawEndsAt = now + RETRY;
     }
+    return random.nextInt(1 + 2 * Math.max(rivals++, rivalsBefore)) < Math.max(1, all.size());
+  }
 
-    private void forgetIfUnused(Worker worker, long now) {
-      if (worker.takers.isEmpty()) {
-        closed(worker.link, now);
-      }
+  private boolean fits(long bytes) {
+    return bytes <= memory.recordRoomBytes(Use.WORKERS);
+  }
+
+  private void evict(Taker taker, long now) {
+    if (taker.pool.key.polled()) {
+      endEmpty(taker, now);
+    } else {
+      dismiss(taker, noRoomFor(taker.id), now);
+    }
+    forgetIfUnused(taker.worker, now);
+    catalog.forgetIfUnused(taker.pool, now);
+  }
+
+  private void forgetIfUnused(Worker worker, long now) {
+    if (worker.takers.isEmpty()) {
+      closed(worker.link, now);
     }
   }
 }

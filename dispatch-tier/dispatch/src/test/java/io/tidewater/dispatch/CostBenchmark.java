@@ -79,7 +79,7 @@ final class CostBenchmark implements Clock, Network {
     dispatcher.topologyChanged(new Topology(ClusterMap.NONE));
     for (int shard = 0; shard < SHARDS; shard++) {
       verdicts.add(new ArrayList<>());
-      dispatcher.receive(shard, new RelayMessage.Open(shard, Rig.QUEUE, 1, 1));
+      dispatcher.receive(shard, new RelayMessage.Open(shard, 1, 1));
     }
     for (int i = 0; i < 3_000; i++) {
       var subscribe = new WorkerRequest.Subscribe(1, Rig.QUEUE, List.of(), 4, 0, List.of());
@@ -121,7 +121,18 @@ final class CostBenchmark implements Clock, Network {
       List<Verdict> due = verdicts.set(shard, new ArrayList<>());
       var feed =
           new RelayMessage.Feed(
-              shard, Rig.QUEUE, 1, millis, due, new long[0], fresh, List.of(), List.of(), false);
+              shard,
+              1,
+              millis,
+              due,
+              new long[0],
+              fresh,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              false,
+              false);
       calls.add(() -> dispatcher.receive(feed.shard(), feed));
     }
     if (millis % Dispatcher.TICK_MILLIS == 0) {

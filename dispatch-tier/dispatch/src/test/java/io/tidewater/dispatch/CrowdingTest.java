@@ -2,7 +2,6 @@ package io.tidewater.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.protocol.message.RelayMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,14 +9,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** More shards, queues, workers or types than dispatch memory has records for. */
+/** Hundreds of shards, and more queues, workers or types than dispatch memory has records for. */
 class CrowdingTest {
+  /** The least that a node may have. */
+  private static final long LEAST = 4 << 20;
+
+  /** Far less, so that a few workers or types fill it. */
   private static final long MEMORY = 64_000;
 
   @ParameterizedTest(name = "jobs of {0} ms")
   @ValueSource(longs = {1, 2_000})
   void everyShardIsServedThoughAllHaveBacklogs(long millis) {
-    var rig = new Rig(1, MEMORY, 1, 150);
+    var rig = new Rig(1, LEAST, 1, 150);
     rig.runMillis(1_000);
     List<FakeJob> firsts = new ArrayList<>();
     for (FakeShard shard : rig.shards) {
@@ -27,17 +30,17 @@ class CrowdingTest {
     new FakeWorker(rig, List.of(), millis == 1 ? 1 : 60, false, FakeWorker.sleeping(rig, millis));
     rig.runMillis(millis == 1 ? 20_000 : 240_000);
     assertThat(firsts).allMatch(job -> job.finished && job.starts == 1);
-    assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(MEMORY);
+    assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(LEAST);
   }
 
   @Test
-  void aJobIsOfferedWithinASecondAmongMoreQuietShardsThanFit() {
-    var rig = new Rig(1, MEMORY, 1, 300);
+  void aJobIsOfferedWithinASecondAmongAThousandQuietShards() {
+    var rig = new Rig(1, LEAST, 1, 1_000);
     new FakeWorker(rig, List.of(), 4, false, FakeWorker.sleeping(rig, 1));
     rig.runMillis(1_000);
     List<FakeJob> jobs = new ArrayList<>();
     for (int i = 0; i < 600; i++) {
-      jobs.add(rig.shards.get(rig.random.nextInt(300)).enqueue("mail", 100, 0));
+      jobs.add(rig.shards.get(rig.random.nextInt(1_000)).enqueue("mail", 100, 0));
       rig.runMillis(20);
     }
     rig.runMillis(1_000);
@@ -47,7 +50,7 @@ class CrowdingTest {
 
   @Test
   void backlogsThatNobodyWorksDoNotDelayAQueueThatHasAWorker() {
-    var rig = new Rig(1, MEMORY, 1, 0);
+    var rig = new Rig(1, LEAST, 1, 0);
     IntStream.range(0, 300).forEach(i -> addShard(rig, "unworked" + i).enqueue("mail", 100, 0));
     rig.runMillis(3_000);
     new FakeWorker(rig, "worked", List.of(), 4, false, FakeWorker.sleeping(rig, 1));
@@ -59,17 +62,16 @@ class CrowdingTest {
   @ParameterizedTest(name = "polling: {0}")
   @ValueSource(booleans = {false, true})
   void everyQueueIsServedThoughTheirWorkersDoNotAllFit(boolean polls) {
-    var rig = new Rig(1, MEMORY, 1, 0);
+    var rig = new Rig(1, 4 * MEMORY, 1, 0);
     List<FakeJob> jobs = new ArrayList<>();
-    for (int i = 0; i < 60; i++) {
+    for (int i = 0; i < 100; i++) {
       new FakeWorker(rig, "queue" + i, List.of(), 2, polls, FakeWorker.sleeping(rig, 1));
-      for (int shard = 0; shard < 3; shard++) {
-        jobs.add(addShard(rig, "queue" + i).enqueue("mail", 100, 0));
-      }
+      jobs.add(addShard(rig, "queue" + i).enqueue("mail", 100, 0));
     }
     rig.runMillis(300_000);
+
     assertThat(jobs).allMatch(job -> job.finished && job.starts == 1);
-    assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(MEMORY);
+    assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(4 * MEMORY);
   }
 
   @ParameterizedTest(name = "{0} slots")
@@ -104,25 +106,28 @@ class CrowdingTest {
   }
 
   @Test
-  void aDeposedLeaderCannotOpenWhatItsSuccessorWasEvictedFrom() {
-    var rig = new Rig(1, MEMORY, 1, 100);
-    FakeShard first = rig.shards.getFirst();
-    new FakeWorker(rig, List.of(), 4, false, FakeWorker.sleeping(rig, 1));
-    first.rounds = RelayMessage.firstRoundOf(2);
-    first.openRound();
-    rig.shards.subList(1, 100).forEach(shard -> shard.enqueue("mail", 100, 0));
-    rig.runMillis(3_000);
-    first.rounds = RelayMessage.firstRoundOf(1);
-    FakeJob job = first.enqueue("mail", 100, 0);
-    rig.runMillis(3_000);
-    assertThat(job.starts).isZero();
-    first.rounds = RelayMessage.firstRoundOf(3);
-    rig.runMillis(1_000);
-    assertThat(job.finished).isTrue();
+  void typesThatFillTheMemoryBehindAHungWorkerCostNothingAndKeepNobodyOut() {
+    var rig = new Rig(1, LEAST, 1, 1);
+    new FakeWorker(rig, List.of(), 2, false, (_, _) -> {});
+    FakeShard crowded = rig.shards.getFirst();
+    IntStream.range(0, 20_000).forEach(i -> crowded.enqueue("type" + i, 100, 0));
+    FakeJob waiting = addShard(rig, "other").enqueue("mail", 100, 0);
+    rig.runMillis(8_000);
+    long asked = crowded.lists + crowded.pulls;
+    rig.runMillis(5_000);
+    assertThat(crowded.lists + crowded.pulls).isEqualTo(asked);
+
+    FakeJob named = crowded.enqueue("zebra", 100, 0);
+    rig.runMillis(100);
+    new FakeWorker(rig, "other", List.of(), 1, false, FakeWorker.sleeping(rig, 1));
+    new FakeWorker(rig, List.of("zebra"), 1, false, FakeWorker.sleeping(rig, 1));
+    rig.runMillis(500);
+
+    assertThat(List.of(waiting, named)).allMatch(job -> job.finished);
   }
 
   @Test
-  void noJobRunsTwiceWhileSessionsAndTypesTakeRoomFromEachOther() {
+  void noJobRunsTwiceWhileTypesAreEvicted() {
     var rig = new Rig(1, MEMORY, 1, 29);
     new FakeWorker(rig, List.of(), 16, false, FakeWorker.sleeping(rig, 50));
     rig.runMillis(500);

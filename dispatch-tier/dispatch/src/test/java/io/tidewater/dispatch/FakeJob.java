@@ -12,6 +12,7 @@ import org.jspecify.annotations.NullUnmarked;
 final class FakeJob {
   private static final Map<Integer, byte[]> PAYLOADS = new HashMap<>();
 
+  final String queue;
   final String type;
   final int payloadBytes;
   final long firstDueAt;
@@ -24,7 +25,8 @@ final class FakeJob {
   boolean dispatched;
   boolean finished;
 
-  FakeJob(String type, int payloadBytes, long dueAt) {
+  FakeJob(String queue, String type, int payloadBytes, long dueAt) {
+    this.queue = queue;
     this.type = type;
     this.payloadBytes = payloadBytes;
     this.firstDueAt = dueAt;
@@ -37,7 +39,7 @@ final class FakeJob {
 
   Relayed relayed() {
     byte[] payload = PAYLOADS.computeIfAbsent(payloadBytes, byte[]::new);
-    var job = new Job("0123456789abcdef", Rig.QUEUE, type, 0, 0, Map.of(), payload);
+    var job = new Job("0123456789abcdef", queue, type, 0, 0, Map.of(), payload);
     return new Relayed(key, attempts, sharedLosses, dueAtMillis(), job);
   }
 }

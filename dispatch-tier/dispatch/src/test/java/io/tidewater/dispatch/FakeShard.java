@@ -2,10 +2,14 @@ package io.tidewater.dispatch;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Demand;
 import io.tidewater.protocol.message.RelayMessage.Feed;
 import io.tidewater.protocol.message.RelayMessage.Held;
+import io.tidewater.protocol.message.RelayMessage.ListCursor;
+import io.tidewater.protocol.message.RelayMessage.ListTypes;
+import io.tidewater.protocol.message.RelayMessage.Listed;
 import io.tidewater.protocol.message.RelayMessage.Open;
 import io.tidewater.protocol.message.RelayMessage.Opened;
 import io.tidewater.protocol.message.RelayMessage.Pull;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -47,6 +52,7 @@ final class FakeShard {
   long retryNanos = Nanos.SECOND;
   long epoch = 1;
   long pulls;
+  long lists;
   long pulledJobs;
   long returnedJobs;
   long rounds;
@@ -61,6 +67,8 @@ final class FakeShard {
   private final String queue;
   private final Rig.Node node;
   private final Map<String, Line> lines = new LinkedHashMap<>();
+  private final TreeSet<String> inOrder = new TreeSet<>();
+  private final List<Listed> listed = new ArrayList<>();
   private final LongArrayList dropped = new LongArrayList();
   private final ArrayDeque<Relayed> uncovered = new ArrayDeque<>();
   private List<Verdict> verdicts = new ArrayList<>();
@@ -69,7 +77,7 @@ final class FakeShard {
   private List<Waiting> waiting = new ArrayList<>();
   private final long[] readersFreeAt = new long[2];
   private boolean open;
-  private boolean putOff;
+
   private boolean feedDue;
   private long number;
   private long creditBytes;
@@ -101,7 +109,7 @@ final class FakeShard {
     if (heir != null) {
       return heir.enqueue(type, payloadBytes, delayNanos);
     }
-    var job = new FakeJob(type, payloadBytes, rig.now + delayNanos);
+    var job = new FakeJob(queue, type, payloadBytes, rig.now + delayNanos);
     job.key = new JobKey(id, ++lastSequence);
     unfinished.put(lastSequence, job);
     Line line = lineOf(type);
@@ -149,8 +157,7 @@ final class FakeShard {
   void openRound() {
     rounds++;
     open = false;
-    putOff = false;
-    send(new Open(id, queue, epoch, rounds));
+    send(new Open(id, epoch, rounds));
   }
 
   void receive(RelayMessage.ToRelay message) {
@@ -160,11 +167,10 @@ final class FakeShard {
     switch (message) {
       case Opened opened when opened.round() == rounds -> reconcile(opened);
       case Reopen reopen when reopen.round() == rounds -> openRound();
-      case Reopen reopen when reopen.putsOff(rounds) -> {
-        open = false;
-        putOff = true;
-      }
+
       case Demand demand when demand.round() == rounds && open -> serve(demand);
+      case RelayMessage.DispatcherHeartbeat heartbeat ->
+          heartbeat.beats().forEach(beat -> receive(Demand.of(beat)));
       default -> {}
     }
   }
@@ -186,12 +192,12 @@ final class FakeShard {
 
   private void heartbeat() {
     if (heir != null && unfinished.values().stream().noneMatch(job -> job.dispatched)) {
-      send(new RelayMessage.Close(id, queue, rounds));
+      send(new RelayMessage.Close(id, rounds));
       cut = true;
     } else if (open) {
       feedSoon();
-    } else if (!putOff || !unfinished.isEmpty()) {
-      rig.after(putOff ? rig.random.nextLong(50 * Nanos.MILLI) : 0, this::openRound);
+    } else {
+      openRound();
     }
   }
 
@@ -205,6 +211,7 @@ final class FakeShard {
     verdicts.clear();
     fresh.clear();
     pulled.clear();
+    listed.clear();
     waiting.clear();
     Set<Long> held = opened.held().stream().map(Held::sequence).collect(Collectors.toSet());
     opened.held().stream()
@@ -234,8 +241,9 @@ final class FakeShard {
       uncovered.clear();
       uncoveredBytes = 0;
     }
-    demand.pulls().forEach(pull -> lineOf(pull.type()).held = false);
-    demand.holds().forEach(type -> lineOf(type).held = true);
+    demand.pulls().forEach(pull -> lineOf(pull.name().type()).held = false);
+    demand.holds().forEach(name -> lineOf(name.type()).held = true);
+    demand.lists().forEach(this::list);
     for (long sequence : demand.returned()) {
       returnedJobs++;
       leave(unfinished.get(sequence));
@@ -245,7 +253,7 @@ final class FakeShard {
     }
     for (Pull pull : demand.pulls()) {
       int reader = readersFreeAt[0] <= readersFreeAt[1] ? 0 : 1;
-      int jobs = Math.min(pull.jobsMax(), lineOf(pull.type()).jobs.size());
+      int jobs = Math.min(pull.jobsMax(), lineOf(pull.name().type()).jobs.size());
       readersFreeAt[reader] =
           Math.max(readersFreeAt[reader], rig.now) + READ + jobs * rig.readNanosPerJob;
       rig.after(readersFreeAt[reader] - rig.now, () -> answer(pull, round));
@@ -283,7 +291,7 @@ final class FakeShard {
     if (round != rounds) {
       return;
     }
-    Line line = lineOf(pull.type());
+    Line line = lineOf(pull.name().type());
     List<Relayed> jobs = new ArrayList<>();
     int bytesLeft = pull.bytesMax();
     int nextBytes = 0;
@@ -304,7 +312,7 @@ final class FakeShard {
     pulls++;
     pulledJobs += jobs.size();
     long oldest = more ? line.jobs.element().dueAtMillis() : 0;
-    pulled.add(new Pulled(pull.type(), jobs, more, nextBytes, oldest));
+    pulled.add(new Pulled(pull.name(), jobs, more, nextBytes, oldest));
     feedSoon();
   }
 
@@ -322,16 +330,46 @@ final class FakeShard {
     announce(job.type, line);
   }
 
+  private void list(ListTypes request) {
+    lists++;
+    List<String> asked =
+        !request.queue().equals(queue)
+            ? List.of()
+            : request.types().isEmpty()
+                ? inOrder.tailSet(request.from().afterType(), false).stream()
+                    .limit(request.count())
+                    .toList()
+                : request.types();
+    List<Waiting> found =
+        asked.stream()
+            .filter(type -> lines.containsKey(type) && !lineOf(type).jobs.isEmpty())
+            .map(this::waitingIn)
+            .toList();
+    boolean ends = !request.types().isEmpty() || asked.size() < request.count();
+    listed.add(
+        new Listed(request.id(), found, ends ? null : new ListCursor(false, asked.getLast())));
+    feedSoon();
+  }
+
+  private Waiting waitingIn(String type) {
+    return new Waiting(new TypeName(queue, type), lineOf(type).jobs.element().dueAtMillis());
+  }
+
   private void announce(String type, Line line) {
     if (open && !line.announced && !line.jobs.isEmpty()) {
       line.announced = true;
-      waiting.add(new Waiting(type, line.jobs.element().dueAtMillis()));
+      waiting.add(waitingIn(type));
       feedSoon();
     }
   }
 
   private Line lineOf(String type) {
-    return lines.computeIfAbsent(type, _ -> new Line());
+    return lines.computeIfAbsent(
+        type,
+        _ -> {
+          inOrder.add(type);
+          return new Line();
+        });
   }
 
   private void feedSoon() {
@@ -345,7 +383,21 @@ final class FakeShard {
     feedDue = false;
     if (open) {
       long[] gone = dropped.toLongArray();
-      send(new Feed(id, queue, rounds, ++number, verdicts, gone, fresh, pulled, waiting, recall));
+      send(
+          new Feed(
+              id,
+              rounds,
+              ++number,
+              verdicts,
+              gone,
+              fresh,
+              pulled,
+              List.of(),
+              waiting,
+              List.copyOf(listed),
+              false,
+              recall));
+      listed.clear();
       dropped.clear();
       verdicts = new ArrayList<>();
       fresh = new ArrayList<>();

@@ -89,7 +89,7 @@ public final class LogTier implements Component {
             sizes.fileBytes(),
             quota,
             new FilterBudget(memoryBytes / 2),
-            new NameBudget(Long.MAX_VALUE / 4),
+            new NameBudget(memoryBytes / 3),
             new Scribe(platform.disk(), consensus.walReader(), sizes.fileBytes()),
             () -> policies.topology().map().hasFormat(3));
     context = new Replica.Context(platform, sizes, quota, () -> policies, relays);

@@ -1,5 +1,8 @@
 package io.tidewater.relay;
 
+import static io.tidewater.platform.Invariants.invariant;
+
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,7 +23,9 @@ final class Credit {
 
   private record Uncovered(Dispatched out, Relayed job, int bytes) {}
 
-  private final Relay relay;
+  private final Session session;
+  private final Clock clock;
+  private final InFlight inFlight;
   private final Outbox outbox;
   private final ArrayDeque<Uncovered> line = new ArrayDeque<>();
   private long bytes;
@@ -28,8 +33,10 @@ final class Credit {
   private long lineBytes;
   private long movedAtMillis;
 
-  Credit(Relay relay, Outbox outbox) {
-    this.relay = relay;
+  Credit(Session session, Clock clock, InFlight inFlight, Outbox outbox) {
+    this.session = session;
+    this.clock = clock;
+    this.inFlight = inFlight;
     this.outbox = outbox;
   }
 
@@ -43,7 +50,7 @@ final class Credit {
   void spend(Dispatched out, Relayed job, int jobBytes) {
     if (covers(jobBytes)) {
       bytes -= jobBytes;
-      outbox.fresh.add(job);
+      outbox.add(job);
     } else {
       movedAtMillis = line.isEmpty() ? now() : movedAtMillis;
       line.add(new Uncovered(out, job, jobBytes));
@@ -57,6 +64,7 @@ final class Credit {
 
   /** Follows every word from the dispatcher, also one that grants nothing. */
   void grant(long moreBytes) {
+    invariant(bytes >= 0, "no more is sent than the credit covers");
     bytes += moreBytes;
     peakBytes = Math.max(peakBytes, bytes);
     while (!line.isEmpty() && line.element().bytes() <= bytes) {
@@ -65,15 +73,14 @@ final class Credit {
       movedAtMillis = now();
       if (isStillOut(next)) {
         bytes -= next.bytes();
-        outbox.fresh.add(next.job());
-        relay.wantsFlush(next.out().session);
+        outbox.add(next.job());
       }
     }
     if (!line.isEmpty() && now() - movedAtMillis > STANDS_MILLIS_MAX) {
       peakBytes = bytes;
       for (Uncovered job : emptyLine()) {
         if (isStillOut(job)) {
-          relay.takeBack(job.out().session, job.job().key().sequence(), false);
+          inFlight.takeBack(session, job.job().key().sequence());
         }
       }
     }
@@ -92,7 +99,7 @@ final class Credit {
 
   /** It may have been cancelled meanwhile, or even taken back and pulled. */
   private boolean isStillOut(Uncovered job) {
-    return job.out().equals(relay.dispatched.get(job.job().key().sequence()));
+    return job.out().equals(inFlight.get(job.job().key().sequence()));
   }
 
   private List<Uncovered> emptyLine() {
@@ -103,6 +110,6 @@ final class Credit {
   }
 
   private long now() {
-    return relay.platform.clock().monotonicMillis();
+    return clock.monotonicMillis();
   }
 }

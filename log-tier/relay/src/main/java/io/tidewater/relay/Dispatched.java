@@ -5,18 +5,54 @@ import org.jspecify.annotations.Nullable;
 
 /** A job that a dispatcher holds, or is about to be sent. */
 final class Dispatched {
-  final Session session;
-  final String type;
+  private final Session session;
+  private final QueueLanes queue;
+  private final String type;
+  private @Nullable JobRef job;
+  private boolean completing;
+  private boolean recalled;
 
-  /** Null for a job taken over from an earlier leader, until its status changes. */
-  @Nullable JobRef job;
-
-  /** The dispatcher reported the completion itself, so it need not be told to drop the job. */
-  boolean completing;
-
-  Dispatched(Session session, String type, @Nullable JobRef job) {
+  Dispatched(Session session, QueueLanes queue, String type, @Nullable JobRef job) {
     this.session = session;
+    this.queue = queue;
     this.type = type;
     this.job = job;
+  }
+
+  Session session() {
+    return session;
+  }
+
+  QueueLanes queue() {
+    return queue;
+  }
+
+  String type() {
+    return type;
+  }
+
+  /** Null for a job taken over from an earlier leader, until its status changes. */
+  @Nullable JobRef job() {
+    return job;
+  }
+
+  void changedTo(JobRef changed) {
+    job = changed;
+  }
+
+  /** The dispatcher reported the completion itself, so it need not be told to drop the job. */
+  void markCompleting() {
+    completing = true;
+  }
+
+  boolean isCompleting() {
+    return completing;
+  }
+
+  /** Returns false if it was recalled before. Then it is a lease, which is left to run. */
+  boolean markRecalled() {
+    boolean first = !recalled;
+    recalled = true;
+    return first;
   }
 }

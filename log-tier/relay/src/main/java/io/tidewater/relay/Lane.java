@@ -1,12 +1,20 @@
 package io.tidewater.relay;
 
+import static io.tidewater.platform.Invariants.invariant;
+
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Position;
+import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.SortedLongs;
+import io.tidewater.log.store.StoreReads;
+import io.tidewater.log.store.StoreReads.Stretch;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane {
   /** No waiting cold job of its kind lies before {@code from}. */
-  static final class Cursor {
-    Position from = Position.END;
+  private static final class Cursor {
+    private Position from = Position.END;
     private Position rewoundTo = Position.END;
 
     void rewind(Position to) {
@@ -33,32 +41,57 @@ final class Lane {
     void endRead(Position next) {
       from = next.min(rewoundTo);
     }
+
+    boolean isAtEnd() {
+      return from.equals(Position.END);
+    }
   }
 
-  final QueueRelay queue;
-  final TypeName name;
+  private final QueueLanes queue;
+  private final TypeName name;
+  private final ShardStore store;
+  private final Consumer<Lane> onChange;
   private final SortedLongs residentPlain = new SortedLongs();
   private final TreeSet<JobRef> residentTimed = new TreeSet<>(JobRef.BY_DUE_TIME);
-  final Cursor coldPlain = new Cursor();
-  final Cursor coldTimed = new Cursor();
+  private final Cursor coldPlain = new Cursor();
+  private final Cursor coldTimed = new Cursor();
 
-  /** Pulls that wait for the read in progress, which is the first. */
-  final ArrayDeque<Puller> pulls = new ArrayDeque<>(2);
+  /** The read in progress, which is the first, and those that wait for it. */
+  private final ArrayDeque<Runnable> reads = new ArrayDeque<>(1);
 
   /** Fresh jobs stay in the log. */
-  boolean held;
+  private boolean held;
 
-  /** The dispatcher knows that jobs wait here. */
-  boolean announced;
+  /** The dispatcher has been told that jobs wait here. */
+  private boolean announced;
+
+  /** As of its last review. */
+  private boolean due;
+
+  /** Pulls that have chosen their jobs, and have yet to be answered. */
+  private int loading;
+
+  /** The cursors may be past cold jobs that an earlier lane of this type knew of. */
+  private boolean partial;
 
   /** When the job at the plain cursor fell due, or 0 if that is not known. */
-  long coldPlainDueAtMillis;
+  private long coldPlainDueAtMillis;
 
-  long readAtMillis = Long.MIN_VALUE;
+  private long readAtMillis = Long.MIN_VALUE;
 
-  Lane(QueueRelay queue, TypeName name) {
+  Lane(QueueLanes queue, TypeName name, ShardStore store, Consumer<Lane> onChange) {
     this.queue = queue;
     this.name = name;
+    this.store = store;
+    this.onChange = onChange;
+  }
+
+  QueueLanes queue() {
+    return queue;
+  }
+
+  TypeName name() {
+    return name;
   }
 
   void add(JobRef job) {
@@ -73,12 +106,12 @@ final class Lane {
   }
 
   void remove(JobRef job) {
-    if (take(job) && nextDueAtMillis() > 0) {
+    if (take(job) && (residentPlain.isEmpty() || job.status() != null)) {
       changed();
     }
   }
 
-  /** Like {@link #remove}, for a caller that then calls {@link #changed}. */
+  /** Like {@link #remove}, within a read. */
   boolean take(JobRef job) {
     return job.status() == null ? residentPlain.remove(job.sequence()) : residentTimed.remove(job);
   }
@@ -86,7 +119,7 @@ final class Lane {
   @Nullable JobRef firstResidentPlain() {
     return residentPlain.isEmpty()
         ? null
-        : Objects.requireNonNull(queue.relay.leader.store().resident(residentPlain.first()));
+        : Objects.requireNonNull(store.resident(residentPlain.first()));
   }
 
   @Nullable JobRef firstResidentTimed() {
@@ -94,37 +127,99 @@ final class Lane {
   }
 
   /** The job waits, and only the index describes it. */
-  void evict(JobRef job) {
+  void addCold(JobRef job) {
     take(job);
     Position position = Position.of(job);
     if (job.status() == null && position.compareTo(coldPlain.from) < 0) {
       coldPlainDueAtMillis = job.atMillis();
     }
     (job.status() == null ? coldPlain : coldTimed).rewind(position);
-    if (!announced) {
-      changed();
-    }
+    changed();
   }
 
-  void evictPlainThrough(long lastSequence) {
+  void turnColdThrough(long lastSequence) {
     JobRef first = firstResidentPlain();
     if (first != null && first.sequence() <= lastSequence) {
-      evict(first);
+      addCold(first);
       residentPlain.removeThrough(lastSequence);
     }
   }
 
   void rewind(boolean plain, boolean timed) {
     coldPlain.rewind(plain ? Position.START : Position.END);
-    coldTimed.rewind(timed ? Position.START : Position.END);
+    rewindTimed(timed ? Position.START : Position.END);
+  }
+
+  void rewindTimed(Position to) {
+    coldTimed.rewind(to);
     changed();
+  }
+
+  void markPartial() {
+    partial = true;
+  }
+
+  boolean isPartial() {
+    return partial;
+  }
+
+  /** Makes sure that the next read misses no cold job. */
+  void complete() {
+    if (partial) {
+      partial = false;
+      rewind(true, true);
+    }
+  }
+
+  /** Starts a read now, or when those before it have called {@link #endRead}. */
+  void awaitTurn(Runnable read) {
+    reads.add(read);
+    changed();
+    if (reads.size() == 1) {
+      read.run();
+    }
+  }
+
+  /** Reads on from the cursors. The callback must call {@link #advanceTo}. */
+  void scan(StoreReads disk, int count, long nowMillis, BiConsumer<Stretch, Stretch> done) {
+    invariant(!reads.isEmpty(), "a lane is read only in its turn");
+    readAtMillis = nowMillis;
+    disk.scan(name, coldPlain.beginRead(), coldTimed.beginRead(), count, done);
+  }
+
+  /** {@code nextPlain} is the job at the plain cursor, or the one before it. */
+  void advanceTo(Position plain, Position timed, @Nullable JobRef nextPlain) {
+    coldPlain.endRead(plain);
+    coldTimed.endRead(timed);
+    if (nextPlain != null) {
+      coldPlainDueAtMillis = nextPlain.atMillis();
+    }
+  }
+
+  void endRead() {
+    reads.remove();
+    changed();
+    Runnable next = reads.peek();
+    if (next != null) {
+      next.run();
+    }
+  }
+
+  boolean isBeingRead() {
+    return !reads.isEmpty();
+  }
+
+  /** By the monotonic clock. */
+  long readAtMillis() {
+    return readAtMillis;
   }
 
   /** When a job may next be due: 0 for now, {@link Long#MAX_VALUE} for never. */
   long nextDueAtMillis() {
-    if (!residentPlain.isEmpty() || !coldPlain.from.equals(Position.END)) {
-      return 0;
-    }
+    return residentPlain.isEmpty() && coldPlain.isAtEnd() ? nextTimedAtMillis() : 0;
+  }
+
+  long nextTimedAtMillis() {
     return Math.min(
         coldTimed.from.atMillis(),
         residentTimed.isEmpty() ? Long.MAX_VALUE : residentTimed.first().atMillis());
@@ -133,7 +228,7 @@ final class Lane {
   /** 0 if no job is due, or if the lane has not been read yet. */
   long oldestDueAtMillis(long nowMillis) {
     long oldest = Long.MAX_VALUE;
-    if (!coldPlain.from.equals(Position.END) && coldPlainDueAtMillis > 0) {
+    if (!coldPlain.isAtEnd() && coldPlainDueAtMillis > 0) {
       oldest = coldPlainDueAtMillis;
     } else if (!residentPlain.isEmpty()) {
       oldest = Objects.requireNonNull(firstResidentPlain()).atMillis();
@@ -147,11 +242,59 @@ final class Lane {
     return oldest <= nowMillis ? oldest : 0;
   }
 
+  Waiting asWaiting(long nowMillis) {
+    long oldest = oldestDueAtMillis(nowMillis);
+    return new Waiting(name, oldest == 0 ? nowMillis : oldest);
+  }
+
+  /** Whether only a read can tell how old it is, or find a lease that has ended. */
+  boolean needsPeek(long nowMillis) {
+    return (!coldPlain.isAtEnd() && coldPlainDueAtMillis == 0) || nextTimedAtMillis() <= nowMillis;
+  }
+
+  boolean isDue() {
+    return due;
+  }
+
+  /** Returns whether that is news. */
+  boolean setDue(boolean isDue) {
+    boolean was = due;
+    due = isDue;
+    return was != isDue;
+  }
+
+  void countLoading(int change) {
+    loading += change;
+    changed();
+  }
+
+  boolean isHeld() {
+    return held;
+  }
+
+  void setHeld(boolean isHeld) {
+    held = isHeld;
+    changed();
+  }
+
+  boolean isAnnounced() {
+    return announced;
+  }
+
+  void setAnnounced(boolean isAnnounced) {
+    announced = isAnnounced;
+  }
+
+  /** Whether the index has all that it knows. */
+  boolean isForgettable() {
+    return residentPlain.isEmpty() && residentTimed.isEmpty() && reads.isEmpty() && loading == 0;
+  }
+
   boolean isIdle() {
-    return !held && !announced && pulls.isEmpty() && nextDueAtMillis() == Long.MAX_VALUE;
+    return !held && isForgettable() && nextDueAtMillis() == Long.MAX_VALUE;
   }
 
   void changed() {
-    queue.relay.alarms().changed(this);
+    onChange.accept(this);
   }
 }

@@ -1,24 +1,68 @@
 package io.tidewater.relay;
 
-import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.log.store.NameBudget;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Feed;
+import io.tidewater.protocol.message.RelayMessage.Listed;
 import io.tidewater.protocol.message.RelayMessage.Pulled;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
+import io.tidewater.protocol.message.RelayMessage.Verdict;
+import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.LongArrayList;
 
 /** What a session has yet to send, cut into feeds that fit a frame. */
 final class Outbox {
   private static final int FEED_BYTES = 1 << 20;
 
-  final List<RelayMessage.Verdict> verdicts = new ArrayList<>();
-  final LongArrayList dropped = new LongArrayList();
-  final ArrayDeque<Relayed> fresh = new ArrayDeque<>();
-  final ArrayDeque<Pulled> pulled = new ArrayDeque<>();
-  final List<RelayMessage.Waiting> waiting = new ArrayList<>();
-  boolean recall;
+  private final List<Verdict> verdicts = new ArrayList<>();
+  private final LongArrayList dropped = new LongArrayList();
+  private final ArrayDeque<Relayed> fresh = new ArrayDeque<>();
+  private final ArrayDeque<Pulled> pulled = new ArrayDeque<>();
+  private final ArrayDeque<TypeName> emptied = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Listed> listed = new ArrayDeque<>();
+  private boolean relist;
+  private boolean recall;
+
+  /** Of the feed that is being made. */
+  private long takenBytes;
+
+  void addVerdicts(List<Verdict> more) {
+    verdicts.addAll(more);
+  }
+
+  void add(Relayed job) {
+    fresh.add(job);
+  }
+
+  void add(Pulled answer) {
+    pulled.add(answer);
+  }
+
+  void add(Waiting type) {
+    waiting.add(type);
+  }
+
+  void addEmptied(TypeName type) {
+    emptied.add(type);
+  }
+
+  void add(Listed answer) {
+    listed.add(answer);
+  }
+
+  void relist() {
+    relist = true;
+  }
+
+  void recall() {
+    recall = true;
+  }
 
   /** Also withdraws the job if it is still here, and returns the credit that this saves. */
   int drop(long sequence) {
@@ -31,46 +75,56 @@ final class Outbox {
   }
 
   boolean isEmpty() {
-    return verdicts.isEmpty()
-        && dropped.isEmpty()
-        && fresh.isEmpty()
-        && pulled.isEmpty()
-        && waiting.isEmpty()
-        && !recall;
+    return verdicts.isEmpty() && dropped.isEmpty() && hasNoParts() && !relist && !recall;
   }
 
-  RelayMessage.Feed take(int shard, String queue, long round, long number) {
-    List<Relayed> freshPart = new ArrayList<>(fresh.size());
-    List<Pulled> pulledPart = new ArrayList<>(pulled.size());
-    long bytes = 0;
-    while (!fresh.isEmpty() && bytes < FEED_BYTES) {
-      freshPart.add(fresh.remove());
-      bytes += freshPart.getLast().job().weightBytes();
-    }
-    while (!pulled.isEmpty() && bytes < FEED_BYTES) {
-      pulledPart.add(pulled.remove());
-      bytes += pulledPart.getLast().jobs().stream().mapToLong(job -> job.job().weightBytes()).sum();
-    }
-    boolean last = fresh.isEmpty() && pulled.isEmpty();
-    RelayMessage.Feed feed =
-        new RelayMessage.Feed(
+  private boolean hasNoParts() {
+    return fresh.isEmpty()
+        && pulled.isEmpty()
+        && emptied.isEmpty()
+        && waiting.isEmpty()
+        && listed.isEmpty();
+  }
+
+  Feed take(int shard, long round, long number) {
+    takenBytes = 0;
+    Feed feed =
+        new Feed(
             shard,
-            queue,
             round,
             number,
             List.copyOf(verdicts),
             dropped.toLongArray(),
-            freshPart,
-            pulledPart,
-            last ? List.copyOf(waiting) : List.of(),
-            last && recall);
+            take(fresh, job -> job.job().weightBytes()),
+            take(
+                pulled,
+                pull -> pull.jobs().stream().mapToLong(job -> job.job().weightBytes()).sum()),
+            take(emptied, NameBudget::bytesOf),
+            take(waiting, Outbox::bytesOf),
+            take(listed, list -> list.waiting().stream().mapToLong(Outbox::bytesOf).sum()),
+            relist,
+            recall && hasNoParts());
     verdicts.clear();
     dropped.clear();
-    if (last) {
-      waiting.clear();
-      recall = false;
-    }
+    relist = false;
+    recall &= !feed.recall();
     return feed;
+  }
+
+  private <T> List<T> take(ArrayDeque<T> parts, ToLongFunction<T> bytes) {
+    if (parts.isEmpty()) {
+      return List.of();
+    }
+    List<T> taken = new ArrayList<>(parts.size());
+    while (!parts.isEmpty() && takenBytes < FEED_BYTES) {
+      taken.add(parts.remove());
+      takenBytes += bytes.applyAsLong(taken.getLast());
+    }
+    return taken;
+  }
+
+  private static long bytesOf(Waiting type) {
+    return 16L + NameBudget.bytesOf(type.name());
   }
 
   void clear() {
@@ -78,7 +132,10 @@ final class Outbox {
     dropped.clear();
     fresh.clear();
     pulled.clear();
+    emptied.clear();
     waiting.clear();
+    listed.clear();
+    relist = false;
     recall = false;
   }
 }

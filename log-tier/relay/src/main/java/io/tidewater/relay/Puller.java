@@ -5,8 +5,10 @@ import io.tidewater.log.store.Position;
 import io.tidewater.log.store.Status;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.StoreReads.Stretch;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Pulled;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,51 +59,56 @@ final class Puller {
   }
 
   private final Relay relay;
+  private final Clock clock;
+  private final InFlight inFlight;
   private final StoreReads reads;
   private final Lane lane;
   private final Pull pull;
   private final @Nullable Session session;
   private final long round;
   private final List<JobRef> chosen = new ArrayList<>();
+  private final Runnable done;
   private int nextBytes;
   private boolean more;
 
-  private Puller(Lane lane, Pull pull, @Nullable Session session) {
+  private Puller(Relay relay, Lane lane, Pull pull, @Nullable Session session, Runnable done) {
+    this.relay = relay;
     this.lane = lane;
     this.pull = pull;
     this.session = session;
-    relay = lane.queue.relay;
+    this.done = done;
+    clock = relay.platform().clock();
+    inFlight = relay.inFlight();
     round = session == null ? 0 : session.round();
-    long now = relay.platform.clock().wallMillis();
-    boolean prompt = now - lane.oldestDueAtMillis(now) < PROMPT_WAIT_MILLIS_MAX;
-    reads = prompt ? relay.leader.reads().promptly() : relay.leader.reads();
+    long now = clock.wallMillis();
+    long oldest = lane.oldestDueAtMillis(now);
+    boolean prompt = session == null || now - oldest < PROMPT_WAIT_MILLIS_MAX;
+    reads = prompt ? relay.leader().reads().promptly() : relay.leader().reads();
   }
 
-  static void serve(Lane lane, Pull pull, Session session) {
-    new Puller(lane, pull, session).enter();
+  static void serve(Relay relay, Pull pull, Session session) {
+    Lane lane = relay.lanes().lane(pull.name());
+    lane.complete();
+    new Puller(relay, lane, pull, session, () -> {}).enter();
   }
 
   /**
    * Takes nothing, but finds the lane's oldest job and charges leases that have ended before it.
    */
-  static void peek(Lane lane) {
-    new Puller(lane, new Pull(lane.name.type(), 0, 0), null).enter();
+  static void peek(Relay relay, Lane lane, Runnable done) {
+    new Puller(relay, lane, new Pull(lane.name(), 0, 0), null, done).enter();
   }
 
   private void enter() {
-    lane.pulls.add(this);
-    if (lane.pulls.size() == 1) {
-      read(Math.clamp(pull.jobsMax() + 1L, JOBS_PER_READ_MIN, JOBS_PER_READ_MAX));
-    }
+    lane.awaitTurn(
+        () -> read(Math.clamp(pull.jobsMax() + 1L, JOBS_PER_READ_MIN, JOBS_PER_READ_MAX)));
   }
 
   private void read(int count) {
-    lane.readAtMillis = relay.platform.clock().monotonicMillis();
-    reads.scan(
-        lane.name,
-        lane.coldPlain.beginRead(),
-        lane.coldTimed.beginRead(),
+    lane.scan(
+        reads,
         count,
+        clock.monotonicMillis(),
         (plain, timed) -> {
           if (relay.isStopped()) {
             return;
@@ -116,12 +123,12 @@ final class Puller {
   }
 
   private boolean isWanted() {
-    return session != null && session.round() == round && lane.queue.feeds(session);
+    return session != null && session.isInRound(round) && lane.queue().feeds(session);
   }
 
   /** Returns true if nothing was found, and reading on may find something. */
   private boolean choose(Stretch plain, Stretch timed) {
-    long now = relay.platform.clock().wallMillis();
+    long now = clock.wallMillis();
     Source coldPlain = Source.cold(plain.jobs(), !plain.next().equals(Position.END));
     Source coldTimed = Source.cold(timed.jobs(), timed.next().atMillis() <= now);
     List<Source> sources =
@@ -146,15 +153,14 @@ final class Puller {
         }
         bytesLeft -= bytes;
         chosen.add(job);
-        relay.dispatch(Objects.requireNonNull(session), job.sequence(), pull.type(), job);
+        inFlight.add(Objects.requireNonNull(session), lane.queue(), job);
       }
       oldest.advance();
     }
-    lane.coldPlain.endRead(coldPlain.head != null ? Position.of(coldPlain.head) : plain.next());
-    lane.coldTimed.endRead(coldTimed.head != null ? Position.of(coldTimed.head) : timed.next());
-    if (coldPlain.head != null) {
-      lane.coldPlainDueAtMillis = coldPlain.head.atMillis();
-    }
+    lane.advanceTo(
+        coldPlain.head != null ? Position.of(coldPlain.head) : plain.next(),
+        coldTimed.head != null ? Position.of(coldTimed.head) : timed.next(),
+        coldPlain.head != null || plain.jobs().isEmpty() ? coldPlain.head : plain.jobs().getLast());
     return chosen.isEmpty() && (coldPlain.needsReading() || coldTimed.needsReading());
   }
 
@@ -174,11 +180,11 @@ final class Puller {
 
   /** A job that is passed over returns to the lane when whatever has it lets go. */
   private boolean isFree(JobRef job) {
-    if (relay.isDispatched(job.sequence()) || !relay.leader.mayRelay(job)) {
+    if (inFlight.contains(job.sequence()) || !relay.leader().mayRelay(job)) {
       return false;
     }
     if (job.state() == Status.State.LEASED) {
-      relay.leader.settlement().expire(job);
+      relay.leader().settlement().expire(job);
       return false;
     }
     return true;
@@ -192,39 +198,54 @@ final class Puller {
   private void finish() {
     if (session != null) {
       boolean wanted = isWanted();
-      more = wanted && lane.nextDueAtMillis() <= relay.platform.clock().wallMillis();
+      more = wanted && lane.nextDueAtMillis() <= clock.wallMillis();
       if (wanted) {
         // Fresh jobs flow again from now, not from after the read, or a busy lane would never
         // empty. Nor does a pull stop them: only the dispatcher knows whether they could start.
-        lane.held &= more;
+        lane.setHeld(lane.isHeld() && more);
       }
+      lane.countLoading(1);
       reads.load(chosen, loaded -> reply(Objects.requireNonNull(session), loaded));
     }
-    lane.pulls.remove();
-    lane.changed();
-    Puller next = lane.pulls.peek();
-    if (next != null) {
-      next.read(JOBS_PER_READ_MIN + Math.min(next.pull.jobsMax(), JOBS_PER_READ_MAX));
-    }
+    done.run();
+    lane.endRead();
   }
 
   private void reply(Session to, Map<Long, Job> loaded) {
-    if (relay.isStopped() || to.round() != round) {
+    lane.countLoading(-1);
+    if (relay.isStopped() || !to.isInRound(round)) {
       return;
     }
     List<Relayed> jobs = new ArrayList<>(chosen.size());
     long bytesLeft = pull.bytesMax();
     for (JobRef ref : chosen) {
       Job job = loaded.get(ref.sequence());
-      if (job != null && job.weightBytes() <= bytesLeft && to.holdsUnchanged(ref)) {
+      if (job != null && job.weightBytes() <= bytesLeft && isUnchanged(to, ref)) {
         bytesLeft -= job.weightBytes();
         var status = ref.statusOrInitial();
         jobs.add(new Relayed(ref.key(), status.attempts(), status.losses(), ref.atMillis(), job));
       } else {
         nextBytes = job != null && jobs.isEmpty() && nextBytes == 0 ? job.weightBytes() : nextBytes;
-        relay.takeBack(to, ref.sequence(), false);
+        inFlight.takeBack(to, ref.sequence());
       }
     }
-    lane.queue.pulled(to, pull.type(), jobs, more, jobs.isEmpty() ? nextBytes : 0);
+    answer(to, jobs, jobs.isEmpty() ? nextBytes : 0);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A changed job has a new JobRef.
+  private boolean isUnchanged(Session to, JobRef job) {
+    Dispatched out = inFlight.heldBy(to, job.sequence());
+    return out != null && out.job() == job;
+  }
+
+  /** The answer also settles whether the dispatcher knows of waiting jobs. */
+  private void answer(Session to, List<Relayed> jobs, int tooLargeBytes) {
+    boolean feeds = lane.queue().feeds(to);
+    boolean moreWait = feeds && (more || lane.isHeld() || lane.isPartial() || tooLargeBytes > 0);
+    if (feeds) {
+      lane.setAnnounced(moreWait && lane.isDue());
+    }
+    long oldest = lane.asWaiting(clock.wallMillis()).oldestDueAtMillis();
+    to.answer(new Pulled(pull.name(), jobs, moreWait, tooLargeBytes, oldest));
   }
 }

@@ -2,30 +2,24 @@ package io.tidewater.relay;
 
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.Status;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.RelayMessage;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's relay, for one term. It knows which jobs are out, and where each type's others wait.
+ * One shard's relay, for one term. It follows the store, and keeps each unfinished job either in
+ * {@link Lanes} or {@link InFlight}.
  */
 final class Relay implements ShardLeader.Listener {
   /**
@@ -36,209 +30,164 @@ final class Relay implements ShardLeader.Listener {
 
   private static final int LATEST_JOBS = 2_048;
 
-  final ShardLeader leader;
-  final Platform platform;
-  final Patience patience;
-  final Long2ObjectHashMap<Dispatched> dispatched = new Long2ObjectHashMap<>();
+  /** What a node's relays share. {@code laneBytes} is the budget of each. */
+  record Context(
+      Platform platform,
+      FailureDetector detector,
+      Supplier<Topology> topology,
+      LongSupplier laneBytes) {}
 
-  private final Supplier<Topology> topology;
+  private final ShardLeader leader;
+  private final Platform platform;
   private final Runnable detach;
-  private final Map<String, QueueRelay> queues = new LinkedHashMap<>();
-  private final Set<Session> unflushed = new LinkedHashSet<>();
-  private final LaneAlarms alarms = new LaneAlarms();
+  private final Sessions sessions;
+  private final Peeks peeks;
+  private final Lanes lanes;
+  private final InFlight inFlight;
+  private final Lister lister;
   private long scanAtMillis;
-  private int rounds;
   private boolean stopped;
 
-  Relay(
-      ShardLeader leader,
-      Platform platform,
-      Patience patience,
-      Supplier<Topology> topology,
-      Runnable detach) {
+  Relay(ShardLeader leader, Context context, Runnable detach) {
     this.leader = leader;
-    this.platform = platform;
-    this.patience = patience;
-    this.topology = topology;
     this.detach = detach;
-    leader.store().holders().forEach(holders -> queue(holders.queue()).inherit(holders.holders()));
+    platform = context.platform();
+    sessions =
+        new Sessions(
+            leader,
+            platform,
+            context.topology(),
+            (holder, inherited) -> new Session(this, context.detector(), holder, inherited));
+    peeks = new Peeks(platform.clock(), (lane, done) -> Puller.peek(this, lane, done));
+    lanes = new Lanes(leader.store(), platform.clock(), sessions, peeks, context.laneBytes());
+    inFlight = new InFlight(leader.store(), lanes);
+    lister = new Lister(lanes, new LaneReads(leader.store()), platform.clock());
+    sessions.inherit();
     long next = leader.store().nextSequence();
     LongStream.range(Math.max(0, next - LATEST_JOBS), next)
         .mapToObj(leader.store()::resident)
         .filter(Objects::nonNull)
-        .forEach(this::waitIfFree);
+        .forEach(lanes::add);
     scanAtMillis = platform.clock().monotonicMillis() + SCAN_AFTER_MILLIS;
   }
 
   @Override
   public void rescan() {
+    lanes.rescanCold();
     leader
         .store()
-        .forEachColdType((name, tally) ->
-            lane(name).rewind(tally.plain() > 0, tally.timed() + tally.leased() > 0));
-    leader.store().forEachResident(this::waitIfFree);
+        .forEachResident(job -> {
+          if (!inFlight.contains(job.sequence())) {
+            lanes.add(job);
+          }
+        });
   }
 
   @Override
   public void added(JobRef job) {
-    QueueRelay queue = queue(job.name().queue());
+    QueueLanes queue = lanes.queue(job.name().queue());
     Job fresh =
         job.status() == null && leader.mayRelay(job) ? leader.applying(job.sequence()) : null;
-    if (fresh == null || !queue.tryPush(job, fresh)) {
+    Session target = fresh == null ? null : queue.target();
+    Lane lane = queue.existingLane(job.name().type());
+    boolean flows =
+        fresh != null
+            && target != null
+            && (lane == null || !lane.isHeld())
+            && target.tryPush(queue, job, fresh);
+    if (!flows) {
       queue.lane(job.name().type()).add(job);
     }
   }
 
   @Override
   public void changed(@Nullable JobRef before, JobRef after) {
-    forget(before);
-    Dispatched out = dispatched.get(after.sequence());
+    Dispatched out = inFlight.get(after.sequence());
     if (out != null) {
-      out.job = after;
+      out.changedTo(after);
+    } else {
+      leftLane(before);
+      lanes.add(after);
     }
-    waitIfFree(after);
   }
 
   @Override
   public void removed(long sequence, @Nullable JobRef before) {
-    Dispatched out = dispatched.remove(sequence);
-    if (out == null) {
-      forget(before);
-    } else {
-      out.session.gone(sequence, !out.completing);
+    if (!inFlight.finished(sequence)) {
+      leftLane(before);
     }
+  }
+
+  private void leftLane(@Nullable JobRef resident) {
+    if (resident == null) {
+      peeks.coldJobLeft();
+    }
+    lanes.remove(resident);
   }
 
   @Override
   public void evicted(JobRef job) {
-    if (job.isUnfinished() && !dispatched.containsKey(job.sequence())) {
-      lane(job.name()).evict(job);
+    if (!inFlight.contains(job.sequence())) {
+      lanes.addCold(job);
     }
   }
 
   @Override
   public void spillingPlain(TypeName name, long lastSequence) {
-    Lane lane = existingLane(name);
+    Lane lane = lanes.existingLane(name);
     if (lane != null) {
-      lane.evictPlainThrough(lastSequence);
+      lane.turnColdThrough(lastSequence);
     }
-  }
-
-  private void waitIfFree(JobRef job) {
-    if (job.isUnfinished() && !dispatched.containsKey(job.sequence())) {
-      lane(job.name()).add(job);
-    }
-  }
-
-  private void forget(@Nullable JobRef job) {
-    Lane lane = job == null ? null : existingLane(job.name());
-    if (job != null && lane != null) {
-      lane.remove(job);
-    }
-  }
-
-  /** Records that a session has a job, or is about to. */
-  Dispatched dispatch(Session session, long sequence, String type, @Nullable JobRef job) {
-    Dispatched out = new Dispatched(session, type, job);
-    dispatched.put(sequence, out);
-    session.jobs++;
-    return out;
-  }
-
-  /** Takes over a job that a dispatcher says it holds. False if it must drop it. */
-  boolean adopt(Session session, RelayMessage.Held held) {
-    Dispatched out = dispatched.get(held.sequence());
-    if (out != null || !leader.store().contains(held.sequence())) {
-      return out != null && out.session.equals(session);
-    }
-    JobRef resident = leader.store().resident(held.sequence());
-    forget(resident);
-    dispatch(session, held.sequence(), held.type(), resident);
-    return true;
-  }
-
-  /** Puts a job that this session holds back among the waiting. */
-  void takeBack(Session session, long sequence, boolean tellDispatcher) {
-    Dispatched out = dispatched.get(sequence);
-    if (out == null || !out.session.equals(session)) {
-      return;
-    }
-    dispatched.remove(sequence);
-    session.gone(sequence, tellDispatcher);
-    JobRef resident = leader.store().resident(sequence);
-    if (resident != null) {
-      waitIfFree(resident);
-    } else if (out.job != null) {
-      evicted(out.job);
-    } else {
-      session.queue.lane(out.type).rewind(true, true);
-    }
-  }
-
-  /** The numbers of the dispatched jobs that pass a test. */
-  long[] select(Predicate<Dispatched> test) {
-    LongArrayList found = new LongArrayList();
-    dispatched.forEachLong((sequence, out) -> {
-      if (test.test(out)) {
-        found.addLong(sequence);
-      }
-    });
-    return found.toLongArray();
   }
 
   @Override
   public boolean isDispatched(long sequence) {
-    return dispatched.containsKey(sequence);
+    return inFlight.contains(sequence);
   }
 
   @Override
   public boolean refer(JobRef job, Outcome outcome, Consumer<Outcome.Status> done) {
-    int node = outcome.lease().dispatcher();
-    Dispatched out = dispatched.get(job.sequence());
-    Session holder =
-        out != null && out.session.holder.node() == node
-            ? out.session
-            : queue(job.name().queue()).inheritedFrom(node);
-    if (holder != null) {
-      holder.refer(outcome, done);
+    Session session = sessions.with(outcome.lease().dispatcher());
+    if (session == null
+        || !(session.hasUnknownJobs() || inFlight.heldBy(session, job.sequence()) != null)) {
+      return false;
     }
-    return holder != null;
+    session.refer(outcome, done);
+    return true;
   }
 
   @Override
   public void forEachOldestDue(ObjLongConsumer<TypeName> visitor) {
     long now = platform.clock().wallMillis();
-    for (QueueRelay queue : queues.values()) {
-      for (Lane lane : queue.lanes()) {
-        long oldest = lane.oldestDueAtMillis(now);
-        if (oldest > 0) {
-          visitor.accept(lane.name, oldest);
-        }
+    lanes.forEach(lane -> {
+      long oldest = lane.oldestDueAtMillis(now);
+      if (oldest > 0) {
+        visitor.accept(lane.name(), oldest);
       }
-    }
+    });
   }
 
   @Override
   public void recallBuffered() {
-    queues.values().forEach(QueueRelay::recall);
+    sessions.all().forEach(Session::recall);
   }
 
   @Override
   public boolean hasShortLeasesFrom(long hash) {
-    if (queues.values().stream().anyMatch(QueueRelay::hasUnknownJobs)) {
-      return true;
-    }
-    return select(out ->
-            out.job == null || (out.job.hash() >= hash && out.job.state() != Status.State.LEASED))
-            .length
-        > 0;
+    return sessions.hasUnknownJobs()
+        || inFlight.select(
+                    out -> {
+                      JobRef job = out.job();
+                      return job == null
+                          || (job.hash() >= hash && job.state() != Status.State.LEASED);
+                    })
+                .length
+            > 0;
   }
 
   @Override
   public void revokeFrom(long hash) {
-    for (long sequence : select(out -> out.job != null && out.job.hash() >= hash)) {
-      takeBack(Objects.requireNonNull(dispatched.get(sequence)).session, sequence, true);
-    }
+    inFlight.revoke(out -> out.job() != null && out.job().hash() >= hash);
   }
 
   @Override
@@ -247,23 +196,17 @@ final class Relay implements ShardLeader.Listener {
     detach.run();
   }
 
-  boolean hasQueues() {
-    return !queues.isEmpty() || scanAtMillis != Long.MAX_VALUE;
-  }
-
   boolean isStopped() {
     return stopped;
   }
 
-  void receive(int from, RelayMessage.ToRelay message) {
-    QueueRelay queue = queues.get(message.queue());
-    if (queue != null) {
-      queue.receive(from, message);
-    }
+  boolean isAtRest() {
+    return lanes.isEmpty() && sessions.isEmpty() && scanAtMillis == Long.MAX_VALUE;
   }
 
   void topologyChanged() {
-    queues.values().forEach(QueueRelay::topologyChanged);
+    lanes.topologyChanged();
+    sessions.changed();
   }
 
   void tick() {
@@ -271,49 +214,45 @@ final class Relay implements ShardLeader.Listener {
       scanAtMillis = Long.MAX_VALUE;
       rescan();
     }
-    alarms.ring(platform.clock().wallMillis());
-    queues.values().removeIf(queue -> !queue.tick());
+    sessions.tick(lanes::hasDueJobsFor);
+    lanes.tick();
+  }
+
+  /** Follows each message too, as the next may count on the queues having chosen. */
+  void rerouteIfChanged() {
+    while (sessions.takeChange()) {
+      lanes.reroute();
+      inFlight.recallMisplaced();
+    }
   }
 
   void flush() {
-    alarms.review(platform.clock().wallMillis());
-    if (!unflushed.isEmpty()) {
-      unflushed.forEach(Session::flush);
-      unflushed.clear();
-    }
+    rerouteIfChanged();
+    lanes.flush();
+    sessions.flush();
   }
 
-  void wantsFlush(Session session) {
-    unflushed.add(session);
+  ShardLeader leader() {
+    return leader;
   }
 
-  LaneAlarms alarms() {
-    return alarms;
+  Platform platform() {
+    return platform;
   }
 
-  long nextRound() {
-    return RelayMessage.firstRoundOf(leader.term()) + ++rounds;
+  Sessions sessions() {
+    return sessions;
   }
 
-  List<Integer> dispatchersOf(String queue) {
-    return topology.get().dispatchersFedBy(queue, leader.shard(), platform.self());
+  Lanes lanes() {
+    return lanes;
   }
 
-  private QueueRelay queue(String name) {
-    QueueRelay queue = queues.get(name);
-    if (queue == null) {
-      queue = new QueueRelay(this, name);
-      queues.put(name, queue);
-    }
-    return queue;
+  InFlight inFlight() {
+    return inFlight;
   }
 
-  private Lane lane(TypeName name) {
-    return queue(name.queue()).lane(name.type());
-  }
-
-  private @Nullable Lane existingLane(TypeName name) {
-    QueueRelay queue = queues.get(name.queue());
-    return queue == null ? null : queue.existingLane(name.type());
+  Lister lister() {
+    return lister;
   }
 }

@@ -6,56 +6,91 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.RelayMessage.Demand;
+import io.tidewater.protocol.message.RelayMessage.DispatcherHeartbeat;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The relays of the shards that a node leads. */
 public final class RelayTier implements Component {
   private final Platform platform;
-  private final Patience patience;
+  private final FailureDetector detector;
+  private final Relay.Context context;
   private final Map<Integer, Relay> relays = new TreeMap<>();
   private Topology topology = new Topology(ClusterMap.NONE);
 
-  public RelayTier(Platform platform) {
+  /** {@code laneBytes} is the memory for the types whose waiting jobs are all on disk. */
+  public RelayTier(Platform platform, long laneBytes) {
     this.platform = platform;
-    patience = new Patience(platform);
+    detector = new FailureDetector(platform);
+    context =
+        new Relay.Context(
+            platform, detector, () -> topology, () -> laneBytes / Math.max(1, relays.size()));
   }
 
   public ShardLeader.Listener attach(ShardLeader leader) {
-    Relay relay =
-        new Relay(leader, platform, patience, () -> topology, () -> relays.remove(leader.shard()));
+    Relay relay = new Relay(leader, context, () -> relays.remove(leader.shard()));
     relays.put(leader.shard(), relay);
     return relay;
   }
 
   public void topologyChanged(Topology newTopology) {
     topology = newTopology;
-    patience.shardsAre(topology.map().shards().size());
+    detector.shardsAre(topology.map().shards().size());
     relays.values().forEach(Relay::topologyChanged);
   }
 
   /** A node spoke of something else. {@code answers}: in reply to this node. */
   public void heardFrom(int node, boolean answers) {
-    patience.heardFrom(node, answers);
+    detector.heardFrom(node, answers);
   }
 
   public void receive(int from, RelayMessage.ToRelay message) {
-    patience.heardFrom(from, message);
+    detector.heardFrom(from, message);
+    switch (message) {
+      case DispatcherHeartbeat heartbeat ->
+          heartbeat.beats().forEach(beat -> pass(from, Demand.of(beat)));
+      case RelayMessage.ToShard toShard -> pass(from, toShard);
+    }
+  }
+
+  private void pass(int from, RelayMessage.ToShard message) {
     Relay relay = relays.get(message.shard());
-    if (relay != null) {
-      relay.receive(from, message);
+    Session session = relay == null ? null : relay.sessions().with(from);
+    if (relay != null && session != null) {
+      session.receive(message);
+      relay.rerouteIfChanged();
     }
   }
 
   @Override
   public void tick() {
-    patience.tick();
+    detector.tick();
     relays.values().forEach(Relay::tick);
+    for (Relay relay : relays.values()) {
+      relay.sessions().all().stream()
+          .filter(Session::needsHeartbeat)
+          .forEach(session -> sendHeartbeat(session.node()));
+    }
+  }
+
+  /** One speaks for all of this node's sessions with that one. */
+  private void sendHeartbeat(int node) {
+    List<RelayMessage.Beat> beats = new ArrayList<>();
+    for (Relay relay : relays.values()) {
+      Session session = relay.sessions().with(node);
+      if (session != null && session.isOpen()) {
+        beats.add(session.nextBeat());
+      }
+    }
+    platform.network().send(node, new RelayMessage.RelayHeartbeat(beats));
   }
 
   @Override
   public boolean isAtRest() {
-    return relays.values().stream().noneMatch(Relay::hasQueues);
+    return relays.values().stream().allMatch(Relay::isAtRest);
   }
 
   @Override

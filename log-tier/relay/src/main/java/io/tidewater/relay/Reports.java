@@ -1,6 +1,8 @@
 package io.tidewater.relay;
 
 import io.tidewater.log.lead.Settlement;
+import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.store.JobRef;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Report;
@@ -11,40 +13,39 @@ import java.util.function.LongPredicate;
 /** Takes one dispatcher's reports to the shard, and queues the verdicts on them. */
 final class Reports {
   private final Session session;
-  private final Relay relay;
-  private final Outbox outbox;
+  private final ShardLeader leader;
+  private final InFlight inFlight;
   private final LongPredicate holds;
 
-  Reports(Session session, Relay relay, Outbox outbox) {
+  Reports(Session session, ShardLeader leader, InFlight inFlight) {
     this.session = session;
-    this.relay = relay;
-    this.outbox = outbox;
-    holds = sequence -> session.held(sequence) != null;
+    this.leader = leader;
+    this.inFlight = inFlight;
+    holds = sequence -> inFlight.heldBy(session, sequence) != null;
   }
 
   void settle(List<Report> reports) {
     long reportRound = session.round();
     List<RelayMessage.Verdict> completions = new ArrayList<>(reports.size());
     for (Report report : reports) {
-      Dispatched out = session.held(report.outcome().lease().key().sequence());
+      Dispatched out = inFlight.heldBy(session, report.outcome().lease().key().sequence());
       if (out != null && report.outcome().action() == Outcome.Action.COMPLETE) {
-        out.completing = true;
-        if (out.job != null && relay.leader.settlement().tryComplete(out.job)) {
+        out.markCompleting();
+        JobRef job = out.job();
+        if (job != null && leader.settlement().tryComplete(job)) {
           completions.add(new RelayMessage.Verdict(report.id(), Outcome.Status.OK));
           continue;
         }
       }
       var source = Settlement.Source.dispatcher(holds, report.sharedLoss());
-      relay
-          .leader
+      leader
           .settlement()
           .settle(report.outcome(), source, status -> settled(reportRound, report, status));
     }
     if (!completions.isEmpty()) {
-      relay.leader.afterCommit(() -> {
+      leader.afterCommit(() -> {
         if (session.round() == reportRound) {
-          outbox.verdicts.addAll(completions);
-          relay.wantsFlush(session);
+          session.answer(completions);
         }
       });
     }
@@ -53,12 +54,10 @@ final class Reports {
   /** After a change of round the dispatcher repeats the report, and that copy gets the verdict. */
   private void settled(long reportRound, Report report, Outcome.Status status) {
     if (session.round() == reportRound) {
-      outbox.verdicts.add(
-          new RelayMessage.Verdict(
-              report.id(), status == Outcome.Status.OK ? status : Outcome.Status.STALE));
-      relay.wantsFlush(session);
+      Outcome.Status verdict = status == Outcome.Status.OK ? status : Outcome.Status.STALE;
+      session.answer(List.of(new RelayMessage.Verdict(report.id(), verdict)));
       if (report.outcome().action() != Outcome.Action.EXTEND) {
-        relay.takeBack(session, report.outcome().lease().key().sequence(), false);
+        inFlight.takeBack(session, report.outcome().lease().key().sequence());
       }
     }
   }

@@ -1,23 +1,25 @@
 package io.tidewater.relay;
 
+import static io.tidewater.platform.Invariants.invariant;
+
+import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;
+import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Demand;
 import io.tidewater.protocol.message.RelayMessage.Opened;
 import io.tidewater.protocol.message.RelayMessage.Reopen;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The relay's side of its conversation with one dispatcher about one queue. See {@link
- * RelayMessage}.
- */
+/** The relay's side of its conversation with one dispatcher. See {@link RelayMessage}. */
 final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
@@ -26,17 +28,15 @@ final class Session {
     CONFIRMING,
     OPENING,
     OPEN,
-    /** The dispatcher has no room. It is asked again if there is something to relay. */
-    PUT_OFF,
     CLOSED
   }
 
-  final QueueRelay queue;
-  final Changes.Holder holder;
-  int jobs;
-  long openedAtMillis;
-
   private final Relay relay;
+  private final ShardLeader leader;
+  private final Platform platform;
+  private final FailureDetector detector;
+  private final InFlight inFlight;
+  private final Changes.Holder holder;
   private final Outbox outbox = new Outbox();
   private final Referrals referrals = new Referrals();
   private final Reports reports;
@@ -44,41 +44,43 @@ final class Session {
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
   private boolean busy;
+  private int jobs;
   private long round;
   private long sent;
   private long received;
   private long sentAtMillis;
   private long heardAtMillis;
-  private long asksAgainAtMillis;
+  private long busyAtMillis;
+  private long firstOpenedAtMillis = Long.MAX_VALUE;
 
-  Session(QueueRelay queue, Changes.Holder holder, boolean inherited) {
-    this.queue = queue;
+  Session(Relay relay, FailureDetector detector, Changes.Holder holder, boolean inherited) {
+    this.relay = relay;
+    this.detector = detector;
     this.holder = holder;
-    relay = queue.relay;
-    reports = new Reports(this, relay, outbox);
-    credit = new Credit(relay, outbox);
+    leader = relay.leader();
+    platform = relay.platform();
+    inFlight = relay.inFlight();
+    reports = new Reports(this, leader, inFlight);
+    credit = new Credit(this, platform.clock(), inFlight, outbox);
     hasUnknownJobs = inherited;
-    startRound();
+    markBusy();
+    confirmRound();
   }
 
   private void startRound() {
-    endRound();
-    confirm();
-  }
-
-  private void endRound() {
-    queue.interrupted(this);
-    round = relay.nextRound();
-    sent = 0;
-    received = 0;
     credit.revoke();
     outbox.clear();
+    confirmRound();
+    relay.sessions().changed();
   }
 
-  private void confirm() {
+  private void confirmRound() {
+    long started = relay.sessions().nextRound();
     phase = Phase.CONFIRMING;
-    long started = round;
-    relay.leader.afterCommit(() -> {
+    round = started;
+    sent = 0;
+    received = 0;
+    leader.afterCommit(() -> {
       if (round == started) {
         phase = Phase.OPENING;
         heard();
@@ -88,15 +90,14 @@ final class Session {
   }
 
   private void sendOpen() {
-    send(new RelayMessage.Open(relay.leader.shard(), queue.name, holder.epoch(), round));
+    send(new RelayMessage.Open(leader.shard(), holder.epoch(), round));
   }
 
-  void receive(RelayMessage.ToRelay message) {
+  void receive(RelayMessage.ToShard message) {
     switch (message) {
       case Opened opened when opened.round() == round && phase == Phase.OPENING ->
           reconcile(opened);
       case Reopen reopen when reopen.round() == round -> startRound();
-      case Reopen reopen when reopen.putsOff(round) -> putOff();
       // The answer to the opening was lost, and the dispatcher will not repeat it.
       case Demand demand
           when demand.round() == round && (phase != Phase.OPEN || demand.number() > received + 1) ->
@@ -109,48 +110,38 @@ final class Session {
     }
   }
 
-  private void putOff() {
-    if (phase == Phase.OPEN && jobs > 0) {
-      // Only the answer to an opening shows that the dispatcher has none of them.
-      startRound();
-    } else if (phase == Phase.OPEN || phase == Phase.OPENING) {
-      if (phase == Phase.OPEN) {
-        endRound();
-      }
-      phase = Phase.PUT_OFF;
-      long wait = RelayMessage.HEARTBEAT_MILLIS;
-      asksAgainAtMillis = now() + relay.platform.random().nextLong(wait / 2, wait * 3 / 2);
-      holdsNothing();
-    }
-  }
-
-  private void holdsNothing() {
-    takeBackAll(new LongHashSet());
-    hasUnknownJobs = false;
-    referrals.disownAll();
-  }
-
   private void reconcile(Opened opened) {
     LOG.debug(
         "shard {} opened a round with node {}, which holds {} jobs",
-        relay.leader.shard(),
-        holder.node(),
+        leader.shard(),
+        node(),
         opened.held().size());
     phase = Phase.OPEN;
     heard();
-    openedAtMillis = now();
+    firstOpenedAtMillis = Math.min(firstOpenedAtMillis, now());
     LongHashSet kept = new LongHashSet();
     for (RelayMessage.Held held : opened.held()) {
-      if (relay.adopt(this, held)) {
+      if (inFlight.adopt(this, held)) {
         kept.add(held.sequence());
       } else {
-        outbox.dropped.addLong(held.sequence());
+        outbox.drop(held.sequence());
       }
     }
-    takeBackAll(kept);
-    hasUnknownJobs = false;
-    relay.wantsFlush(this);
+    holdsOnly(kept);
+    relay.sessions().changed();
     referrals.forEach(this::sendReferral);
+  }
+
+  private void holdsOnly(LongHashSet kept) {
+    if (jobs != kept.size()) {
+      for (long sequence : inFlight.select(out -> out.session().equals(this))) {
+        if (!kept.contains(sequence)) {
+          inFlight.takeBack(this, sequence);
+        }
+      }
+    }
+    invariant(jobs == kept.size(), "a round begins with both sides agreed on the jobs held");
+    hasUnknownJobs = false;
   }
 
   void refer(Outcome outcome, Consumer<Outcome.Status> done) {
@@ -162,80 +153,91 @@ final class Session {
 
   /** It is no heartbeat, so it does not go through {@link #send}. */
   private void sendReferral(long id, Outcome outcome) {
-    var referral = new RelayMessage.Referral(relay.leader.shard(), queue.name, round, id, outcome);
-    relay.platform.network().send(holder.node(), referral);
-  }
-
-  private void takeBackAll(LongHashSet except) {
-    if (jobs == except.size()) {
-      return;
-    }
-    for (long sequence : relay.select(out -> out.session.equals(this))) {
-      if (!except.contains(sequence)) {
-        relay.takeBack(this, sequence, false);
-      }
-    }
+    platform.network().send(node(), new RelayMessage.Referral(leader.shard(), round, id, outcome));
   }
 
   private void accept(Demand demand) {
     received++;
     heard();
     credit.grant(demand.creditBytes());
-    demand.pulls().forEach(pull -> queue.setHeld(this, pull.type(), false));
-    demand.holds().forEach(type -> queue.setHeld(this, type, true));
+    demand.pulls().forEach(pull -> setHeld(pull.name(), false));
+    demand.holds().forEach(name -> setHeld(name, true));
     for (long sequence : demand.returned()) {
-      relay.takeBack(this, sequence, false);
+      inFlight.takeBack(this, sequence);
     }
     reports.settle(demand.reports());
-    demand.pulls().forEach(pull -> Puller.serve(queue.lane(pull.type()), pull, this));
+    demand.pulls().forEach(pull -> Puller.serve(relay, pull, this));
+    for (RelayMessage.ListTypes request : demand.lists()) {
+      relay
+          .lister()
+          .list(
+              this,
+              request,
+              listed -> {
+                if (isInRound(demand.round())) {
+                  outbox.add(listed);
+                }
+              });
+    }
   }
 
-  @Nullable Dispatched held(long sequence) {
-    Dispatched out = relay.dispatched.get(sequence);
-    return out != null && out.session.equals(this) ? out : null;
+  private void setHeld(TypeName name, boolean held) {
+    QueueLanes queue = relay.lanes().queue(name.queue());
+    if (equals(queue.target())) {
+      queue.lane(name.type()).setHeld(held);
+    }
   }
 
-  /** Whether a job that was chosen for this session is still to be sent as it was. */
-  @SuppressWarnings("ReferenceEquality")
-  boolean holdsUnchanged(JobRef job) {
-    Dispatched out = held(job.sequence());
-    return out != null && out.job == job;
-  }
-
-  boolean tryPush(JobRef ref, Job job) {
+  /** Hands a job over straight from its commit, if there is credit. */
+  boolean tryPush(QueueLanes queue, JobRef ref, Job job) {
     int bytes = job.weightBytes();
     if (!credit.hasRoomFor(bytes)) {
       return false;
     }
-    Dispatched out = relay.dispatch(this, ref.sequence(), ref.name().type(), ref);
+    Dispatched out = inFlight.add(this, queue, ref);
     credit.spend(out, new RelayMessage.Relayed(ref.key(), 0, 0, ref.atMillis(), job), bytes);
-    relay.wantsFlush(this);
     return true;
   }
 
-  void pulled(RelayMessage.Pulled pulled) {
-    outbox.pulled.add(pulled);
-    relay.wantsFlush(this);
+  void answer(RelayMessage.Pulled pulled) {
+    outbox.add(pulled);
   }
 
-  void waiting(RelayMessage.Waiting waiting) {
-    outbox.waiting.add(waiting);
-    relay.wantsFlush(this);
+  void answer(List<RelayMessage.Verdict> verdicts) {
+    outbox.addVerdicts(verdicts);
   }
 
-  void gone(long sequence, boolean tellDispatcher) {
+  void announce(RelayMessage.Waiting waiting) {
+    outbox.add(waiting);
+  }
+
+  void announceEmptied(TypeName name) {
+    outbox.addEmptied(name);
+  }
+
+  void relist() {
+    if (phase == Phase.OPEN) {
+      outbox.relist();
+    }
+  }
+
+  void jobAdded() {
+    invariant(phase == Phase.OPEN, "jobs go only to an open session");
+    jobs++;
+  }
+
+  void jobRemoved(long sequence, boolean tellDispatcher) {
     jobs--;
     busy = true;
     if (tellDispatcher && phase == Phase.OPEN) {
       credit.refund(outbox.drop(sequence));
-      relay.wantsFlush(this);
     }
   }
 
   /** A recall lasts for its round, so a new round follows, whose opening shows what is left. */
   void recall() {
     if (phase == Phase.OPEN) {
-      outbox.recall = true;
+      outbox.recall();
       flush();
       startRound();
     }
@@ -243,84 +245,107 @@ final class Session {
 
   void flush() {
     while (phase == Phase.OPEN && !outbox.isEmpty()) {
-      sendFeed();
+      send(outbox.take(leader.shard(), round, ++sent));
     }
   }
 
-  private void sendFeed() {
-    send(outbox.take(relay.leader.shard(), queue.name, round, ++sent));
+  boolean needsHeartbeat() {
+    return phase == Phase.OPEN && now() - sentAtMillis >= RelayMessage.HEARTBEAT_MILLIS;
+  }
+
+  /** The caller sends it at once. */
+  RelayMessage.Beat nextBeat() {
+    sentAtMillis = now();
+    return new RelayMessage.Beat(leader.shard(), round, ++sent);
   }
 
   /** Returns false if the dispatcher has been silent for too long. */
   boolean tick() {
-    long now = now();
-    referrals.giveUpOverdue(now);
-    if (phase == Phase.PUT_OFF && now >= asksAgainAtMillis && queue.needsDispatcher()) {
-      confirm();
+    referrals.giveUpOverdue(now());
+    if (busy || jobs > 0) {
+      markBusy();
     }
-    if (phase == Phase.CONFIRMING || phase == Phase.PUT_OFF) {
+    if (phase == Phase.CONFIRMING) {
       heard();
+    } else if (phase == Phase.OPENING && now() - sentAtMillis >= RelayMessage.HEARTBEAT_MILLIS) {
+      sendOpen();
     }
-    if (now - sentAtMillis >= RelayMessage.HEARTBEAT_MILLIS) {
-      if (phase == Phase.OPEN) {
-        sendFeed();
-      } else if (phase == Phase.OPENING) {
-        sendOpen();
-      }
-    }
-    long silentMillis = relay.patience.nowMillis() - heardAtMillis;
-    return !relay.patience.hasRunOut(
-        holder.node(),
-        silentMillis,
-        jobs > 0 || hasUnknownJobs,
+    return !detector.hasRunOut(
+        node(),
+        detector.nowMillis() - heardAtMillis,
+        mayHoldJobs(),
         phase == Phase.OPENING,
-        relay.leader.succeeds(holder.node()));
+        leader.succeeds(node()));
   }
 
   private void heard() {
-    heardAtMillis = relay.patience.nowMillis();
+    heardAtMillis = detector.nowMillis();
   }
 
   void close() {
-    if (phase == Phase.OPEN && jobs == 0) {
+    if (isEmpty()) {
       flush();
-      send(new RelayMessage.Close(relay.leader.shard(), queue.name, round));
+      send(new RelayMessage.Close(leader.shard(), round));
     }
     phase = Phase.CLOSED;
     round = -1;
-    holdsNothing();
+    holdsOnly(new LongHashSet());
+    referrals.disownAll();
   }
 
-  /** Whether it has had a job since the last call. */
-  boolean wasBusy() {
-    boolean was = busy || jobs > 0;
+  void markBusy() {
     busy = false;
-    return was;
+    busyAtMillis = now();
+  }
+
+  long idleMillis() {
+    return now() - busyAtMillis;
   }
 
   boolean isOpen() {
     return phase == Phase.OPEN;
   }
 
-  /** Whether its dispatcher is known to hold nothing. */
-  boolean isEmpty() {
-    return jobs == 0 && (phase == Phase.OPEN || phase == Phase.PUT_OFF);
+  boolean isInRound(long theRound) {
+    return phase == Phase.OPEN && round == theRound;
   }
 
+  /** Whether its dispatcher is known to hold nothing. */
+  boolean isEmpty() {
+    return phase == Phase.OPEN && jobs == 0;
+  }
+
+  /** Whether it was inherited, and has yet to tell this leader what it holds. */
   boolean hasUnknownJobs() {
     return hasUnknownJobs;
+  }
+
+  boolean mayHoldJobs() {
+    return jobs > 0 || hasUnknownJobs;
+  }
+
+  long firstOpenedAtMillis() {
+    return firstOpenedAtMillis;
   }
 
   long round() {
     return round;
   }
 
+  int node() {
+    return holder.node();
+  }
+
+  Changes.Holder holder() {
+    return holder;
+  }
+
   private void send(RelayMessage message) {
     sentAtMillis = now();
-    relay.platform.network().send(holder.node(), message);
+    platform.network().send(node(), message);
   }
 
   private long now() {
-    return relay.platform.clock().monotonicMillis();
+    return platform.clock().monotonicMillis();
   }
 }

@@ -3,17 +3,23 @@ package io.tidewater.protocol.message;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The conversation between a shard's relay and a dispatcher, about one queue.
+ * The conversation between a shard's relay and a dispatcher. One serves all their queues.
  *
  * <p>The relay opens a round. Within a round each side numbers its messages from 1 and sends one at
  * least every {@link #HEARTBEAT_MILLIS}. A repeated number is ignored. A gap, or a silence of
  * {@link #SILENCE_MILLIS}, ends the round: the dispatcher stops offering the shard's jobs and asks
  * for a new one, whose opening reconciles both sides. Rounds only grow, across leaders too, so a
  * dispatcher ignores a lower one.
+ *
+ * <p>Either side may have more types than memory. The relay says once that a type has jobs waiting.
+ * From then on it is for the dispatcher to pull them or, if it has kept no note of the type, to ask
+ * for a {@link ListTypes list} when it has a worker and room.
  */
 public sealed interface RelayMessage extends Message {
   long HEARTBEAT_MILLIS = 100;
@@ -28,10 +34,6 @@ public sealed interface RelayMessage extends Message {
     return round >> Integer.SIZE;
   }
 
-  int shard();
-
-  String queue();
-
   @Override
   default Traffic traffic() {
     return Traffic.RELAY;
@@ -43,61 +45,81 @@ public sealed interface RelayMessage extends Message {
   /** From a dispatcher. */
   sealed interface ToRelay extends RelayMessage {}
 
+  /** Within one session. */
+  sealed interface FromShard extends ToDispatcher {
+    int shard();
+
+    long round();
+  }
+
+  /** Within one session. */
+  sealed interface ToShard extends ToRelay {
+    int shard();
+  }
+
   /**
    * Starts a round with no credit, no pulls, no type held and none known to be waiting. A
    * dispatcher that knows another epoch first forgets every job, lease and report of it.
    */
   @Tag(100)
-  record Open(int shard, String queue, long epoch, long round) implements ToDispatcher {}
+  record Open(int shard, long epoch, long round) implements FromShard {}
 
   /**
    * Names every job that is buffered, leased or has an unsettled report. The first demand then
    * repeats those reports. A repeated {@link Open} of the present round is ignored.
    */
   @Tag(101)
-  record Opened(int shard, String queue, long round, List<Held> held) implements ToRelay {}
+  record Opened(int shard, long round, List<Held> held) implements ToShard {}
 
   /** The dispatcher is not in this round, or lost track of it. */
   @Tag(102)
-  record Reopen(int shard, String queue, long round) implements ToRelay {
-    /**
-     * The dispatcher has no room for the conversation, and holds nothing of it. The round is
-     * inverted, so that a relay of the first release ignores this, and asks again all the same.
-     */
-    public static Reopen later(int shard, String queue, long round) {
-      return new Reopen(shard, queue, ~round);
-    }
-
-    public boolean putsOff(long theRound) {
-      return round == ~theRound;
-    }
-  }
+  record Reopen(int shard, long round) implements ToShard {}
 
   /** The dispatcher may forget the conversation, which holds no job. */
   @Tag(103)
-  record Close(int shard, String queue, long round) implements ToDispatcher {}
+  record Close(int shard, long round) implements FromShard {}
 
   /**
    * Its parts apply in this order.
    *
    * @param dropped jobs to forget, leases included
    * @param fresh jobs sent against credit, each costing its {@link Job#weightBytes}
+   * @param emptied types that were waiting, and whose jobs have gone without a pull
    * @param waiting types that have due jobs in the log; said once, until a pull leaves no more
-   * @param recall the queue is moving: return what is buffered, and see the leases out
+   * @param relist jobs may wait that no {@code waiting} of this round will name
+   * @param recall a queue is moving: return what is buffered, and see the leases out
    */
   @Tag(104)
   record Feed(
       int shard,
-      String queue,
       long round,
       long number,
       List<Verdict> verdicts,
       long[] dropped,
       List<Relayed> fresh,
       List<Pulled> pulled,
+      List<TypeName> emptied,
       List<Waiting> waiting,
+      List<Listed> listed,
+      boolean relist,
       boolean recall)
-      implements ToDispatcher {}
+      implements FromShard {
+    public static Feed of(Beat beat) {
+      return new Feed(
+          beat.shard,
+          beat.round,
+          beat.number,
+          List.of(),
+          new long[0],
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          false,
+          false);
+    }
+  }
 
   /**
    * Its parts apply in this order.
@@ -110,33 +132,54 @@ public sealed interface RelayMessage extends Message {
   @Tag(105)
   record Demand(
       int shard,
-      String queue,
       long round,
       long number,
       long creditBytes,
-      List<String> holds,
+      List<TypeName> holds,
       long[] returned,
       List<Report> reports,
-      List<Pull> pulls)
-      implements ToRelay {}
+      List<Pull> pulls,
+      List<ListTypes> lists)
+      implements ToShard {
+    public static Demand of(Beat beat) {
+      return new Demand(
+          beat.shard,
+          beat.round,
+          beat.number,
+          0,
+          List.of(),
+          new long[0],
+          List.of(),
+          List.of(),
+          List.of());
+    }
+  }
+
+  /** Stands for an empty {@link Feed} in each open session between two nodes. */
+  @Tag(108)
+  record RelayHeartbeat(List<Beat> beats) implements ToDispatcher {}
+
+  /** Stands for an empty {@link Demand} in each open session between two nodes. */
+  @Tag(109)
+  record DispatcherHeartbeat(List<Beat> beats) implements ToRelay {}
+
+  record Beat(int shard, long round, long number) {}
 
   /**
    * An outcome that a worker took to the shard, for a job that this dispatcher holds. It is not
    * numbered, and is ignored outside its round.
    */
   @Tag(106)
-  record Referral(int shard, String queue, long round, long id, Outcome outcome)
-      implements ToDispatcher {}
+  record Referral(int shard, long round, long id, Outcome outcome) implements FromShard {}
 
   /**
    * The referred outcome is durable ({@code OK}), or the dispatcher has no trace of its lease and
    * so will never report on it ({@code ELSEWHERE}), or it must be asked again ({@code UNKNOWN}).
    */
   @Tag(107)
-  record Ruling(int shard, String queue, long round, long id, Outcome.Status status)
-      implements ToRelay {}
+  record Ruling(int shard, long round, long id, Outcome.Status status) implements ToShard {}
 
-  record Held(long sequence, String type) {}
+  record Held(long sequence, TypeName name) {}
 
   /**
    * {@code attempts} have been charged, and {@code sharedLosses} more leases were lost along with
@@ -151,10 +194,25 @@ public sealed interface RelayMessage extends Message {
     }
   }
 
-  record Waiting(String type, long oldestDueAtMillis) {}
+  record Waiting(TypeName name, long oldestDueAtMillis) {}
+
+  /**
+   * Asks which of a queue's types have jobs due. Gets exactly one {@link Listed}.
+   *
+   * @param types those to look at; with none, the next {@code count} of all from {@code from}
+   */
+  record ListTypes(long id, String queue, List<String> types, ListCursor from, int count) {}
+
+  /** A relay lists the types that it has in memory, and then those that are only on disk. */
+  record ListCursor(boolean onDisk, String afterType) {
+    public static final ListCursor START = new ListCursor(false, "");
+  }
+
+  /** {@code next} is null at the end of the list. */
+  record Listed(long id, List<Waiting> waiting, @Nullable ListCursor next) {}
 
   /** Gets exactly one {@link Pulled}. At most one is open for each type. It uses no credit. */
-  record Pull(String type, int jobsMax, int bytesMax) {}
+  record Pull(TypeName name, int jobsMax, int bytesMax) {}
 
   /**
    * The oldest waiting jobs that fit the pull; possibly none.
@@ -163,7 +221,7 @@ public sealed interface RelayMessage extends Message {
    * @param nextBytes the weight of the next job where the pull was too small for it; else 0
    */
   record Pulled(
-      String type, List<Relayed> jobs, boolean more, int nextBytes, long oldestDueAtMillis) {}
+      TypeName name, List<Relayed> jobs, boolean more, int nextBytes, long oldestDueAtMillis) {}
 
   /**
    * An outcome for the shard to record. The shard works out retries and dead letters. {@code

@@ -77,7 +77,7 @@ public final class Node implements Side {
     this.self = platform.self();
     this.settings = settings;
     consensus = new Consensus(platform, LogTier.walBytesFor(settings.diskQuotaBytes()));
-    relays = new RelayTier(platform);
+    relays = new RelayTier(platform, settings.logMemoryBytes() / 4);
     log =
         new LogTier(
             platform,

@@ -63,6 +63,7 @@ public record Scenario(
         weather == Weather.RELAY_FAILOVERS
             || weather == Weather.DISPATCHER_LOSSES
             || random.nextInt(4) == 0;
+    int minorQueues = oneOf(random, 0, 0, 0, 0, 0, 0, 4, 16);
     int copies = random.nextInt(4) == 0 ? 5 : 3;
     return new Scenario(
         weather,
@@ -72,7 +73,9 @@ public record Scenario(
         random.nextInt(3) == 0,
         oneOf(random, 2_048, 2_048, 3_072, 6_144) * 1_024L,
         oneOf(random, 64, 128, 1_024) * 1_024L,
-        oneOf(random, 64, 128, 1_024) * 1_024L,
+        // The product's least is 4 MiB. Less, with room for the workers, has jobs and types
+        // evicted.
+        oneOf(random, minorQueues == 16 ? 96 : 64, 128, 4_096) * 1_024L,
         oneOf(random, 50, 200, 2_000),
         oneOf(random, 100, 500, 4_000),
         random.nextInt(8) == 0,
@@ -83,7 +86,7 @@ public record Scenario(
         random.nextInt(5) == 0,
         random.nextInt(4) == 0,
         random.nextInt(3) == 0,
-        oneOf(random, 0, 0, 0, 0, 0, 0, 4, 16));
+        minorQueues);
   }
 
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */
@@ -99,19 +102,6 @@ public record Scenario(
         // Among so few nodes, the halves of a shard that fills a small disk would share that disk.
         asIfLarge && !smallFileSystem ? 2 : Pacing.DEFAULT.shardsMin(),
         asIfLarge ? 1 : Pacing.DEFAULT.circles());
-  }
-
-  /**
-   * Busy pairs of queue and shard may then wait over a second for a turn. A queue may come to have
-   * ten of 1 KB each, and they get half of dispatch memory at most.
-   */
-  public boolean queuesOutgrowMemory() {
-    return minorQueues * 10_240L > dispatchMemoryBytes / 2;
-  }
-
-  /** A queue with one worker takes some 1.5 KB, and workers may have 7/16 of dispatch memory. */
-  public boolean workersOutgrowMemory() {
-    return minorQueues == 16 && dispatchMemoryBytes == 64 << 10;
   }
 
   /** A small file system fills up before the quota does. */

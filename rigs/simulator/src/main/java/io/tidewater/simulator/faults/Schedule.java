@@ -69,9 +69,7 @@ public final class Schedule {
   }
 
   private void expectCalm() {
-    if (!stage.scenario.queuesOutgrowMemory()) {
-      cluster.audits().runs().expectPromptOffers();
-    }
+    cluster.audits().runs().expectPromptOffers();
     if (!stage.scenario.growing() && stage.scenario.logNodes() == stage.scenario.copies()) {
       cluster.forbidElections();
     }

@@ -37,7 +37,7 @@ public final class RelayAudit {
 
   private record Confirmed(Outcome outcome, long reportedAt, long at, Reign reign) {}
 
-  private record ReportName(int dispatcher, int shard, String queue, long id) {}
+  private record ReportName(int dispatcher, int shard, long id) {}
 
   private record Reported(Outcome outcome, long at) {}
 
@@ -66,7 +66,7 @@ public final class RelayAudit {
   public void sent(int from, int to, Message message) {
     if (message instanceof RelayMessage.Demand demand) {
       for (RelayMessage.Report report : demand.reports()) {
-        ReportName name = new ReportName(from, demand.shard(), demand.queue(), report.id());
+        ReportName name = new ReportName(from, demand.shard(), report.id());
         Reported known = reports.get(name);
         if (known == null || !known.outcome.lease().equals(report.outcome().lease())) {
           reports.put(name, new Reported(report.outcome(), history.now()));
@@ -85,8 +85,7 @@ public final class RelayAudit {
       // A round has its term in its upper half.
       Reign reign = new Reign(feed.shard(), feed.round() >>> Integer.SIZE);
       for (RelayMessage.Verdict verdict : feed.verdicts()) {
-        Reported reported =
-            reports.get(new ReportName(to, feed.shard(), feed.queue(), verdict.id()));
+        Reported reported = reports.get(new ReportName(to, feed.shard(), verdict.id()));
         if (reported != null && verdict.status() == Outcome.Status.OK) {
           confirmed(reign, reported.outcome, reported.at);
         }

@@ -15,15 +15,11 @@ public final class RunAudit {
   /** A lease is recorded after about a second; this leaves time for the record to commit. */
   private static final long SHORT_LEASE_NANOS = 1_500 * History.MILLI;
 
-  /** How long the Java client waits before it asks a full dispatcher again. */
-  private static final long TURNED_AWAY_NANOS = 5_000 * History.MILLI;
-
   private final History history;
   private final World world;
   private final Map<Integer, TreeSet<Long>> dispatcherLosses = new HashMap<>();
   private boolean rerunsAllowed;
   private long promptFrom = History.NEVER;
-  private long beaconWorkerBackAt;
 
   public RunAudit(History history, World world) {
     this.history = history;
@@ -43,12 +39,6 @@ public final class RunAudit {
   /** The cluster is well, so each beacon from now on is due at a worker within a second. */
   public void expectPromptOffers() {
     promptFrom = history.now();
-  }
-
-  /** Promise 5 needs a connected worker, so a beacon's second starts when its worker is back. */
-  public void beaconWorkerTurnedAway() {
-    world.count("the beacons' worker was turned away");
-    beaconWorkerBackAt = history.now() + TURNED_AWAY_NANOS;
   }
 
   JobStory delivered(WorkerReply.Delivery delivery) {
@@ -109,9 +99,9 @@ public final class RunAudit {
         && story.runs.isEmpty()
         && submission.calledAt >= promptFrom
         && submission.savedAt != History.NEVER) {
-      long offerableAt = Math.max(submission.savedAt, beaconWorkerBackAt);
+
       Check.OFFERED_WITHIN_A_SECOND.require(
-          history.now() <= offerableAt + 1_000 * History.MILLI, story::toString);
+          history.now() <= submission.savedAt + 1_000 * History.MILLI, story::toString);
     }
   }
 

@@ -165,15 +165,7 @@ public final class Load {
   }
 
   private void subscribe(Client client, String queue, List<String> types, int slots) {
-    var _ =
-        new StreamWorker(
-            world, client, limits, new Demand(queue, types, slots, 0), () -> turnedAwayFrom(queue));
-  }
-
-  private void turnedAwayFrom(String queue) {
-    if (queue.equals(Mix.BEACONS) && scenario.workersOutgrowMemory()) {
-      cluster.audits().runs().beaconWorkerTurnedAway();
-    }
+    var _ = new StreamWorker(world, client, limits, new Demand(queue, types, slots, 0));
   }
 
   private void addHost(Consumer<Client> role) {

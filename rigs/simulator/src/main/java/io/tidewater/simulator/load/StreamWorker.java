@@ -11,20 +11,13 @@ final class StreamWorker implements Subscription.Listener {
   private final World world;
   private final Client client;
   private final LimitAudit limits;
-  private final Runnable turnedAway;
   private final Subscription subscription;
 
-  StreamWorker(World world, Client client, LimitAudit limits, Demand demand, Runnable turnedAway) {
+  StreamWorker(World world, Client client, LimitAudit limits, Demand demand) {
     this.world = world;
     this.client = client;
     this.limits = limits;
-    this.turnedAway = turnedAway;
     subscription = client.core().subscribe(demand, this);
-  }
-
-  @Override
-  public void putOff(String reason) {
-    turnedAway.run();
   }
 
   @Override

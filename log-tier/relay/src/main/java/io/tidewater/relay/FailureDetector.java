@@ -9,7 +9,7 @@ import org.agrona.collections.Long2LongHashMap;
  * Decides when a node's relays write a silent dispatcher off. That reruns the jobs which it has
  * just leased, so one that may only be slow gets longer, the more signs of life its node gives.
  */
-final class Patience {
+final class FailureDetector {
   /** Long enough for a connection that merely broke to be made again. */
   private static final long BROKEN_MILLIS = 250;
 
@@ -23,7 +23,7 @@ final class Patience {
   private static final long OPENING_MILLIS_A_SHARD = 5;
 
   /** For one that has itself lost touch, which took it 600 ms, and then does not answer. */
-  private static final long DEAF_MILLIS = 850;
+  private static final long DEAF_MILLIS = 750;
 
   /** One that has only stood still loses touch too, and all its sessions say so within this. */
   private static final long WAKING_MILLIS = 100;
@@ -44,7 +44,7 @@ final class Patience {
 
   private int shards;
 
-  Patience(Platform platform) {
+  FailureDetector(Platform platform) {
     this.platform = platform;
     time = new RunningTime(platform.clock(), platform.network()::lagMillis);
   }
@@ -71,7 +71,7 @@ final class Patience {
   }
 
   void heardFrom(int node, RelayMessage.ToRelay message) {
-    boolean lostTouch = message instanceof RelayMessage.Reopen reopen && reopen.round() >= 0;
+    boolean lostTouch = message instanceof RelayMessage.Reopen;
     heardFrom(node, !lostTouch);
     if (lostTouch) {
       lostTouchAtMillis.put(node, nowMillis());

@@ -1,0 +1,132 @@
+package io.tidewater.relay;
+
+import static io.tidewater.platform.Invariants.invariant;
+
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Held;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The shard's jobs that are at dispatchers. An unfinished job is either here or in its lane. */
+final class InFlight {
+  private final ShardStore store;
+  private final Lanes lanes;
+  private final Long2ObjectHashMap<Dispatched> bySequence = new Long2ObjectHashMap<>();
+
+  InFlight(ShardStore store, Lanes lanes) {
+    this.store = store;
+    this.lanes = lanes;
+  }
+
+  boolean contains(long sequence) {
+    return bySequence.containsKey(sequence);
+  }
+
+  @Nullable Dispatched get(long sequence) {
+    return bySequence.get(sequence);
+  }
+
+  /** Null unless this session has the job. */
+  @Nullable Dispatched heldBy(Session session, long sequence) {
+    Dispatched out = bySequence.get(sequence);
+    return out != null && out.session().equals(session) ? out : null;
+  }
+
+  Dispatched add(Session session, QueueLanes queue, JobRef job) {
+    return add(job.sequence(), new Dispatched(session, queue, job.name().type(), job));
+  }
+
+  private Dispatched add(long sequence, Dispatched out) {
+    invariant(bySequence.put(sequence, out) == null, "a job is at one dispatcher at most");
+    out.session().jobAdded();
+    out.queue().countInFlight(1);
+    return out;
+  }
+
+  /** Takes over a job that a dispatcher says it holds. False if it must drop it. */
+  boolean adopt(Session session, Held held) {
+    long sequence = held.sequence();
+    if (contains(sequence) || !store.contains(sequence)) {
+      return heldBy(session, sequence) != null;
+    }
+    JobRef resident = store.resident(sequence);
+    lanes.remove(resident);
+    TypeName name = held.name();
+    add(sequence, new Dispatched(session, lanes.queue(name.queue()), name.type(), resident));
+    return true;
+  }
+
+  /** The job has left the shard. Returns whether it was here. */
+  boolean finished(long sequence) {
+    Dispatched out = bySequence.get(sequence);
+    if (out != null) {
+      remove(sequence, out, !out.isCompleting());
+    }
+    return out != null;
+  }
+
+  /** Puts a job back among the waiting, if this session has it. Its dispatcher is not told. */
+  void takeBack(Session session, long sequence) {
+    Dispatched out = heldBy(session, sequence);
+    if (out != null) {
+      takeBack(sequence, out, false);
+    }
+  }
+
+  /** Puts these jobs back among the waiting, and has their dispatchers drop them. */
+  void revoke(Predicate<Dispatched> test) {
+    for (long sequence : select(test)) {
+      takeBack(sequence, Objects.requireNonNull(bySequence.get(sequence)), true);
+    }
+  }
+
+  private void takeBack(long sequence, Dispatched out, boolean tellDispatcher) {
+    remove(sequence, out, tellDispatcher);
+    JobRef resident = store.resident(sequence);
+    JobRef sent = out.job();
+    if (resident != null) {
+      lanes.add(resident);
+    } else if (sent != null) {
+      lanes.addCold(sent);
+    } else {
+      out.queue().lane(out.type()).rewind(true, true);
+    }
+  }
+
+  private void remove(long sequence, Dispatched out, boolean tellDispatcher) {
+    bySequence.remove(sequence);
+    out.session().jobRemoved(sequence, tellDispatcher);
+    out.queue().countInFlight(-1);
+  }
+
+  /** The numbers of the jobs that pass a test. */
+  long[] select(Predicate<Dispatched> test) {
+    LongArrayList found = new LongArrayList();
+    bySequence.forEachLong((sequence, out) -> {
+      if (test.test(out)) {
+        found.addLong(sequence);
+      }
+    });
+    return found.toLongArray();
+  }
+
+  /**
+   * Recalls the jobs whose queues now feed other dispatchers, where their workers have gone too.
+   */
+  void recallMisplaced() {
+    Set<Session> losers = new LinkedHashSet<>();
+    for (Dispatched out : bySequence.values()) {
+      if (out.session().isOpen() && out.queue().feedsAnother(out.session()) && out.markRecalled()) {
+        losers.add(out.session());
+      }
+    }
+    losers.forEach(Session::recall);
+  }
+}

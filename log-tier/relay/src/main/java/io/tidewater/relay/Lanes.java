@@ -1,0 +1,268 @@
+package io.tidewater.relay;
+
+import static io.tidewater.platform.Invariants.invariant;
+
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.LaneReads;
+import io.tidewater.log.store.NameBudget;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.TypeName;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs that wait in one shard, by queue and type. A lane costs nothing until it changes.
+ *
+ * <p>Lanes with resident jobs count as the store's memory, which spilling frees. The others have a
+ * budget, and past it the shard <em>overflows</em>: the lanes that changed longest ago are
+ * forgotten. Their due jobs are found again when a dispatcher pulls or lists them, and their
+ * delayed ones by {@link ColdAlarms}.
+ */
+final class Lanes {
+  /** A lane with its entries in sets, and a queue of its own. */
+  private static final int BYTES_PER_LANE = 700;
+
+  /** Spreads out the work of a change that concerns every lane. */
+  private static final int REVIEWS_PER_FLUSH = 4_096;
+
+  private static final int QUEUES_KEPT_MIN = 256;
+  private static final long TIDY_MILLIS = 5_000;
+
+  private final ShardStore store;
+  private final Clock clock;
+  private final Sessions sessions;
+  private final LongSupplier budgetBytes;
+  private final Peeks peeks;
+  private final LaneAlarms alarms = new LaneAlarms();
+  private final ColdAlarms coldAlarms;
+  private final Map<String, QueueLanes> queues = new LinkedHashMap<>();
+  private final SequencedSet<Lane> changed = new LinkedHashSet<>();
+  private final Consumer<Lane> onChange = changed::add;
+
+  /** The one that changed longest ago comes first. */
+  private final SequencedSet<Lane> forgettable = new LinkedHashSet<>();
+
+  private long forgettableBytes;
+  private boolean overflowing;
+  private int tidyAtQueues = QUEUES_KEPT_MIN;
+  private long tidyAtMillis;
+
+  Lanes(ShardStore store, Clock clock, Sessions sessions, Peeks peeks, LongSupplier budgetBytes) {
+    this.store = store;
+    this.clock = clock;
+    this.sessions = sessions;
+    this.peeks = peeks;
+    this.budgetBytes = budgetBytes;
+    coldAlarms = new ColdAlarms(new LaneReads(store), (name, at) -> lane(name).rewindTimed(at));
+  }
+
+  QueueLanes queue(String name) {
+    QueueLanes queue = queues.get(name);
+    if (queue == null) {
+      queue = new QueueLanes(this, sessions, name);
+      queues.put(name, queue);
+    }
+    return queue;
+  }
+
+  @Nullable QueueLanes existingQueue(String name) {
+    return queues.get(name);
+  }
+
+  Lane lane(TypeName name) {
+    return queue(name.queue()).lane(name.type());
+  }
+
+  @Nullable Lane existingLane(TypeName name) {
+    QueueLanes queue = queues.get(name.queue());
+    return queue == null ? null : queue.existingLane(name.type());
+  }
+
+  Lane newLane(QueueLanes queue, TypeName name) {
+    Lane lane = new Lane(queue, name, store, onChange);
+    if (overflowing) {
+      lane.markPartial();
+    }
+    lane.changed();
+    return lane;
+  }
+
+  /** For a resident job that no dispatcher has. */
+  void add(JobRef job) {
+    if (job.isUnfinished()) {
+      lane(job.name()).add(job);
+    }
+  }
+
+  /** For a cold job that no dispatcher has. */
+  void addCold(JobRef job) {
+    if (job.isUnfinished()) {
+      lane(job.name()).addCold(job);
+    }
+  }
+
+  void remove(@Nullable JobRef resident) {
+    Lane lane = resident == null ? null : existingLane(resident.name());
+    if (resident != null && lane != null) {
+      lane.remove(resident);
+    }
+  }
+
+  /** Makes every cold job be found again, wherever the cursors stand. */
+  void rescanCold() {
+    overflowing = false;
+    store.forEachColdType(
+        (name, tally) -> lane(name).rewind(tally.plain() > 0, tally.timed() + tally.leased() > 0));
+    if (!store.listsAllColdTypes()) {
+      forEach(Lane::markPartial);
+      coldAlarms.watchFrom(clock.wallMillis());
+      overflow();
+    }
+  }
+
+  /** Whether jobs may wait in types that have no lane, or only a partial one. */
+  boolean isOverflowing() {
+    return overflowing;
+  }
+
+  boolean isEmpty() {
+    return queues.isEmpty() && !overflowing;
+  }
+
+  boolean hasDueJobsFor(Session session) {
+    return overflowing || queues.values().stream().anyMatch(queue -> queue.hasDueJobsFor(session));
+  }
+
+  void forEach(Consumer<Lane> visitor) {
+    queues.values().forEach(queue -> queue.lanes().forEach(visitor));
+  }
+
+  void topologyChanged() {
+    queues.values().forEach(QueueLanes::topologyChanged);
+  }
+
+  /** Follows a change in the sessions. */
+  void reroute() {
+    queues.values().forEach(QueueLanes::reroute);
+    if (overflowing) {
+      sessions.haveAllRelist();
+    }
+  }
+
+  void tick() {
+    long now = clock.wallMillis();
+    alarms.ring(now);
+    if (overflowing) {
+      coldAlarms.tick(now);
+    }
+    if (!sessions.hasUnknownJobs()) {
+      peeks.tick(this);
+    }
+    if (queues.size() >= tidyAtQueues || clock.monotonicMillis() >= tidyAtMillis) {
+      tidy();
+    }
+  }
+
+  private void tidy() {
+    queues.values().removeIf(QueueLanes::isUnused);
+    tidyAtQueues = Math.max(QUEUES_KEPT_MIN, queues.size() * 5 / 4);
+    tidyAtMillis = clock.monotonicMillis() + TIDY_MILLIS;
+    if (overflowing && store.listsAllColdTypes() && allFitIn(budgetBytes.getAsLong() / 2)) {
+      rescanCold();
+    }
+  }
+
+  private boolean allFitIn(long bytes) {
+    return store.coldTypeCount() * (BYTES_PER_LANE + 2 * Limits.NAME_BYTES_MAX) <= bytes;
+  }
+
+  /** Tells dispatchers of the lanes that have fallen due, and keeps to the budget. */
+  void flush() {
+    if (changed.isEmpty()) {
+      return;
+    }
+    long now = clock.wallMillis();
+    for (int left = REVIEWS_PER_FLUSH; left > 0 && !changed.isEmpty(); left--) {
+      review(changed.removeFirst(), now);
+    }
+    while (forgettableBytes > budgetBytes.getAsLong()) {
+      Lane lane = forgettable.getFirst();
+      setForgettable(lane, false);
+      // Its review may still have something to tell a dispatcher, and will list it here again.
+      if (!changed.contains(lane)) {
+        evict(lane, now);
+      }
+    }
+  }
+
+  private void review(Lane lane, long nowMillis) {
+    long dueAt = lane.nextDueAtMillis();
+    boolean due = dueAt <= nowMillis;
+    Session target = due || lane.isAnnounced() ? lane.queue().target() : null;
+    if (lane.setDue(due)) {
+      lane.queue().setDue(lane, due);
+    }
+    if (due != lane.isAnnounced() && target != null && lane.queue().feeds(target)) {
+      lane.setAnnounced(due);
+      if (due) {
+        target.announce(lane.asWaiting(nowMillis));
+      } else if (lane.isForgettable() && !lane.isPartial()) {
+        target.announceEmptied(lane.name());
+      }
+    } else if (!due) {
+      lane.setAnnounced(false);
+    }
+    if (due || dueAt == Long.MAX_VALUE) {
+      alarms.cancel(lane);
+    } else {
+      alarms.set(lane, dueAt);
+    }
+    peeks.review(lane, due);
+    setForgettable(lane, false);
+    if (lane.isIdle()) {
+      forget(lane);
+    } else {
+      setForgettable(lane, lane.isForgettable());
+    }
+  }
+
+  private void setForgettable(Lane lane, boolean is) {
+    if (is ? forgettable.add(lane) : forgettable.remove(lane)) {
+      forgettableBytes += (is ? 1L : -1L) * (BYTES_PER_LANE + NameBudget.bytesOf(lane.name()));
+    }
+  }
+
+  private void evict(Lane lane, long nowMillis) {
+    invariant(lane.isForgettable(), "only the index stands in for a forgotten lane");
+    if (lane.nextTimedAtMillis() != Long.MAX_VALUE) {
+      // For a due lane, the next pull or list finds the jobs that are due by now.
+      long atMillis = lane.nextTimedAtMillis();
+      coldAlarms.watchFrom(lane.isDue() ? Math.max(atMillis, nowMillis) : atMillis);
+    }
+    if (lane.nextDueAtMillis() != Long.MAX_VALUE) {
+      overflow();
+    }
+    forget(lane);
+  }
+
+  private void overflow() {
+    if (!overflowing) {
+      overflowing = true;
+      sessions.haveAllRelist();
+    }
+  }
+
+  private void forget(Lane lane) {
+    alarms.cancel(lane);
+    peeks.review(lane, false);
+    changed.remove(lane);
+    lane.queue().forget(lane);
+  }
+}

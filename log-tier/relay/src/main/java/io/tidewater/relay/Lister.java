@@ -1,0 +1,94 @@
+package io.tidewater.relay;
+
+import io.tidewater.log.store.LaneReads;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.ListCursor;
+import io.tidewater.protocol.message.RelayMessage.ListTypes;
+import io.tidewater.protocol.message.RelayMessage.Listed;
+import io.tidewater.protocol.message.RelayMessage.Waiting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a dispatcher again which types have jobs due. Memory is listed before the disk, since that
+ * is the way in which lanes move meanwhile.
+ */
+final class Lister {
+  private final Lanes lanes;
+  private final LaneReads reads;
+  private final Clock clock;
+
+  Lister(Lanes lanes, LaneReads reads, Clock clock) {
+    this.lanes = lanes;
+    this.reads = reads;
+    this.clock = clock;
+  }
+
+  void list(Session session, ListTypes request, Consumer<Listed> done) {
+    QueueLanes queue =
+        lanes.isOverflowing() ? lanes.queue(request.queue()) : lanes.existingQueue(request.queue());
+    if (queue == null || !queue.feeds(session)) {
+      done.accept(new Listed(request.id(), List.of(), null));
+    } else if (!request.types().isEmpty()) {
+      listNamed(request, done);
+    } else if (request.from().onDisk()) {
+      listDisk(request, done);
+    } else {
+      done.accept(listMemory(queue, request));
+    }
+  }
+
+  private void listNamed(ListTypes request, Consumer<Listed> done) {
+    List<Waiting> waiting = new ArrayList<>();
+    List<TypeName> unknown = new ArrayList<>();
+    for (String type : request.types()) {
+      TypeName name = new TypeName(request.queue(), type);
+      Lane lane = lanes.existingLane(name);
+      if (lane != null && lane.isDue()) {
+        waiting.add(lane.asWaiting(clock.wallMillis()));
+      } else if (isOnlyOnDisk(name)) {
+        unknown.add(name);
+      }
+    }
+    reads.findDue(
+        unknown,
+        due -> {
+          due.forEach(name -> waiting.add(new Waiting(name, clock.wallMillis())));
+          done.accept(new Listed(request.id(), waiting, null));
+        });
+  }
+
+  private Listed listMemory(QueueLanes queue, ListTypes request) {
+    List<Waiting> waiting = new ArrayList<>();
+    for (Lane lane : queue.dueAfter(request.from().afterType())) {
+      waiting.add(lane.asWaiting(clock.wallMillis()));
+      if (waiting.size() >= request.count()) {
+        return new Listed(request.id(), waiting, new ListCursor(false, lane.name().type()));
+      }
+    }
+    return new Listed(request.id(), waiting, onDiskAfter(lanes.isOverflowing() ? "" : null));
+  }
+
+  private void listDisk(ListTypes request, Consumer<Listed> done) {
+    reads.listDue(
+        new TypeName(request.queue(), request.from().afterType()),
+        request.count(),
+        page -> {
+          List<Waiting> waiting =
+              page.due().stream().map(name -> new Waiting(name, clock.wallMillis())).toList();
+          done.accept(new Listed(request.id(), waiting, onDiskAfter(page.lastType())));
+        });
+  }
+
+  private boolean isOnlyOnDisk(TypeName name) {
+    Lane lane = lanes.existingLane(name);
+    return lanes.isOverflowing() && (lane == null || lane.isPartial());
+  }
+
+  private static @Nullable ListCursor onDiskAfter(@Nullable String type) {
+    return type == null ? null : new ListCursor(true, type);
+  }
+}

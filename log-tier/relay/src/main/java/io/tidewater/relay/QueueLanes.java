@@ -1,0 +1,130 @@
+package io.tidewater.relay;
+
+import static io.tidewater.platform.Invariants.invariant;
+
+import io.tidewater.protocol.TypeName;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One queue of one shard: its lanes, and which dispatcher they feed. It has no timer. */
+final class QueueLanes {
+  private final Lanes shard;
+  private final Sessions sessions;
+  private final String name;
+  private final Map<String, Lane> lanes = new LinkedHashMap<>(2);
+  private final NavigableMap<String, Lane> due = new TreeMap<>();
+  private List<Integer> dispatchers;
+  private @Nullable Session target;
+  private long targetRound;
+
+  /** False while the target gets only fresh jobs, which no other dispatcher can be holding. */
+  private boolean feedsAll;
+
+  /** Whether it has looked for a target since the sessions last changed. */
+  private boolean routed;
+
+  private int inFlight;
+
+  QueueLanes(Lanes shard, Sessions sessions, String name) {
+    this.shard = shard;
+    this.sessions = sessions;
+    this.name = name;
+    dispatchers = sessions.dispatchersOf(name);
+  }
+
+  Lane lane(String type) {
+    Lane lane = lanes.get(type);
+    if (lane == null) {
+      lane = shard.newLane(this, new TypeName(name, type));
+      lanes.put(type, lane);
+    }
+    return lane;
+  }
+
+  @Nullable Lane existingLane(String type) {
+    return lanes.get(type);
+  }
+
+  Collection<Lane> lanes() {
+    return lanes.values();
+  }
+
+  /** In order of type. */
+  Collection<Lane> dueAfter(String type) {
+    return due.tailMap(type, false).values();
+  }
+
+  void setDue(Lane lane, boolean isDue) {
+    var _ = isDue ? due.put(lane.name().type(), lane) : due.remove(lane.name().type());
+  }
+
+  void forget(Lane lane) {
+    invariant(lanes.remove(lane.name().type(), lane), "a lane is forgotten once");
+    due.remove(lane.name().type());
+  }
+
+  /** Where fresh jobs go. Asking opens a session if there is none. */
+  @Nullable Session target() {
+    if (!routed) {
+      route();
+    }
+    return target != null && target.isInRound(targetRound) ? target : null;
+  }
+
+  /** Whether the session may have any of the queue's jobs. */
+  boolean feeds(Session session) {
+    return session.equals(target()) && feedsAll;
+  }
+
+  boolean feedsAnother(Session session) {
+    Session to = target();
+    return to != null && !to.equals(session);
+  }
+
+  boolean hasDueJobsFor(Session session) {
+    return !due.isEmpty() && session.equals(target);
+  }
+
+  void topologyChanged() {
+    dispatchers = sessions.dispatchersOf(name);
+  }
+
+  /** Follows a change in the sessions. A queue with nothing to relay chooses when it next has. */
+  void reroute() {
+    routed = false;
+    if (!due.isEmpty() || (target != null && target.isOpen())) {
+      route();
+    }
+  }
+
+  private void route() {
+    routed = true;
+    Session next = sessions.choose(dispatchers, target);
+    long round = next == null ? 0 : next.round();
+    boolean all = next != null && !sessions.hasUnknownJobs();
+    if (round != targetRound || all != feedsAll) {
+      target = next;
+      targetRound = round;
+      feedsAll = all;
+      // A dispatcher starts a round knowing nothing of the lanes.
+      for (Lane lane : lanes.values()) {
+        lane.setAnnounced(false);
+        lane.setHeld(false);
+      }
+    }
+  }
+
+  void countInFlight(int change) {
+    inFlight += change;
+    invariant(inFlight >= 0, "a job leaves its dispatcher once");
+  }
+
+  boolean isUnused() {
+    return lanes.isEmpty() && inFlight == 0;
+  }
+}
