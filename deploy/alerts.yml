@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader; `tidewater status` says why"
 
+      - alert: TidewaterCertificateExpiring
+        expr: tidewater_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} runs out in {{ $value | humanizeDuration }}"
+
       - alert: TidewaterQueueBehind
         expr: max by (queue) (tidewater_oldest_job_age_seconds) > 300
         for: 5m

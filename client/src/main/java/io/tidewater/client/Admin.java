@@ -142,6 +142,11 @@ public final class Admin {
     return all;
   }
 
+  /** Writes and restores backups. */
+  public Backups backups() {
+    return new Backups(engine, this);
+  }
+
   /** The members and shards, as a node has them now. */
   public Topology topology() {
     return engine.await(async::topology);

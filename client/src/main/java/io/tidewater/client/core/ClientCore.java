@@ -148,6 +148,11 @@ public final class ClientCore {
     return sweeps.step(sweep, limit, cursor);
   }
 
+  /** Starts a restore. The sender is a random number, by which shards know its resends. */
+  public Restores restore(long sender) {
+    return new Restores(shardCalls, this::topology, sender);
+  }
+
   /** Sends any node the request that the function makes from a request ID. */
   public CompletableFuture<ControlReply> control(LongFunction<ControlRequest> request) {
     return controlCalls.ask(request);

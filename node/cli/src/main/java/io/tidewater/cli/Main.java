@@ -54,6 +54,8 @@ public final class Main {
         BulkCommand.Purge.class,
         BulkCommand.RetryNow.class,
         NodeCommands.class,
+        BackupCommands.Backup.class,
+        BackupCommands.Restore.class,
         BenchCommand.class,
         ChaosCommand.class,
         CertsCommand.class,

@@ -37,7 +37,9 @@ public final class Gateway implements AutoCloseable {
             settings.tokens(), transport, () -> settings.clients().get().timeout(CALL_TIMEOUT));
     server = new HttpServer(settings.limits(), heavyWork);
 
-    Metrics metrics = new Metrics(settings.localStats(), server.traffic(), heavyWork);
+    Metrics metrics =
+        new Metrics(
+            settings.localStats(), settings.certificateExpiry(), server.traffic(), heavyWork);
     List<Endpoint> endpoints = new ArrayList<>(Endpoint.all(heavyWork));
     endpoints.add(new Endpoint("GET", "/metrics", call -> metrics.scrape(call.cluster().token())));
     InetSocketAddress resolved =

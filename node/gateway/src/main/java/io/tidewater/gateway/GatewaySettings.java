@@ -8,6 +8,7 @@ import io.tidewater.protocol.message.ControlReply;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param threads how many event loops it has; its own, so that JSON never delays replication
  * @param tls a server's context, or null for plain HTTP
+ * @param certificateExpiry in seconds since 1970, and infinite without TLS
  * @param tokens those in force now, or {@link Tokens#OPEN}
  * @param clients begins a client of the cluster; the gateway adds its token, threads and timeout
  * @param ready whether the node has caught up and is serving
@@ -26,6 +28,7 @@ public record GatewaySettings(
     int threads,
     HttpLimits limits,
     @Nullable SslContext tls,
+    DoubleSupplier certificateExpiry,
     Supplier<Tokens> tokens,
     Supplier<Tidewater.Builder> clients,
     BooleanSupplier ready,

@@ -46,6 +46,7 @@ final class Chores {
     } catch (DiskFullException e) {
       LOG.debug("The index is tidied once the disk has room", e);
     }
+    security.reloadCertificates();
     return security.reloadTokens();
   }
 

@@ -121,6 +121,7 @@ final class Life implements AutoCloseable {
         Math.clamp(cores / 2, 1, 8),
         HttpLimits.forHeap(memory.heapBytes()).withConnections(config.connectionsMax()),
         tls == null ? null : tls.httpPort(),
+        () -> tls == null ? Double.POSITIVE_INFINITY : tls.expiry().getEpochSecond(),
         security::tokens,
         () -> Tidewater.builder(config.advertise()).tls(tls == null ? null : tls.dialling()),
         () -> ready,

@@ -24,13 +24,31 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
    * @param nodesOnMachine how many nodes share the default, which is half the machine's memory
    */
   public static MemoryPlan of(long totalBytes, long dispatchBytes, int nodesOnMachine) {
+    // In a container this is the cgroup's limit.
+    long limitBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return within(limitBytes, totalBytes, dispatchBytes, nodesOnMachine);
+  }
+
+  static MemoryPlan within(
+      long limitBytes, long totalBytes, long dispatchBytes, int nodesOnMachine) {
     long needed = (3 * dispatchBytes + JVM_BYTES) * 4 / 3 + MIB;
-    long total = totalBytes > 0 ? totalBytes : Math.max(defaultBytes(nodesOnMachine), needed);
-    if (total < Math.max(needed, TOTAL_BYTES_MIN)) {
+    long usual = Math.clamp(limitBytes / 2 / nodesOnMachine, 480 * MIB, 4096 * MIB);
+    long least = Math.max(needed, TOTAL_BYTES_MIN);
+    long total = totalBytes > 0 ? totalBytes : Math.max(Math.min(usual, limitBytes), least);
+    if (total > limitBytes) {
+      throw new IllegalArgumentException(
+          "the node needs %d MiB%s, but its machine or cgroup allows only %d MiB"
+              .formatted(
+                  Math.ceilDiv(total, MIB),
+                  totalBytes > 0 ? " for --memory" : "",
+                  limitBytes / MIB));
+    }
+    if (total < least) {
       throw new IllegalArgumentException(
           "--memory must be at least %d MiB%s, got %d MiB"
               .formatted(
-                  Math.ceilDiv(Math.max(needed, TOTAL_BYTES_MIN), MIB),
+                  Math.ceilDiv(least, MIB),
                   needed > TOTAL_BYTES_MIN ? " for that --dispatch-memory" : "",
                   total / MIB));
     }
@@ -41,12 +59,6 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
     long heap = total * 3 / 4 - JVM_BYTES;
     return new MemoryPlan(
         total, heap, dispatchBytes > 0 ? dispatchBytes : Math.min(heap / 8, 256 * MIB));
-  }
-
-  private static long defaultBytes(int nodesOnMachine) {
-    long machine =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp(machine / 2 / nodesOnMachine, 480 * MIB, 4096 * MIB);
   }
 
   /** This plan for a JVM whose heap somebody else has sized. */

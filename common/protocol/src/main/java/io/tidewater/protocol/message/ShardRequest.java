@@ -103,13 +103,15 @@ public sealed interface ShardRequest extends Request {
     }
   }
 
-  /** {@code PURGE} and {@code RETRY_NOW} apply to unfinished jobs, the others to dead ones. */
+  /** {@code PURGE} and {@code RETRY_NOW} apply to unfinished jobs, the first three to dead ones. */
   enum Operation {
     LIST_DEAD,
     REDRIVE,
     DELETE_DEAD,
     PURGE,
-    RETRY_NOW
+    RETRY_NOW,
+    /** Lists every job, whatever its state. */
+    EXPORT
   }
 
   /**

@@ -58,6 +58,7 @@ public final class Proposals {
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
   private long nextSequence;
+  private long successorsBelow;
   private long sentAtNanos;
   private long errorChars;
   private boolean stopped;
@@ -67,6 +68,7 @@ public final class Proposals {
     this.clock = clock;
     this.entryBytes = entryBytes;
     nextSequence = store.nextSequence();
+    successorsBelow = nextSequence;
     range = store.range();
     marks = store.marks().copy(clock.monotonicMillis());
   }
@@ -83,10 +85,23 @@ public final class Proposals {
     return nextSequence++;
   }
 
+  /** Ends a job, and adds one that carries on for it. */
+  void replace(long sequence, Job successor) {
+    add(successor);
+    finish(sequence);
+    successorsBelow = nextSequence;
+  }
+
+  /** No job with this number or a higher one carries on for an earlier job. */
+  long successorsBelow() {
+    return successorsBelow;
+  }
+
   /** Adds a job that has a past. A dead one does not hold its ID. */
   void restore(Job job, long hash, Status status) {
     Name id = new Name(job.queue(), job.id());
     long sequence = add(job);
+    successorsBelow = nextSequence;
     if (status.state() == Status.State.DEAD) {
       addedById.remove(id);
     }
@@ -150,6 +165,7 @@ public final class Proposals {
     proposal.afterCommit.add(committed);
     unsent.add(proposal);
     nextSequence = Math.max(nextSequence, changes.nextSequence());
+    successorsBelow = nextSequence;
     changes.marks().forEach(mark -> marks.apply(mark, clock.monotonicMillis()));
     range = changes.range();
   }

@@ -74,13 +74,21 @@ final class Sweeps {
                     return;
                   }
                   List<JobRef> chosen = new ArrayList<>();
-                  Cursor next = new Cursor(choose(request, listed, jobs, chosen), cursor.to());
+                  Cursor next =
+                      new Cursor(choose(request, listed, jobs, chosen), endOf(request, cursor));
                   act(
                       call,
                       request,
                       chosen,
                       next.from() < next.to() ? CURSOR.encode(next) : new byte[0]);
                 }));
+  }
+
+  /** A job that is redriven during a backup gets a new number, and must not be missed. */
+  private long endOf(Sweep request, Cursor cursor) {
+    return request.operation() == Operation.EXPORT
+        ? Math.max(cursor.to(), proposals.successorsBelow())
+        : cursor.to();
   }
 
   private boolean endsAt(long lastHash) {
@@ -108,7 +116,7 @@ final class Sweeps {
         switch (request.operation()) {
           case LIST_DEAD, REDRIVE, DELETE_DEAD -> Sequences.Kind.DEAD;
           case RETRY_NOW -> Sequences.Kind.NOT_DEAD_WITH_STATUS;
-          case PURGE -> Sequences.Kind.ALL;
+          case PURGE, EXPORT -> Sequences.Kind.ALL;
         };
     int count = Math.clamp(request.limit(), JOBS_PER_STEP_MIN, JOBS_PER_STEP_MAX);
     new Sieve(leader.store, kind, name -> isNamed(selection, name), count)
@@ -117,8 +125,7 @@ final class Sweeps {
 
   /** Returns the number from which to go on. */
   private long choose(Sweep request, Listed listed, Map<Long, JobRef> jobs, List<JobRef> chosen) {
-    boolean loads =
-        request.operation() == Operation.LIST_DEAD || request.operation() == Operation.REDRIVE;
+    boolean loads = lists(request.operation()) || request.operation() == Operation.REDRIVE;
     Set<JobKey> keys = new HashSet<>(request.selection().keys());
     long bytes = 0;
     for (long sequence : listed.sequences()) {
@@ -137,10 +144,15 @@ final class Sweeps {
     return listed.next();
   }
 
+  private static boolean lists(Operation operation) {
+    return operation == Operation.LIST_DEAD || operation == Operation.EXPORT;
+  }
+
   private boolean applies(Operation operation, JobRef job) {
     return switch (operation) {
       case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.state() == Status.State.DEAD;
       case PURGE -> job.isUnfinished();
+      case EXPORT -> true;
       case RETRY_NOW ->
           job.state() == Status.State.WAITING
               && job.statusOrInitial().attempts() > 0
@@ -163,7 +175,7 @@ final class Sweeps {
 
   private void act(Call call, Sweep request, List<JobRef> chosen, byte[] cursor) {
     Operation operation = request.operation();
-    if (operation == Operation.LIST_DEAD && !request.dryRun()) {
+    if (lists(operation) && !request.dryRun()) {
       lookups.replyWithJobs(call, chosen, "", cursor);
     } else if (operation == Operation.REDRIVE) {
       leader.reads.load(chosen, loaded -> redrive(call, request, chosen, loaded, cursor));
@@ -216,8 +228,8 @@ final class Sweeps {
             if (canRedrive(chosen.get(i), ids.get(i), jobsWithId)
                 && redriven.add(ids.get(i))
                 && !request.dryRun()) {
-              proposals.add(job.enqueuedAt(leader.clock.wallMillis()));
-              proposals.finish(chosen.get(i).sequence());
+              proposals.replace(
+                  chosen.get(i).sequence(), job.enqueuedAt(leader.clock.wallMillis()));
             }
           }
           reply(call, redriven.size(), cursor);

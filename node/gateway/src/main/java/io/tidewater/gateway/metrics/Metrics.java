@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +25,18 @@ import org.jspecify.annotations.Nullable;
 /** Answers a scrape with this node's share, so that sums over nodes describe the cluster. */
 public final class Metrics {
   private final Supplier<CompletableFuture<ControlReply.Stats>> localStats;
+  private final DoubleSupplier certificateExpiry;
   private final Executor heavyWork;
   private final HttpTraffic traffic;
   private final QueueCounters queues = new QueueCounters();
 
   public Metrics(
       Supplier<CompletableFuture<ControlReply.Stats>> localStats,
+      DoubleSupplier certificateExpiry,
       HttpTraffic traffic,
       Executor heavyWork) {
     this.localStats = localStats;
+    this.certificateExpiry = certificateExpiry;
     this.traffic = traffic;
     this.heavyWork = heavyWork;
   }
@@ -56,6 +60,10 @@ public final class Metrics {
     List<TypeSummary> types = TypeSummary.of(stats);
     queues.addTo(families, types);
     new BacklogGauges(stats.timeMillis()).addTo(families, types, queues::labelOf);
+    families.gauge(
+        "tidewater_certificate_expiry_timestamp_seconds",
+        "When the TLS certificate in use, or its authority, runs out",
+        Map.of(Labels.EMPTY, certificateExpiry.getAsDouble()));
     families.gauge("tidewater_http_connections", "Open HTTP connections", traffic.connections());
     families.gauge(
         "tidewater_http_buffered_bytes",

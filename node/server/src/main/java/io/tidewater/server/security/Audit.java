@@ -41,6 +41,8 @@ public final class Audit {
                   sweep.operation().name().toLowerCase(Locale.ROOT).replace('_', ' '),
                   sweep.shard(),
                   describe(sweep.selection()));
+      case ShardRequest.Restore restore when restore.floor() == 1 ->
+          "restore jobs into shard " + restore.shard();
       case ShardRequest.Cancel cancel ->
           "cancel job " + cancel.id() + " in queue " + cancel.queue();
       case ControlRequest.ChangePolicy change ->

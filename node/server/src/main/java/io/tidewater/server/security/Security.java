@@ -25,7 +25,7 @@ public final class Security {
   private String lastProblem = "";
 
   public Security(@Nullable Path tlsFolder, @Nullable Path tokensFile) throws IOException {
-    this.tls = tlsFolder == null ? null : Tls.load(tlsFolder);
+    this.tls = tlsFolder == null ? null : new Tls(tlsFolder);
     this.tokensFile = tokensFile;
     if (tokensFile != null) {
       loaded = TokenFile.read(tokensFile);
@@ -45,6 +45,12 @@ public final class Security {
   /** Empty without tokens. It stays as it was at the start. */
   public String clusterSecret() {
     return clusterSecret;
+  }
+
+  public void reloadCertificates() {
+    if (tls != null) {
+      tls.reload();
+    }
   }
 
   /** Returns whether the tokens have changed. A file that cannot be read changes nothing. */

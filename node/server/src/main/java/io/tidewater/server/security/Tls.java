@@ -1,49 +1,85 @@
 package io.tidewater.server.security;
 
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.security.cert.CertificateException;
+import java.time.Instant;
 import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's TLS contexts, from PEM files in one folder. Whoever holds a certificate of the cluster's
- * authority counts as a node.
- *
- * @param nativePort asks for a certificate, which peers have and clients do not
- * @param dialling presents this node's certificate, and checks the other's host name
+ * authority counts as a node. Thread-safe.
  */
-public record Tls(SslContext nativePort, SslContext httpPort, SslContext dialling) {
+public final class Tls {
   public static final String AUTHORITY = "ca.pem";
   public static final String CERTIFICATE = "node.pem";
   public static final String KEY = "node-key.pem";
 
-  static Tls load(Path folder) throws IOException {
-    for (String name : List.of(AUTHORITY, CERTIFICATE, KEY)) {
-      if (!Files.isReadable(folder.resolve(name))) {
-        throw new IOException(
-            "cannot read " + folder.resolve(name) + "; `tidewater certs` makes it");
+  private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
+
+  private record Loaded(
+      TlsFiles files,
+      SslContext nativePort,
+      SslContext httpPort,
+      SslContext dialling,
+      Instant expiry) {}
+
+  private final Path folder;
+  private volatile Loaded loaded;
+  private String lastProblem = "";
+
+  Tls(Path folder) throws IOException {
+    this.folder = folder;
+    loaded = load(folder, TlsFiles.read(folder), false);
+  }
+
+  /** It asks for a certificate, which peers have and clients do not. */
+  public SslContext nativePort() {
+    return new RenewableContext(() -> loaded.nativePort());
+  }
+
+  public SslContext httpPort() {
+    return new RenewableContext(() -> loaded.httpPort());
+  }
+
+  /** It presents this node's certificate, and checks the other's host name. */
+  public SslContext dialling() {
+    return new RenewableContext(() -> loaded.dialling());
+  }
+
+  /** When the certificate in use, or its authority, runs out. */
+  public Instant expiry() {
+    return loaded.expiry();
+  }
+
+  /** New connections use the files as they are now, unless those would not work. Open ones stay. */
+  synchronized void reload() {
+    try {
+      TlsFiles latest = TlsFiles.read(folder);
+      if (!latest.equals(loaded.files())) {
+        loaded = load(folder, latest, true);
+        LOG.info("Loaded a certificate from {}, valid until {}", folder, expiry());
+      }
+      lastProblem = "";
+    } catch (IOException e) {
+      if (!e.toString().equals(lastProblem)) {
+        lastProblem = e.toString();
+        LOG.warn("Keeping the present certificate: {}", e.getMessage());
       }
     }
-    var authority = folder.resolve(AUTHORITY).toFile();
-    var certificate = folder.resolve(CERTIFICATE).toFile();
-    var key = folder.resolve(KEY).toFile();
+  }
+
+  private static Loaded load(Path folder, TlsFiles files, boolean verify) throws IOException {
     try {
-      return new Tls(
-          SslContextBuilder.forServer(certificate, key)
-              .trustManager(authority)
-              .clientAuth(ClientAuth.OPTIONAL)
-              .build(),
-          SslContextBuilder.forServer(certificate, key).build(),
-          SslContextBuilder.forClient()
-              .keyManager(certificate, key)
-              .trustManager(authority)
-              .endpointIdentificationAlgorithm("HTTPS")
-              .build());
-    } catch (SSLException | IllegalArgumentException e) {
+      if (verify) {
+        files.verify();
+      }
+      return new Loaded(
+          files, files.nativePort(), files.httpPort(), files.dialling(), files.expiry());
+    } catch (SSLException | CertificateException | IllegalArgumentException e) {
       throw new IOException("cannot use the TLS files in " + folder + ": " + e.getMessage(), e);
     }
   }

@@ -86,6 +86,8 @@ public final class DataDirectory implements Disk, Closeable {
         Folders.makePrivate(each);
       }
       Folders.delete(root.resolve(DELETING));
+      Folders.delete(root.resolve(NativeLibraries.FOLDER));
+      NativeLibraries.load(root);
       return directory;
     } catch (IOException e) {
       OPEN_HERE.remove(root);

@@ -66,6 +66,7 @@ public final class RocksIndex implements Index, Closeable {
 
   RocksIndex(Path folder, long memoryBytes, long quotaBytes, LongSupplier usableBytes)
       throws IOException {
+    NativeLibraries.load(folder);
     this.folder = folder;
     this.usableBytes = usableBytes;
     cacheBytes = Math.min(memoryBytes / 2, CACHE_BYTES_MAX);

@@ -1,12 +1,7 @@
 package io.tidewater.server.storage;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -18,9 +13,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
@@ -34,23 +27,6 @@ final class RocksSettings implements AutoCloseable {
   RocksSettings(long memoryBytes, long writeBufferBytes) {
     this.writeBufferBytes = writeBufferBytes;
     cache = own(new LRUCache(memoryBytes, 4, false, 0.9));
-  }
-
-  /** The library is unpacked and deleted at once, so that a killed node leaves no copy behind. */
-  static void loadLibrary() {
-    try {
-      Path folder = Files.createTempDirectory("tidewater-rocksdb");
-      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-      try (Stream<Path> files = Files.list(folder)) {
-        for (Path file : files.toList()) {
-          Files.delete(file);
-        }
-      }
-      Files.delete(folder);
-      RocksDB.loadLibrary();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot unpack RocksDB's native library", e);
-    }
   }
 
   DBOptions database() {

@@ -23,10 +23,6 @@ import org.rocksdb.WriteOptions;
 
 /** The index in RocksDB's terms, from one opening of it until it is closed. */
 final class RocksStore implements Closeable {
-  static {
-    RocksSettings.loadLibrary();
-  }
-
   private static final int FRESH_FILES_MAX = 30;
 
   private final RocksSettings settings;

@@ -94,7 +94,7 @@ public final class Witness {
       case DELETE_DEAD -> named.forEach(story -> story.deletable = true);
       case REDRIVE ->
           named.forEach(story -> story.redrivableAt = Math.min(story.redrivableAt, history.now()));
-      case LIST_DEAD -> {}
+      case LIST_DEAD, EXPORT -> {}
     }
   }
 

@@ -1,0 +1,98 @@
+package io.tidewater.client;
+
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.wire.Checksums;
+import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.MalformedException;
+import io.tidewater.protocol.wire.Tag;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The bytes of a backup. docs/formats.md describes them, and later versions must go on reading
+ * them.
+ */
+final class BackupFile {
+  private static final byte[] MAGIC = "Tidewater backup 1\n".getBytes(StandardCharsets.US_ASCII);
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int PART_BYTES_MAX = 1 << 28;
+  private static final Codec<Part> PARTS = Codec.of(Part.class);
+
+  /** One {@link Start}, any number of {@link Jobs}, and an {@link End}. */
+  sealed interface Part {}
+
+  @Tag(1)
+  record Start(
+      long clusterId,
+      Map<TypeName, Policy> policies,
+      Map<String, Limit> limits,
+      Map<String, Schedule> schedules)
+      implements Part {}
+
+  @Tag(2)
+  record Jobs(List<Kept> jobs) implements Part {}
+
+  @Tag(3)
+  record End(long jobs) implements Part {}
+
+  /** The state is stored by name, so that the wire's view of a job is free to change. */
+  record Kept(Job job, String state, int attempts, long atMillis, String lastError) {
+    static Kept of(JobView view) {
+      return new Kept(
+          view.job(), view.state().name(), view.attempts(), view.atMillis(), view.lastError());
+    }
+
+    JobView toView() {
+      JobKey key = new JobKey(JobKey.hashOf(job.id()), 0);
+      return new JobView(key, job, JobView.State.valueOf(state), attempts, atMillis, lastError);
+    }
+  }
+
+  private BackupFile() {}
+
+  static void writeStart(OutputStream out, Start start) throws IOException {
+    out.write(MAGIC);
+    write(out, start);
+  }
+
+  static void write(OutputStream out, Part part) throws IOException {
+    byte[] body = PARTS.encode(part);
+    ByteBuffer frame =
+        ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(0).putInt(body.length).put(body);
+    out.write(frame.putInt(0, Checksums.ofRest(frame, 0, frame.capacity())).array());
+  }
+
+  static Start readStart(InputStream in) throws IOException {
+    if (Arrays.equals(in.readNBytes(MAGIC.length), MAGIC) && read(in) instanceof Start start) {
+      return start;
+    }
+    throw new IOException("this file is not a backup that this version can read");
+  }
+
+  static Part read(InputStream in) throws IOException {
+    byte[] header = in.readNBytes(HEADER_BYTES);
+    int length = header.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(header).getInt(Integer.BYTES);
+    byte[] body = in.readNBytes(length < 0 || length > PART_BYTES_MAX ? 0 : length);
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length).put(header).put(body);
+    if (body.length == 0 || frame.getInt(0) != Checksums.ofRest(frame, 0, frame.capacity())) {
+      throw new IOException("the backup is damaged or cut short");
+    }
+    try {
+      return PARTS.decode(body);
+    } catch (MalformedException e) {
+      throw new IOException("the backup needs a newer version of Tidewater: " + e.getMessage(), e);
+    }
+  }
+}

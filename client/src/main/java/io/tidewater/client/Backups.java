@@ -1,0 +1,172 @@
+package io.tidewater.client;
+
+import io.tidewater.client.core.Failure;
+import io.tidewater.client.core.Restores;
+import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ShardRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Copies a cluster's jobs and settings to a file, and from there into another cluster. Blocking.
+ */
+public final class Backups {
+  private static final int JOBS_PER_PART = 4_096;
+
+  /**
+   * What a backup holds.
+   *
+   * @param jobs unfinished jobs, dead letters and remembered IDs
+   * @param damaged jobs that were left out, as their only copy cannot be read
+   */
+  public record Summary(long jobs, long damaged) {}
+
+  private final Engine engine;
+  private final Admin admin;
+
+  Backups(Engine engine, Admin admin) {
+    this.engine = engine;
+    this.admin = admin;
+  }
+
+  /**
+   * Backs up a cluster, which may be in use. The file must not exist. It appears only once it is
+   * whole and durable, and only its owner can read it.
+   *
+   * @param progress hears how many jobs have been written
+   */
+  public Summary write(Path file, LongConsumer progress) throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    Path draft = Files.createTempFile(folder, file.getFileName() + ".", ".partial");
+    try {
+      Summary summary;
+      try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+        summary = write(Channels.newOutputStream(channel), progress);
+        channel.force(true);
+      }
+      Files.move(draft, file);
+      try (FileChannel names = FileChannel.open(folder)) {
+        names.force(true);
+      }
+      return summary;
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  private Summary write(OutputStream out, LongConsumer progress) throws IOException {
+    ClusterMap map = admin.topology().map();
+    BackupFile.writeStart(
+        out,
+        new BackupFile.Start(map.clusterId(), map.policies(), admin.limits(), admin.schedules()));
+
+    Sweep export = new Sweep(ShardRequest.Operation.EXPORT, Selections.all(), false);
+    long written = 0;
+    long damaged = 0;
+    for (String next = ""; next != null; ) {
+      String cursor = next;
+      Sweep.Page page =
+          engine.await(() -> engine.call(core -> core.sweep(export, JOBS_PER_PART, cursor)));
+      List<BackupFile.Kept> jobs =
+          page.jobs().stream()
+              .filter(view -> !view.job().id().isEmpty())
+              .map(BackupFile.Kept::of)
+              .toList();
+      BackupFile.write(out, new BackupFile.Jobs(jobs));
+      written += jobs.size();
+      damaged += page.jobs().size() - jobs.size();
+      progress.accept(written);
+      next = page.cursor();
+    }
+    BackupFile.write(out, new BackupFile.End(written));
+    return new Summary(written, damaged);
+  }
+
+  /**
+   * Restores a backup, and returns how many jobs it held. It checks the whole file before it
+   * changes anything, and refuses the cluster that the backup was taken from.
+   *
+   * @param merge allows a cluster that has jobs, as after a restore that was cut short
+   * @param progress hears how many jobs have been restored
+   */
+  public long restore(Path file, boolean merge, LongConsumer progress) throws IOException {
+    BackupFile.Start start;
+    try (InputStream in = Files.newInputStream(file)) {
+      start = BackupFile.readStart(in);
+      checkTarget(start, merge);
+      forEachPart(in, jobs -> {});
+    }
+
+    // These come first, so that no job runs outside its limits.
+    start.limits().forEach(admin::putLimit);
+    start
+        .policies()
+        .forEach((name, policy) ->
+            admin.changePolicy(
+                name.queue(), name.type(), new PolicyChange(policy, PolicyChange.DELETE.clear())));
+
+    long sender = new SecureRandom().nextLong();
+    Restores restores =
+        engine.await(
+            () -> engine.call(core -> CompletableFuture.completedFuture(core.restore(sender))));
+    long[] restored = {0};
+    try (InputStream in = Files.newInputStream(file)) {
+      BackupFile.readStart(in);
+      forEachPart(
+          in,
+          jobs -> {
+            engine.await(() -> engine.call(core -> restores.save(jobs)));
+            restored[0] += jobs.size();
+            progress.accept(restored[0]);
+          });
+    }
+    start.schedules().forEach(admin::putSchedule);
+    return restored[0];
+  }
+
+  private void checkTarget(BackupFile.Start start, boolean merge) {
+    if (admin.topology().map().clusterId() == start.clusterId()) {
+      throw new TidewaterException.NotDone(
+          Failure.INVALID,
+          "this backup was taken from this very cluster; restore it into a new one");
+    }
+    ControlReply.Stats stats = admin.stats(false);
+    if (!merge && stats.unfinished() + stats.dead() > 0) {
+      throw new TidewaterException.NotDone(
+          Failure.INVALID, "the cluster has jobs already; restore into an empty one, or merge");
+    }
+  }
+
+  private static void forEachPart(InputStream in, Consumer<List<JobView>> visitor)
+      throws IOException {
+    long count = 0;
+    BackupFile.Part part = BackupFile.read(in);
+    for (; part instanceof BackupFile.Jobs jobs; part = BackupFile.read(in)) {
+      visitor.accept(jobs.jobs().stream().map(BackupFile.Kept::toView).toList());
+      count += jobs.jobs().size();
+    }
+    if (!part.equals(new BackupFile.End(count))) {
+      throw new IOException("the backup is damaged: some of its parts are missing");
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.tidewater.cli;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.tidewater.server.security.Security;
+import io.tidewater.server.security.Tls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertificateRenewalTest {
+  @TempDir Path folder;
+
+  private Path issue(String authority, String host, int days) throws IOException {
+    return Certificates.openOrCreate(folder.resolve(authority)).issue(host, Duration.ofDays(days));
+  }
+
+  private static void copy(String name, Path from, Path to) throws IOException {
+    Files.copy(from.resolve(name), to.resolve(name), REPLACE_EXISTING);
+  }
+
+  /** How long the certificate that a client is shown has left, to the day. */
+  private static long daysShownBy(SslContext port, Path authority) throws IOException {
+    SslHandler dialling =
+        SslContextBuilder.forClient()
+            .trustManager(authority.toFile())
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT, "localhost", 1);
+    EmbeddedChannel server = new EmbeddedChannel(port.newHandler(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel client = new EmbeddedChannel(dialling);
+    while (!client.outboundMessages().isEmpty() || !server.outboundMessages().isEmpty()) {
+      boolean clientSpeaks = !client.outboundMessages().isEmpty();
+      Object bytes = (clientSpeaks ? client : server).readOutbound();
+      (clientSpeaks ? server : client).writeInbound(bytes);
+    }
+    var shown = (X509Certificate) dialling.engine().getSession().getPeerCertificates()[0];
+    return daysUntil(shown.getNotAfter().toInstant());
+  }
+
+  private static long daysUntil(Instant time) {
+    return Duration.between(Instant.now(), time).plusHours(12).toDays();
+  }
+
+  @Test
+  void newFilesAreUsedOnlyOnceTheyFitTogether() throws IOException {
+    Path node = issue("ours", "a", 10);
+    Path renewed = issue("ours", "b", 100);
+    Path foreign = issue("theirs", "a", 200);
+    Path authority = node.resolve(Tls.AUTHORITY);
+    Security security = new Security(node, null);
+    Tls tls = Objects.requireNonNull(security.tls());
+    List<SslContext> ports = List.of(tls.nativePort(), tls.httpPort());
+
+    for (Path source : List.of(foreign, renewed)) {
+      for (String name : List.of(Tls.CERTIFICATE, Tls.KEY)) {
+        copy(name, source, node);
+        security.reloadCertificates();
+
+        long days = source.equals(renewed) && name.equals(Tls.KEY) ? 100 : 10;
+        assertThat(daysUntil(tls.expiry())).isEqualTo(days);
+        for (SslContext port : ports) {
+          assertThat(daysShownBy(port, authority)).isEqualTo(days);
+        }
+      }
+    }
+
+    Files.writeString(node.resolve(Tls.CERTIFICATE), "");
+    security.reloadCertificates();
+    assertThat(daysShownBy(ports.getFirst(), authority)).isEqualTo(100);
+  }
+}

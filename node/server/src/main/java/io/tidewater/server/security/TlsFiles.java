@@ -1,0 +1,113 @@
+package io.tidewater.server.security;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** The text of a node's three PEM files, as read at one moment. */
+record TlsFiles(String authority, String certificate, String key) {
+  static TlsFiles read(Path folder) throws IOException {
+    return new TlsFiles(
+        textOf(folder.resolve(Tls.AUTHORITY)),
+        textOf(folder.resolve(Tls.CERTIFICATE)),
+        textOf(folder.resolve(Tls.KEY)));
+  }
+
+  private static String textOf(Path file) throws IOException {
+    if (!Files.isReadable(file)) {
+      throw new IOException("cannot read " + file + "; `tidewater certs` makes it");
+    }
+    return Files.readString(file, StandardCharsets.ISO_8859_1);
+  }
+
+  SslContext nativePort() throws SSLException {
+    return server().trustManager(open(authority)).clientAuth(ClientAuth.OPTIONAL).build();
+  }
+
+  SslContext httpPort() throws SSLException {
+    return server().build();
+  }
+
+  SslContext dialling() throws SSLException {
+    return client().endpointIdentificationAlgorithm("HTTPS").build();
+  }
+
+  /** While an authority is being replaced, its file holds the old one too. */
+  Instant expiry() throws CertificateException {
+    Instant own = Collections.min(expiriesIn(certificate));
+    return Collections.min(List.of(own, Collections.max(expiriesIn(authority))));
+  }
+
+  /** Has the node shake hands with itself. That fails while only some of the files are new. */
+  void verify() throws SSLException {
+    SslContext anyName = client().endpointIdentificationAlgorithm(null).build();
+    SslHandler accepting = nativePort().newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel server = new EmbeddedChannel(accepting);
+    EmbeddedChannel client = new EmbeddedChannel(anyName.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (pass(client, server) || pass(server, client)) {
+        // Until neither has more to say.
+      }
+    } catch (DecoderException e) {
+      throw new SSLException("a handshake with them fails: " + e.getMessage(), e);
+    } finally {
+      var _ = server.close();
+      var _ = client.close();
+      server.releaseOutbound();
+      client.releaseOutbound();
+    }
+    if (!accepting.handshakeFuture().isSuccess()) {
+      throw new SSLException("a handshake with them does not finish");
+    }
+  }
+
+  private static boolean pass(EmbeddedChannel from, EmbeddedChannel to) {
+    Object bytes = from.readOutbound();
+    if (bytes != null) {
+      to.writeInbound(bytes);
+    }
+    return bytes != null;
+  }
+
+  private SslContextBuilder server() {
+    return SslContextBuilder.forServer(open(certificate), open(key));
+  }
+
+  private SslContextBuilder client() {
+    return SslContextBuilder.forClient()
+        .keyManager(open(certificate), open(key))
+        .trustManager(open(authority));
+  }
+
+  private static List<Instant> expiriesIn(String pem) throws CertificateException {
+    return CertificateFactory.getInstance("X.509").generateCertificates(open(pem)).stream()
+        .map(each -> ((X509Certificate) each).getNotAfter().toInstant())
+        .toList();
+  }
+
+  private static InputStream open(String pem) {
+    return new ByteArrayInputStream(pem.getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  @Override
+  public String toString() {
+    return "a node's TLS files";
+  }
+}
