@@ -12,6 +12,7 @@
     <module>common/protocol</module>
     <module>common/transport</module>
     <module>client</module>
+    <module>client/shaded</module>
     <module>common/platform</module>
     <module>common/cron</module>
     <module>rigs/world</module>
@@ -65,6 +66,26 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <!-- What an application depends on carries its own Netty, whichever version the application has. -->
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+          <executions><execution><goals><goal>shade</goal></goals></execution></executions>
+          <configuration>
+            <promoteTransitiveDependencies>true</promoteTransitiveDependencies>
+            <relocations>
+              <relocation><pattern>io.netty</pattern><shadedPattern>io.tidewater.shaded.io.netty</shadedPattern></relocation>
+              <relocation><pattern>META-INF/native/libnetty</pattern><shadedPattern>META-INF/native/libio_tidewater_shaded_netty</shadedPattern><rawString>true</rawString></relocation>
+            </relocations>
+            <filters>
+              <filter><artifact>io.netty:*</artifact><excludes><exclude>META-INF/*.*</exclude><exclude>META-INF/native-image/**</exclude><exclude>META-INF/services/**</exclude><exclude>**/module-info.class</exclude></excludes></filter>
+            </filters>
+          </configuration>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>

@@ -2,8 +2,8 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>io.tidewater</groupId><artifactId>tidewater</artifactId><version>0.1.0</version></parent>
-  <artifactId>tidewater-client</artifactId>
-  <description>The Java client: producer, worker and administration</description>
+  <artifactId>tidewater-client-core</artifactId>
+  <description>The Java client on plain Netty, for Tidewater's own programs. Applications use tidewater-client</description>
   <properties><maven.compiler.release>17</maven.compiler.release></properties>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-transport</artifactId><version>${project.version}</version></dependency>

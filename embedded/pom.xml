@@ -8,5 +8,23 @@
   <properties><argLine></argLine></properties>
   <dependencies>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-server</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-client</artifactId><version>${project.version}</version></dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- These tests run before shading. Those of the examples run after it. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration><classpathDependencyExcludes>io.tidewater:tidewater-client</classpathDependencyExcludes></configuration>
+      </plugin>
+      <!-- Or a second build would shade the shaded jar. -->
+      <plugin><artifactId>maven-jar-plugin</artifactId><configuration><forceCreation>true</forceCreation></configuration></plugin>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <artifactSet><includes><include>io.tidewater:*</include><include>io.netty:*</include></includes><excludes><exclude>io.tidewater:tidewater-client</exclude></excludes></artifactSet>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

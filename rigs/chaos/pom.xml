@@ -5,7 +5,7 @@
   <artifactId>tidewater-chaos</artifactId>
   <description>Injects faults under load, and checks what clients saw against each promise</description>
   <dependencies>
-    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-client-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
   </dependencies>
 </project>

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobRequest {
   private final NewJob job;
 
-  private JobRequest(NewJob job) {
+  JobRequest(NewJob job) {
     this.job = job;
   }
 

@@ -1,6 +1,10 @@
 package io.tidewater.client;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.DelegatingSslContext;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tidewater.client.core.ClientCore;
@@ -16,7 +20,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +45,8 @@ public final class Tidewater implements AutoCloseable {
   private final @Nullable Transport ownTransport;
   private final Engine engine;
   private final Producer producer;
+  private final @Nullable EnqueueHook enqueueHook;
+  private final Hooked hooked;
   private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
 
   private Tidewater(Builder options) {
@@ -45,6 +55,8 @@ public final class Tidewater implements AutoCloseable {
     EventLoop loop = options.loop != null ? options.loop : transport.group().next();
     engine = new Engine(options, transport, loop);
     producer = new Producer(engine, options.bufferBytes, options.compression);
+    enqueueHook = options.enqueueHook;
+    hooked = new Hooked(options.handlerHook);
   }
 
   /** Connects with the default options. See {@link #builder} and {@link Builder#connect}. */
@@ -77,7 +89,7 @@ public final class Tidewater implements AutoCloseable {
    * @throws TidewaterException if it is not saved, or not known to be
    */
   public Receipt enqueue(JobRequest job) {
-    return engine.await(() -> producer.submitWithinBound(job.toNewJob())).orThrow();
+    return engine.await(() -> hooked(job.toNewJob(), producer::submitWithinBound)).orThrow();
   }
 
   /**
@@ -85,7 +97,7 @@ public final class Tidewater implements AutoCloseable {
    * future fails with a {@link TidewaterException}.
    */
   public CompletableFuture<Receipt> enqueueAsync(JobRequest job) {
-    return producer.submitWithinBound(job.toNewJob()).thenApply(Receipt::orThrow);
+    return hooked(job.toNewJob(), producer::submitWithinBound).thenApply(Receipt::orThrow);
   }
 
   /**
@@ -93,12 +105,24 @@ public final class Tidewater implements AutoCloseable {
    * fails: the receipt says what happened. An empty ID is generated.
    */
   public CompletableFuture<Receipt> submit(NewJob job) {
-    return producer.submit(job);
+    return hooked(job, producer::submit);
   }
 
   /** Like {@link #submit}, for jobs that apply in order. Each has its own receipt. */
   public CompletableFuture<List<Receipt>> submitAll(List<NewJob> jobs) {
-    return producer.submitAll(jobs);
+    if (enqueueHook == null) {
+      return producer.submitAll(jobs);
+    }
+    List<CompletableFuture<Receipt>> receipts = jobs.stream().map(this::submit).toList();
+    return CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new))
+        .thenApply(all -> receipts.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<Receipt> hooked(
+      NewJob job, Function<NewJob, CompletableFuture<Receipt>> send) {
+    return enqueueHook == null
+        ? send.apply(job)
+        : enqueueHook.around(new JobRequest(job), changed -> send.apply(changed.toNewJob()));
   }
 
   /** Waits until every enqueue so far has its result. */
@@ -112,7 +136,7 @@ public final class Tidewater implements AutoCloseable {
   }
 
   public Worker.Builder worker(String queue) {
-    return new Worker.Builder(engine, queue, workers);
+    return new Worker.Builder(engine, queue, workers, hooked);
   }
 
   /** Leases and outcomes by hand, for when a {@link Worker} does not fit. */
@@ -173,6 +197,8 @@ public final class Tidewater implements AutoCloseable {
     @Nullable SslContext tls;
     long timeoutMillis = ClientCore.TIMEOUT_MILLIS_MAX;
     int connectionsMax = ClientCore.CONNECTIONS_DEFAULT;
+    private @Nullable EnqueueHook enqueueHook;
+    private @Nullable HandlerHook handlerHook;
     private boolean compression = true;
     private int bufferBytes = 64 << 20;
     private @Nullable Transport transport;
@@ -202,9 +228,43 @@ public final class Tidewater implements AutoCloseable {
       }
     }
 
-    /** Uses TLS as this client context says, or none if it is null. */
+    /** Uses TLS as this context says, and checks each node's host name. */
+    public Builder tls(SSLContext context) {
+      SslContext plain =
+          new JdkSslContext(
+              context,
+              true,
+              null,
+              IdentityCipherSuiteFilter.INSTANCE,
+              null,
+              ClientAuth.NONE,
+              null,
+              false);
+      return tls(
+          new DelegatingSslContext(plain) {
+            @Override
+            protected void initEngine(SSLEngine engine) {
+              SSLParameters parameters = engine.getSSLParameters();
+              parameters.setEndpointIdentificationAlgorithm("HTTPS");
+              engine.setSSLParameters(parameters);
+            }
+          });
+    }
+
+    /** For Tidewater's own programs: an application's Netty is not the client's. Null is no TLS. */
     public Builder tls(@Nullable SslContext context) {
       tls = context;
+      return this;
+    }
+
+    public Builder aroundEnqueue(EnqueueHook hook) {
+      enqueueHook = hook;
+      return this;
+    }
+
+    /** Applies to every worker of this client. */
+    public Builder aroundHandler(HandlerHook hook) {
+      handlerHook = hook;
       return this;
     }
 

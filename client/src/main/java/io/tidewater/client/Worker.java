@@ -157,6 +157,7 @@ public final class Worker implements AutoCloseable {
     private final Engine engine;
     private final String queue;
     private final Set<Worker> registry;
+    private final Hooked hooked;
     private final Map<String, Runs.Action> byType = new LinkedHashMap<>();
     private Runs.@Nullable Action fallback;
     private List<String> fallbackTypes = List.of();
@@ -166,7 +167,8 @@ public final class Worker implements AutoCloseable {
     private @Nullable Executor executor;
     private @Nullable Listener listener;
 
-    Builder(Engine engine, String queue, Set<Worker> registry) {
+    Builder(Engine engine, String queue, Set<Worker> registry, Hooked hooked) {
+      this.hooked = hooked;
       this.engine = engine;
       this.queue = queue;
       this.registry = registry;
@@ -174,21 +176,21 @@ public final class Worker implements AutoCloseable {
 
     /** Handles one type. The worker is sent only the types that it has a handler for. */
     public Builder on(String type, Handler handler) {
-      return add(type, new Runs.Blocking(handler));
+      return add(type, new Runs.Blocking(hooked.blocking(handler)));
     }
 
     public Builder onAsync(String type, AsyncHandler handler) {
-      return add(type, new Runs.Async(handler));
+      return add(type, new Runs.Async(hooked.async(handler)));
     }
 
     /** Handles every type that has no handler of its own. See also {@link #types}. */
     public Builder onAny(Handler handler) {
-      fallback = new Runs.Blocking(handler);
+      fallback = new Runs.Blocking(hooked.blocking(handler));
       return this;
     }
 
     public Builder onAnyAsync(AsyncHandler handler) {
-      fallback = new Runs.Async(handler);
+      fallback = new Runs.Async(hooked.async(handler));
       return this;
     }
 

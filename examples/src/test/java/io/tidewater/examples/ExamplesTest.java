@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(120)
 final class ExamplesTest {
@@ -18,6 +19,18 @@ final class ExamplesTest {
 
   private interface Example {
     void main(String[] args) throws Exception;
+  }
+
+  @Test
+  void theApplicationsNettyIsAnotherThanTheClients() throws Exception {
+    assertThat(io.netty.util.Version.identify().get("netty-common"))
+        .asString()
+        .startsWith("netty-common-4.1.");
+    assertThat(
+            Class.forName("io.tidewater.shaded.io.netty.channel.epoll.Epoll")
+                .getMethod("isAvailable")
+                .invoke(null))
+        .isEqualTo(OS.LINUX.isCurrentOs() && System.getProperty("os.arch").equals("amd64"));
   }
 
   @Test

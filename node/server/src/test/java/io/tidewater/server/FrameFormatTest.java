@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.transport.Addresses;
@@ -18,8 +19,21 @@ class FrameFormatTest {
   private static final HexFormat HEX = HexFormat.of();
 
   @Test
-  void aHelloOfFormatOneIsWelcomed(@TempDir Path data) throws Exception {
-    byte[] hello = HEX.parseHex("01" + "02" + "020000000000" + "0d0a0d0a");
+  void aHelloOfThisVersionIsWelcomed(@TempDir Path data) throws Exception {
+    assertThat(HEX.formatHex(answerTo("04", data)))
+        .startsWith("01" + "04")
+        .endsWith("02" + "0d0a0d0a");
+  }
+
+  @Test
+  void aHelloOfVersionOneIsToldWhatToDo(@TempDir Path data) throws Exception {
+    byte[] denial = answerTo("02", data);
+    assertThat(HEX.formatHex(denial)).startsWith("01" + "06");
+    assertThat(denial).asString(UTF_8).contains("version 2, not 1: upgrade the client or node");
+  }
+
+  private static byte[] answerTo(String version, Path data) throws Exception {
+    byte[] hello = HEX.parseHex("01" + "02" + version + "0000000000" + "0d0a0d0a");
     ByteBuffer frame = ByteBuffer.allocate(10 + hello.length);
     frame.putShort((short) 0xD701).putInt(hello.length).putInt(checksum(hello)).put(hello);
     try (DatedNode node = DatedNode.start(data, Sample.WRITTEN_AT);
@@ -32,9 +46,9 @@ class FrameFormatTest {
       assertThat(in.readUnsignedShort()).isEqualTo(0xD701);
       int length = in.readInt();
       int checksum = in.readInt();
-      byte[] welcome = in.readNBytes(length);
-      assertThat(checksum).isEqualTo(checksum(welcome));
-      assertThat(HEX.formatHex(welcome)).startsWith("01" + "04").endsWith("02" + "0d0a0d0a");
+      byte[] answer = in.readNBytes(length);
+      assertThat(checksum).isEqualTo(checksum(answer));
+      return answer;
     }
   }
 

@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.LocalCluster;
+import io.tidewater.client.Tidewater;
 import io.tidewater.server.security.TokenFile;
+import io.tidewater.transport.Addresses;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -37,6 +44,7 @@ class TokensTest {
   private Path directory;
   private LocalCluster cluster;
   private TrustManager[] trust;
+  private SSLContext tls;
   private Api anonymous;
 
   @BeforeAll
@@ -70,7 +78,7 @@ class TokensTest {
         TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     factory.init(authorities);
     trust = factory.getTrustManagers();
-    SSLContext tls = SSLContext.getInstance("TLS");
+    tls = SSLContext.getInstance("TLS");
     tls.init(null, trust, null);
     anonymous =
         new Api(
@@ -140,6 +148,31 @@ class TokensTest {
             "token dev at \\S+ asks to change the policy of type t in queue audited.*concurrency=7")
         .containsPattern("token dev at \\S+ sends POST /v1/purge")
         .doesNotContain("queue refused", cluster.access().token());
+  }
+
+  @Test
+  void theJavaClientTakesTheJdksOwnTlsContextAndChecksTheHost() throws IOException {
+    String address = cluster.addresses().getFirst();
+    try (Tidewater client = Tidewater.builder(address).token(PRODUCER).tls(tls).connect()) {
+      assertThat(client.admin().policy("mail", "t").inForce().paused()).isFalse();
+    }
+    // The same node, at an address that its certificate lacks.
+    try (ServerSocket door = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"));
+        Socket node =
+            new Socket(InetAddress.ofLiteral("127.0.0.1"), Addresses.parse(address).getPort());
+        Tidewater client = Tidewater.builder("127.0.0.2:" + door.getLocalPort()).tls(tls).build()) {
+      CompletableFuture<?> connected = client.connected();
+      try (Socket caller = door.accept()) {
+        forward(caller, node);
+        forward(node, caller);
+        assertThatThrownBy(connected::join).hasMessageContaining("subject alternative names");
+      }
+    }
+  }
+
+  private static void forward(Socket from, Socket to) {
+    Thread.startVirtualThread(
+        new FutureTask<>(() -> from.getInputStream().transferTo(to.getOutputStream())));
   }
 
   @Test

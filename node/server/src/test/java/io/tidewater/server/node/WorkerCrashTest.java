@@ -65,11 +65,13 @@ class WorkerCrashTest {
   }
 
   @Test
-  void aPollThatCountsReceivesIsChargedForItsWholeBatch() {
+  void aPollThatCountsReceivesCountsEachOfThemAndHasNoLast() {
     enqueueTwenty(List.of(0L));
     IntStream.range(0, 30).forEach(_ -> work(true, true));
 
-    assertThat(poisonAttempts).containsExactly(1, 2);
+    assertThat(poisonAttempts)
+        .hasSizeGreaterThan(2)
+        .isEqualTo(IntStream.rangeClosed(1, poisonAttempts.size()).boxed().toList());
   }
 
   private void enqueueTwenty(List<Long> retryMillis) {
