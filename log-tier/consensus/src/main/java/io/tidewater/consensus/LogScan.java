@@ -36,12 +36,17 @@ final class LogScan {
   private final NavigableMap<Integer, Replay> replays = new TreeMap<>();
   private final List<Gap> gaps = new ArrayList<>();
   private final List<Extent> extents = new ArrayList<>();
+  private final int skipped;
   private @Nullable BatchHeader last;
   private long end;
   private long damagedBefore;
 
-  /** It leaves the files open. */
+  /** Reads all of the log. It leaves the files open. */
   LogScan(Disk disk, String folder) throws IOException {
+    this(disk, folder, /* whole= */ true);
+  }
+
+  private LogScan(Disk disk, String folder, boolean whole) throws IOException {
     long largest = 0;
     for (String name : disk.list(folder)) {
       if (name.matches("[1-9][0-9]{0,8}")) {
@@ -54,7 +59,8 @@ final class LogScan {
 
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer = arena.allocate(largest, BatchHeader.BLOCK_BYTES).asByteBuffer();
-      for (Segment segment : segments) {
+      skipped = whole ? 0 : NeededSegments.countSkippable(segments);
+      for (Segment segment : segments.subList(skipped, segments.size())) {
         scan(segment, load(segment.file(), buffer));
       }
       for (SegmentFile file : unusedFiles) {
@@ -69,6 +75,33 @@ final class LogScan {
         damage(folder, new Gap(end, synced), synced);
         end = Segment.sequenceOf(synced) == Segment.sequenceOf(end) ? synced : end;
       }
+    }
+  }
+
+  /**
+   * Leaves out the oldest segments, if the rest are sound and hold all that is not checkpointed.
+   */
+  static LogScan ofWhatIsNeeded(Disk disk, String folder) throws IOException {
+    LogScan scan = new LogScan(disk, folder, /* whole= */ false);
+    if (scan.skipped == 0 || scan.isEnough()) {
+      return scan;
+    }
+    scan.closeFiles();
+    return new LogScan(disk, folder);
+  }
+
+  private boolean isEnough() {
+    return last != null
+        && damagedBefore == 0
+        && replays.values().stream().noneMatch(replay -> replay.losesEntries(0));
+  }
+
+  void closeFiles() throws IOException {
+    for (Segment segment : segments) {
+      segment.file().close();
+    }
+    for (SegmentFile file : unusedFiles) {
+      file.close();
     }
   }
 

@@ -28,11 +28,8 @@ public final class OldLog {
     Map<Long, String> files = new HashMap<>();
     for (Segment segment : scan.segments()) {
       files.put(segment.sequence(), segment.file().name());
-      segment.file().close();
     }
-    for (SegmentFile file : scan.unusedFiles()) {
-      file.close();
-    }
+    scan.closeFiles();
 
     scan.replays()
         .forEach((group, replay) -> {

@@ -15,7 +15,12 @@ final class Recovery {
   private final List<SegmentFile> unusedFiles;
 
   Recovery(Disk disk) throws IOException {
-    scan = new LogScan(disk, SegmentFile.FOLDER);
+    // A machine that has lost its state can still be rebuilt from a log that reaches back far
+    // enough.
+    scan =
+        SetAside.on(disk).isEmpty()
+            ? LogScan.ofWhatIsNeeded(disk, SegmentFile.FOLDER)
+            : new LogScan(disk, SegmentFile.FOLDER);
     segments = new ArrayList<>(scan.segments());
     unusedFiles = new ArrayList<>(scan.unusedFiles());
     if (foundDamage()

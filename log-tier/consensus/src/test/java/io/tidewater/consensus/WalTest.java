@@ -168,6 +168,23 @@ class WalTest {
   }
 
   @Seeds
+  void aStartReadsBackOnlyAsFarAsTheOldestCheckpoint(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 1, WAL_BYTES);
+    cluster.commit(1, 150, 5_000);
+    long checkpoint = cluster.replica(1).applied().index();
+    cluster.machine(1, 1).checkpointWanted(checkpoint);
+    cluster.world.runFor(200);
+    cluster.machine(1, 1).checkpointing = false;
+    cluster.commit(1, 20, 5_000);
+    long reach = store(cluster, 1).log.base();
+    cluster.reboot(1, _ -> {});
+    assertThat(store(cluster, 1).log.base())
+        .isGreaterThan(reach + 20)
+        .isLessThanOrEqualTo(checkpoint);
+    cluster.awaitHealthy(2_000);
+  }
+
+  @Seeds
   void aGroupThatCannotCommitPinsNothingAndLosesNothing(long seed) {
     Cluster cluster = new Cluster(seed, 3, WAL_BYTES);
     cluster.found(1, List.of(1, 2, 3));
