@@ -175,9 +175,7 @@ inline settle(n, t, place) {
 }
 
 inline append(n, stage) {
-#ifndef FAREWELL_OUTLIVES_VOTERS
   kept[n] = ((stage) == STAGE(n) -> kept[n] : 0);
-#endif
   AT(n, length[n] + 1) = term[n] * 8 + (stage);
   length[n]++
 }

@@ -1,5 +1,9 @@
 package io.tidewater.consensus;
 
+import io.tidewater.consensus.raft.RaftMessage;
+import io.tidewater.consensus.raft.RaftNode;
+import io.tidewater.consensus.raft.Replica;
+import io.tidewater.consensus.wal.Ring;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
@@ -15,12 +19,12 @@ import org.agrona.collections.Int2ObjectHashMap;
  * or removed, since the log cannot reuse the space of entries that no machine has checkpointed.
  */
 public final class Consensus implements Component {
-  public static final long UNLIMITED = Long.MAX_VALUE;
+  public static final long UNLIMITED = Ring.UNLIMITED;
 
   private static final long AGING_MILLIS = 100;
   private static final long REST_AFTER_MILLIS = 3_000;
 
-  private final Host host;
+  private final RaftNode host;
   private final Int2ObjectHashMap<Replica> byGroup = new Int2ObjectHashMap<>();
 
   /** Replaced and never changed, since a machine may open or remove a group as it is called. */
@@ -33,11 +37,11 @@ public final class Consensus implements Component {
 
   /** Recovers the write-ahead log, which will never take more than the given size. Blocking. */
   public Consensus(Platform platform, long walBytesMax) throws IOException {
-    host = new Host(platform, walBytesMax);
+    host = new RaftNode(platform, walBytesMax);
   }
 
   /** Opens the group's replica on disk, or else an empty one that waits to hear from its peers. */
-  public Group open(int group, Function<Group, Machine> machine) {
+  public Group open(int group, Function<Group, StateMachine> machine) {
     return start(group, machine);
   }
 
@@ -45,7 +49,7 @@ public final class Consensus implements Component {
    * Starts a new group whose only voter is this node. Its log begins after the machine's recovered
    * checkpoint. If this node already knows the group's voters, it merely opens it.
    */
-  public Group found(int group, Function<Group, Machine> machine) {
+  public Group found(int group, Function<Group, StateMachine> machine) {
     Replica replica = start(group, machine);
     replica.foundIfNew();
     return replica;
@@ -55,42 +59,38 @@ public final class Consensus implements Component {
   public void remove(int group) {
     Replica replica = byGroup.remove(group);
     if (replica != null) {
-      replicas = replicas.stream().filter(other -> other.store.group != group).toList();
+      replicas = replicas.stream().filter(other -> other.group() != group).toList();
       replica.close();
     }
-    host.wal.remove(group);
+    host.wal().remove(group);
   }
 
   /** Those recovered at start-up and those opened since, less those removed. */
   public Set<Integer> groupsOnDisk() {
-    return new TreeSet<>(host.wal.stores.keySet());
+    return new TreeSet<>(host.wal().groups());
   }
 
   public WalReader walReader() {
-    return host.wal.ring;
+    return host.wal().ring();
   }
 
   /** What the write-ahead log occupies on disk. */
   public long walBytes() {
-    return host.wal.ring.diskBytes();
+    return host.wal().ring().diskBytes();
   }
 
   /** Of all groups' entries that their machines have yet to see. */
   public long unappliedBytes() {
-    long bytes = 0;
-    for (Store store : host.wal.stores.values()) {
-      bytes += store.log.bytesBetween(store.applied, store.log.last());
-    }
-    return bytes;
+    return host.wal().unappliedBytes();
   }
 
   /** The log never shrinks below this. */
   public int walBytesMin() {
-    return Ring.RESERVE_FILES * walSegmentBytes();
+    return host.wal().ring().bytesMin();
   }
 
   public int walSegmentBytes() {
-    return host.wal.ring.segmentBytes;
+    return host.wal().ring().segmentBytes();
   }
 
   /**
@@ -98,20 +98,20 @@ public final class Consensus implements Component {
    * for one segment back at a time. Above the limit it deletes idle files instead of reusing them.
    */
   public void limitWal(long bytes) {
-    host.wal.ring.limitTo(bytes);
+    host.wal().ring().limitTo(bytes);
   }
 
   /** The largest proposal: 3 MiB with a write-ahead log of 32 MiB or more. */
   public int entryBytesMax() {
-    return host.wal.entryBytesMax();
+    return host.wal().entryBytesMax();
   }
 
   /** Messages for a group that is not open get no answer. */
-  public void receive(int from, ConsensusMessage message) {
-    for (Signal signal : message.signals()) {
-      Replica replica = byGroup.get(signal.group());
-      if (replica != null && from != host.self) {
-        replica.receive(from, signal);
+  public void receive(int from, ConsensusMessage batch) {
+    for (RaftMessage message : batch.messages()) {
+      Replica replica = byGroup.get(message.group());
+      if (replica != null && from != host.self()) {
+        replica.receive(from, message);
       }
     }
   }
@@ -123,13 +123,12 @@ public final class Consensus implements Component {
 
   /** Whether this node leads a group that has another voter to hand over to. */
   public boolean leadsAny() {
-    return replicas.stream()
-        .anyMatch(replica -> replica.isLeader() && replica.log.membership().named().size() > 1);
+    return replicas.stream().anyMatch(Replica::couldHandOver);
   }
 
   /**
    * The last step of a graceful stop, which cannot be undone. Each replica that follows a leader
-   * falls silent, and tells it so. That leader alone can then readmit the node's next life.
+   * falls silent, and tells it so. That leader alone can then readmit the node's next incarnation.
    */
   public void sayFarewell() {
     host.startSayingFarewell();
@@ -137,7 +136,7 @@ public final class Consensus implements Component {
 
   /** Whether a replica that could use a leader's word has yet to get it. */
   public boolean hasPendingFarewell() {
-    return replicas.stream().anyMatch(replica -> replica.farewell.isPending());
+    return replicas.stream().anyMatch(Replica::hasPendingFarewell);
   }
 
   /**
@@ -148,23 +147,20 @@ public final class Consensus implements Component {
   public void acceptRisk(int group) {
     Replica replica = byGroup.get(group);
     if (replica != null) {
-      replica.returning.acceptRisk();
+      replica.acceptRisk();
     }
   }
 
   @Override
   public void tick() {
-    host.time.tick();
-    host.wal.tick();
-    // All groups beat together, so that their heartbeats to a node share a message. They do so by
-    // the real clock, as followers count the time in which this node was held up.
-    long beat = Math.floorDiv(host.platform.clock().monotonicMillis(), Leadership.HEARTBEAT_MILLIS);
+    host.tick();
+    long beat = host.beat();
     long entriesBefore = entries;
     entries = 0;
     boolean allLed = true;
     for (Replica replica : replicas) {
       replica.tick(beat);
-      entries += replica.log.last();
+      entries += replica.lastIndex();
       allLed &= replica.leader() != 0;
     }
     if (entries != entriesBefore || !allLed) {
@@ -195,29 +191,28 @@ public final class Consensus implements Component {
     for (Replica replica : replicas) {
       replica.send();
     }
-    host.wal.flush();
-    host.outbox.flush();
+    host.flush();
   }
 
   private boolean reclaim() {
-    long position = host.wal.ring.agedBefore();
+    long position = host.wal().ring().agedBefore();
     if (position == 0 || (position == agedBefore && host.now() < agingAtMillis)) {
       return false;
     }
     agedBefore = position;
     agingAtMillis = host.now() + AGING_MILLIS;
-    host.wal.vacate(position);
+    host.wal().vacate(position);
     for (Replica replica : replicas) {
-      replica.applier.vacate(position);
+      replica.vacate(position);
     }
     return true;
   }
 
-  private Replica start(int group, Function<Group, Machine> machine) {
+  private Replica start(int group, Function<Group, StateMachine> machine) {
     if (byGroup.containsKey(group)) {
       throw new IllegalStateException("group " + group + " is open already");
     }
-    Replica replica = new Replica(host, host.wal.stores.computeIfAbsent(group, Store::new));
+    Replica replica = new Replica(host, host.wal().storeOf(group));
     replica.start(machine.apply(replica));
     byGroup.put(group, replica);
     replicas = Stream.concat(replicas.stream(), Stream.of(replica)).toList();

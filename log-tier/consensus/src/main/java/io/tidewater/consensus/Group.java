@@ -3,10 +3,11 @@ package io.tidewater.consensus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One replica of one Raft group, as its {@link Machine} and the control plane use it. */
+/** One replica of one Raft group, as its {@link StateMachine} and the control plane use it. */
 public interface Group {
   /**
-   * Between {@link Machine#startedLeading} and {@link Machine#stoppedLeading}, unless handing over.
+   * Between {@link StateMachine#startedLeading} and {@link StateMachine#stoppedLeading}, unless
+   * handing over.
    */
   boolean canPropose();
 
@@ -26,11 +27,14 @@ public interface Group {
    */
   Room majorityRoom();
 
-  /** While the machine has no room for cargo, this replica follows the log only up to the next. */
-  void limitCargo(Cargo cargo);
+  /**
+   * While the machine has no room, this replica follows the log only up to the next entry that
+   * needs some.
+   */
+  void admitBySpace(SpaceAdmission admission);
 
   /** Whether the log waits at such an entry. */
-  boolean declinesCargo();
+  boolean waitsForSpace();
 
   /** The leader as far as is known, or 0. */
   int leader();
@@ -40,7 +44,7 @@ public interface Group {
   /** The latest voters that this replica knows to be committed. */
   List<Integer> voters();
 
-  /** The last applied place. During {@link Machine#apply} that is the entry being applied. */
+  /** The last applied place. During {@link StateMachine#apply} that is the entry being applied. */
   Checkpoint applied();
 
   /** The place of an applied index that is not below the last checkpoint. */

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Nodes that run consensus in a simulated world, with a stand-in for the control plane. */
-final class Cluster {
+public final class Cluster {
   static final Codec<Message> CODEC =
       Codec.ofFamilies(Message.class, List.of(ConsensusMessage.class));
 
@@ -79,7 +79,7 @@ final class Cluster {
       });
     }
 
-    private Machine newMachine(int id, Group group) {
+    private StateMachine newMachine(int id, Group group) {
       DigestMachine machine = new DigestMachine(Cluster.this, this, id, group);
       machines.put(id, machine);
       return machine;
@@ -101,7 +101,7 @@ final class Cluster {
     }
   }
 
-  final World world;
+  public final World world;
   final long walBytes;
 
   /** The rest of a proposal has no effect, and so may be abridged. */
@@ -112,7 +112,7 @@ final class Cluster {
   private final Set<Integer> damagedNodes = new HashSet<>();
   private int loads;
 
-  Cluster(long seed, int nodes, long walBytes) {
+  public Cluster(long seed, int nodes, long walBytes) {
     world = new World(seed);
     this.walBytes = walBytes;
     for (int id = 1; id <= nodes; id++) {
@@ -122,14 +122,14 @@ final class Cluster {
   }
 
   /** Group 1 on all the nodes, led by node 1. */
-  static Cluster ofOneGroup(long seed, int nodes, long walBytes) {
+  public static Cluster ofOneGroup(long seed, int nodes, long walBytes) {
     Cluster cluster = new Cluster(seed, nodes, walBytes);
     cluster.world.network().useCodec(CODEC);
     cluster.found(1, cluster.nodes());
     return cluster;
   }
 
-  List<Integer> nodes() {
+  public List<Integer> nodes() {
     return IntStream.rangeClosed(1, hosts.size()).boxed().toList();
   }
 
@@ -137,15 +137,15 @@ final class Cluster {
     return plans.keySet();
   }
 
-  Host<Node> host(int node) {
+  public Host<Node> host(int node) {
     return hosts.get(node - 1);
   }
 
-  Consensus consensus(int node) {
+  public Consensus consensus(int node) {
     return host(node).program().consensus;
   }
 
-  History history(int group) {
+  public History history(int group) {
     return plan(group).history;
   }
 
@@ -157,12 +157,12 @@ final class Cluster {
     return host(node).isUp() ? host(node).program().machines.get(group) : null;
   }
 
-  DigestMachine machine(int node, int group) {
+  public DigestMachine machine(int node, int group) {
     return Objects.requireNonNull(machineOrNull(node, group));
   }
 
   /** The node that leads in the highest term, or 0. */
-  int leader(int group) {
+  public int leader(int group) {
     int leader = 0;
     for (int node = 1; node <= hosts.size(); node++) {
       DigestMachine machine = machineOrNull(node, group);
@@ -176,7 +176,7 @@ final class Cluster {
   }
 
   /** Founds the group on the first of the voters, and waits until it has grown to them all. */
-  void found(int group, List<Integer> voters) {
+  public void found(int group, List<Integer> voters) {
     plans.put(group, new Plan(group));
     plan(group).holders.add(voters.getFirst());
     host(voters.getFirst()).program().open(group, true);
@@ -184,7 +184,7 @@ final class Cluster {
     awaitHealthy(5_000);
   }
 
-  void aim(int group, List<Integer> voters, int preferred) {
+  public void aim(int group, List<Integer> voters, int preferred) {
     Plan plan = plan(group);
     plan.aim = List.copyOf(new TreeSet<>(voters));
     plan.preferred = preferred;
@@ -193,13 +193,13 @@ final class Cluster {
   }
 
   /** Removes the replicas that a move has left behind. */
-  void tidy(int group) {
+  public void tidy(int group) {
     plan(group).holders.retainAll(plan(group).aim);
     hosts.forEach(host -> host.execute(Node::followPlans));
   }
 
   /** Offers an entry to every node that believes that it leads, deposed ones too. */
-  void offer(int group, int bytes) {
+  public void offer(int group, int bytes) {
     for (Host<Node> host : hosts) {
       if (host.isUp() && !host.isPaused()) {
         host.execute(node -> {
@@ -215,7 +215,7 @@ final class Cluster {
   }
 
   /** Replaces the present load: an entry of up to this size for some group, at every interval. */
-  void startLoad(long everyMillis, int bytesMax) {
+  public void startLoad(long everyMillis, int bytesMax) {
     continueLoad(++loads, everyMillis, bytesMax);
   }
 
@@ -224,7 +224,7 @@ final class Cluster {
   }
 
   /** Commits this many more entries. */
-  void commit(int group, int entries, int bytes) {
+  public void commit(int group, int entries, int bytes) {
     int target = history(group).size() + entries;
     long deadline = world.nowMillis() + 5_000 + 20L * entries;
     while (history(group).size() < target) {
@@ -248,14 +248,14 @@ final class Cluster {
   }
 
   /** Reboots a node, doing something to its disk while it is down. */
-  void reboot(int node, Consumer<Drive> meanwhile) {
+  public void reboot(int node, Consumer<Drive> meanwhile) {
     host(node).powerLoss();
     meanwhile.accept(host(node).drive());
     host(node).start();
   }
 
   /** Restarts a node's process, which keeps what it has not synced. */
-  void restart(int node, Consumer<Drive> meanwhile) {
+  public void restart(int node, Consumer<Drive> meanwhile) {
     host(node).crash();
     meanwhile.accept(host(node).drive());
     host(node).start();
@@ -270,11 +270,11 @@ final class Cluster {
     host(node).crash();
   }
 
-  Group replica(int node) {
+  public Group replica(int node) {
     return machine(node, 1).group;
   }
 
-  void flipBit(int node, String file, int position) {
+  public void flipBit(int node, String file, int position) {
     damagedNodes.add(node);
     host(node).drive().garble(file, position);
   }
@@ -297,7 +297,7 @@ final class Cluster {
     return leader(group) != 0;
   }
 
-  void awaitHealthy(long millis) {
+  public void awaitHealthy(long millis) {
     await("every group is healthy", () -> groups().stream().allMatch(this::isHealthy), millis);
     plans.forEach((group, plan) ->
         assertThat(plan.aim)
@@ -305,7 +305,7 @@ final class Cluster {
                 node -> machine(node, group).digest == plan.history.digestAt(Long.MAX_VALUE)));
   }
 
-  void await(String what, BooleanSupplier condition, long millis) {
+  public void await(String what, BooleanSupplier condition, long millis) {
     if (!world.runUntil(condition, millis)) {
       throw new AssertionError("waited " + millis + " ms in vain until " + what + "\n" + this);
     }
@@ -318,20 +318,9 @@ final class Cluster {
       text.append("group %d aims for %s, at %d%n".formatted(id, aimOf(id), history(id).last()));
       for (int node : nodes()) {
         DigestMachine machine = machineOrNull(node, id);
-        if (machine != null && machine.group instanceof Replica replica) {
+        if (machine != null) {
           text.append(
-              "  node %d: %s leader %d log %d..%s applied %d durable %d %s %s: %s%n"
-                  .formatted(
-                      node,
-                      replica.store.standing(),
-                      replica.leader(),
-                      replica.log.base(),
-                      replica.log.end(),
-                      replica.store.applied,
-                      replica.store.durable,
-                      replica.log.membership(),
-                      replica.health(),
-                      replica.trouble()));
+              "  node %d: %s: %s%n".formatted(node, machine.group, machine.group.trouble()));
         }
       }
     }

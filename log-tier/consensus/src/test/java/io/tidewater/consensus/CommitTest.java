@@ -2,6 +2,7 @@ package io.tidewater.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.raft.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,13 +32,15 @@ class CommitTest {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     stallFollowersDisks(cluster);
     long term = cluster.replica(1).term();
-    List<Signal> sent = new ArrayList<>();
-    cluster.world.network().tap((_, _, m) -> sent.addAll(((ConsensusMessage) m).signals()));
+    List<RaftMessage> sent = new ArrayList<>();
+    cluster.world.network().tap((_, _, m) -> sent.addAll(((ConsensusMessage) m).messages()));
     cluster.host(1).crash();
     cluster.world.runFor(1_500);
     assertThat(sent)
-        .anyMatch(signal -> signal instanceof Signal.VoteRequest request && !request.trial())
-        .noneMatch(signal -> signal instanceof Signal.Vote v && v.granted() && v.term() > term);
+        .anyMatch(raftMessage ->
+            raftMessage instanceof RaftMessage.VoteRequest request && !request.preVote())
+        .noneMatch(raftMessage ->
+            raftMessage instanceof RaftMessage.Vote v && v.granted() && v.term() > term);
   }
 
   @Seeds
@@ -45,15 +48,15 @@ class CommitTest {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     long term = cluster.replica(1).term();
     cluster.host(3).crash();
-    Predicate<Signal> lost =
-        signal ->
-            signal.term() == term
-                ? signal instanceof Signal.Ack
-                : signal instanceof Signal.Append append && !append.entries().isEmpty();
+    Predicate<RaftMessage> lost =
+        raftMessage ->
+            raftMessage.term() == term
+                ? raftMessage instanceof RaftMessage.Ack
+                : raftMessage instanceof RaftMessage.Append append && !append.entries().isEmpty();
     cluster
         .world
         .network()
-        .tap((_, _, m) -> ((ConsensusMessage) m).signals().stream().noneMatch(lost));
+        .tap((_, _, m) -> ((ConsensusMessage) m).messages().stream().noneMatch(lost));
     cluster.offer(1, 100);
     cluster.world.runFor(3_000);
     assertThat(cluster.replica(1).term()).isGreaterThan(term);

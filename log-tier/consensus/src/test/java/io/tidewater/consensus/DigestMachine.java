@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A machine whose state is a digest of all proposals, and which holds consensus to its contract.
  */
-final class DigestMachine implements Machine {
+public final class DigestMachine implements StateMachine {
   record State(Checkpoint place, long digest) {}
 
   private record Kept(long index, long walPosition, byte[] data) {}
@@ -30,10 +30,10 @@ final class DigestMachine implements Machine {
   long digest;
   long lastIndex;
   boolean leading;
-  int catchUps;
+  public int catchUps;
   int abridged;
   int leftInDoubt;
-  boolean checkpointing = true;
+  public boolean checkpointing = true;
   Room room = Room.AVAILABLE;
 
   private final Cluster cluster;

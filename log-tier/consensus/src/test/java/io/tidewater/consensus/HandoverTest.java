@@ -77,10 +77,10 @@ class HandoverTest {
       cluster.machine(node, 1).room = Room.EXHAUSTED;
       cluster
           .replica(node)
-          .limitCargo(
-              new Cargo() {
+          .admitBySpace(
+              new SpaceAdmission() {
                 @Override
-                public boolean isIn(byte[] proposal) {
+                public boolean needsSpace(byte[] proposal) {
                   return true;
                 }
 

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** What all replicas of one group have done, checked as they do it. */
-final class History {
+public final class History {
   private record Applied(long term, long digest) {}
 
   private final int group;
@@ -20,7 +20,7 @@ final class History {
   }
 
   /** The index of the last proposal that any replica applied. */
-  long last() {
+  public long last() {
     return applied.isEmpty() ? 0 : applied.lastKey();
   }
 
@@ -38,7 +38,7 @@ final class History {
     ignored.add(node);
   }
 
-  int size() {
+  public int size() {
     return applied.size();
   }
 

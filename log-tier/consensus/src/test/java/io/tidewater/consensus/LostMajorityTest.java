@@ -2,6 +2,7 @@ package io.tidewater.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.raft.Replica;
 import io.tidewater.world.Drive;
 import java.util.List;
 
@@ -78,10 +79,10 @@ class LostMajorityTest {
     acceptRisk(cluster, cluster.nodes(), entriesOfC);
     cluster.commit(1, List.of(1, 20, 1_000).get((int) (seed % 3)), 2_000);
     cluster.reboot(A, drive -> drive.rollBackTo(lostDiskOfA));
-    Position end = ((Replica) cluster.replica(A)).log.end();
+    long end = ((Replica) cluster.replica(A)).lastIndex();
     cluster.await("A has diverged", () -> cluster.replica(A).hasDiverged(), 3_000);
     cluster.commit(1, 5, 100);
-    assertThat(((Replica) cluster.replica(A)).log.end()).isEqualTo(end);
+    assertThat(((Replica) cluster.replica(A)).lastIndex()).isEqualTo(end);
     assertThat(cluster.replica(A).trouble()).contains("keep its data directory");
   }
 

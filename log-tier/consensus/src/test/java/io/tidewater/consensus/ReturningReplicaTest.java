@@ -2,6 +2,7 @@ package io.tidewater.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.world.Drive;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,14 +40,14 @@ class ReturningReplicaTest {
   }
 
   /** Takes chosen messages off the network, for the test to deliver later. */
-  private static List<Held> hold(Cluster cluster, BiPredicate<Held, Signal> chosen) {
+  private static List<Held> hold(Cluster cluster, BiPredicate<Held, RaftMessage> chosen) {
     List<Held> held = new ArrayList<>();
     cluster
         .world
         .network()
         .tap((from, to, message) -> {
           Held next = new Held(from, to, (ConsensusMessage) message);
-          boolean matches = next.message.signals().stream().anyMatch(s -> chosen.test(next, s));
+          boolean matches = next.message.messages().stream().anyMatch(s -> chosen.test(next, s));
           return !(matches && held.add(next));
         });
     return held;
@@ -158,7 +159,7 @@ class ReturningReplicaTest {
         .network()
         .tap((from, to, message) -> {
           Held copy = new Held(from, to, (ConsensusMessage) message);
-          return copy.message.signals().stream().noneMatch(Signal.Farewell.class::isInstance)
+          return copy.message.messages().stream().noneMatch(RaftMessage.Farewell.class::isInstance)
               || late.add(copy);
         });
     cluster.stopGracefully(B);
@@ -260,7 +261,7 @@ class ReturningReplicaTest {
   void anAcknowledgementInFlightIsVoidOnceItsSenderHasPolled(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     cluster.host(C).crash();
-    List<Held> acks = hold(cluster, (_, signal) -> signal instanceof Signal.Ack);
+    List<Held> acks = hold(cluster, (_, raftMessage) -> raftMessage instanceof RaftMessage.Ack);
     cluster.offer(1, 100);
     cluster.world.runFor(20);
     cluster.restart(B, Drive::wipe);
@@ -274,7 +275,7 @@ class ReturningReplicaTest {
   void aVoteInFlightIsVoidOnceItsSenderHasPolled(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     long term = cluster.replica(A).term();
-    List<Held> votes = hold(cluster, (_, s) -> s instanceof Signal.Vote && s.term() > term);
+    List<Held> votes = hold(cluster, (_, s) -> s instanceof RaftMessage.Vote && s.term() > term);
     cluster.host(A).crash();
     cluster.await("a vote is cast", () -> !votes.isEmpty(), 1_000);
     int voter = votes.getFirst().from;

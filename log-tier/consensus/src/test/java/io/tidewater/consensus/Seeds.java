@@ -12,4 +12,4 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Retention(RetentionPolicy.RUNTIME)
 @ParameterizedTest(name = "seed {0}")
 @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-@interface Seeds {}
+public @interface Seeds {}

@@ -1,8 +1,8 @@
 package io.tidewater.log;
 
-import io.tidewater.consensus.Cargo;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Room;
+import io.tidewater.consensus.SpaceAdmission;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.store.JobRecords;
 import io.tidewater.log.store.Storage;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 /**
  * A node's disk and memory budget. A hot job counts against the disk at once, for its spill copy.
  */
-final class Quota implements Storage.Space, Cargo {
+final class Quota implements Storage.Space, SpaceAdmission {
   private static final long MEASURE_EVERY_MILLIS = 250;
   private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
 
@@ -220,7 +220,7 @@ final class Quota implements Storage.Space, Cargo {
   }
 
   @Override
-  public boolean isIn(byte[] proposal) {
+  public boolean needsSpace(byte[] proposal) {
     return JobRecords.anyIn(proposal);
   }
 

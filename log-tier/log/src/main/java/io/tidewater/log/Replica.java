@@ -2,8 +2,8 @@ package io.tidewater.log;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Group;
-import io.tidewater.consensus.Machine;
 import io.tidewater.consensus.Room;
+import io.tidewater.consensus.StateMachine;
 import io.tidewater.log.copy.CatchUp;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One shard on one node: the state machine that its Raft group drives. */
-final class Replica implements Machine {
+final class Replica implements StateMachine {
   private static final long OUT_OF_SPACE_PATIENCE_MILLIS = 1_000;
 
   /** What a node's replicas share. */
@@ -71,7 +71,7 @@ final class Replica implements Machine {
             platform,
             context.quota()::hasMemory,
             context.quota());
-    group.limitCargo(context.quota());
+    group.admitBySpace(context.quota());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
     anteroom = new Anteroom(group, platform, () -> topology().map().version());
   }
@@ -200,7 +200,7 @@ final class Replica implements Machine {
     if (leader != null) {
       leader.tick();
       importIfChild(leader);
-    } else if ((checkpointer.isOutOfSpace() || group.declinesCargo())
+    } else if ((checkpointer.isOutOfSpace() || group.waitsForSpace())
         && group.leader() != 0
         && !group.hasDiverged()
         && platform.clock().monotonicMillis() - appliedAtMillis > OUT_OF_SPACE_PATIENCE_MILLIS) {

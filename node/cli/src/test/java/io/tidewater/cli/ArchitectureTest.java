@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -67,6 +68,23 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("shared")
         .whereLayer("users of the client")
         .mayOnlyAccessLayers("shared", "client")
+        .check(CLASSES);
+  }
+
+  @Test
+  void raftBuildsOnTheWriteAheadLogAndBothKeepTheirStatePrivate() {
+    slices().matching("io.tidewater.consensus.(*)").should().beFreeOfCycles().check(CLASSES);
+    fields()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage("io.tidewater.consensus..")
+        .and()
+        .areDeclaredInClassesThat()
+        .areTopLevelClasses()
+        .and()
+        .areNotStatic()
+        .should()
+        .bePrivate()
         .check(CLASSES);
   }
 

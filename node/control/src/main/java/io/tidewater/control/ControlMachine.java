@@ -2,8 +2,8 @@ package io.tidewater.control;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Group;
-import io.tidewater.consensus.Machine;
 import io.tidewater.consensus.Room;
+import io.tidewater.consensus.StateMachine;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
@@ -15,7 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A replica of the control group. Its state is the map, and each entry of its log is a delta. */
-final class ControlMachine implements Machine {
+final class ControlMachine implements StateMachine {
   static final StoredFile<ControlMessage.State> FILE =
       new StoredFile<>("state", ControlMessage.State.class);
   static final ControlMessage.State EMPTY =

@@ -4,7 +4,7 @@ import static io.tidewater.protocol.ClusterMap.CONTROL_GROUP;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
-import io.tidewater.consensus.Machine;
+import io.tidewater.consensus.StateMachine;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import java.io.IOException;
@@ -223,7 +223,7 @@ final class Replicas {
     open.put(CONTROL_GROUP, consensus.open(CONTROL_GROUP, group -> attach(group, stored)));
   }
 
-  private Machine attach(Group group, ControlMessage.State stored) {
+  private StateMachine attach(Group group, ControlMessage.State stored) {
     control = new ControlMachine(platform, group, cache, stored);
     return control;
   }

@@ -6,8 +6,8 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
-import io.tidewater.consensus.Machine;
 import io.tidewater.consensus.Room;
+import io.tidewater.consensus.StateMachine;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -237,7 +237,7 @@ final class TestNode implements Program, Tiers {
   }
 
   /** Its only state is its checkpoint, which it saves on the spot. */
-  private final class EmptyShard implements Machine {
+  private final class EmptyShard implements StateMachine {
     private final int shard;
     private final Group group;
     private final StoredFile<Checkpoint> file;

@@ -1,7 +1,7 @@
 package io.tidewater.log.copy;
 
-import io.tidewater.consensus.Cargo;
 import io.tidewater.consensus.Group;
+import io.tidewater.consensus.SpaceAdmission;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.Checkpointer;
@@ -31,7 +31,7 @@ public final class CatchUp {
   private final Checkpointer checkpointer;
   private final Platform platform;
   private final BooleanSupplier hasMemory;
-  private final Cargo cargo;
+  private final SpaceAdmission admission;
   private @Nullable Pass pass;
   private int source;
   private boolean hasAllJobs;
@@ -45,8 +45,8 @@ public final class CatchUp {
       Checkpointer checkpointer,
       Platform platform,
       BooleanSupplier hasMemory,
-      Cargo cargo) {
-    this.cargo = cargo;
+      SpaceAdmission admission) {
+    this.admission = admission;
     this.shard = shard;
     this.store = store;
     this.group = group;
@@ -95,7 +95,7 @@ public final class CatchUp {
         || page.place().index() <= group.applied().index()) {
       return;
     }
-    if (!page.records().isEmpty() && !cargo.hasRoom()) {
+    if (!page.records().isEmpty() && !admission.hasRoom()) {
       hasAllJobs = false;
       current.askAgainWithin(0);
       return;

@@ -1,6 +1,6 @@
 package io.tidewater.log.store;
 
-import io.tidewater.consensus.OldLog.Stretch;
+import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.platform.ReadableFile;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;

@@ -1,7 +1,7 @@
 package io.tidewater.log.store;
 
-import io.tidewater.consensus.OldLog;
-import io.tidewater.consensus.OldLog.Stretch;
+import io.tidewater.consensus.wal.OldLog;
+import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Index;

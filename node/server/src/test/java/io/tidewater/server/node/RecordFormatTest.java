@@ -31,8 +31,8 @@ class RecordFormatTest {
   private static final List<String> STORED =
       List.of(
           "client.core.Sweeps$Position",
-          "consensus.Membership",
-          "consensus.Standing$Saved",
+          "consensus.state.Membership",
+          "consensus.state.HardState$Saved",
           "control.ControlMessage$State",
           "control.Identity",
           "control.MapCache$Saved",

@@ -1,7 +1,7 @@
 package io.tidewater.simulator.cluster;
 
 import io.tidewater.consensus.ConsensusMessage;
-import io.tidewater.consensus.Signal;
+import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.control.CannotServeException;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.DiskFullException;
@@ -247,7 +247,7 @@ public final class Cluster {
   private boolean watch(int from, int to, Message message) {
     audits.relays().sent(from, to, message);
     if (message instanceof ConsensusMessage consensus) {
-      consensus.signals().forEach(signal -> checkSignal(from, signal));
+      consensus.messages().forEach(raftMessage -> checkRaftMessage(from, raftMessage));
     }
     return true;
   }
@@ -270,17 +270,19 @@ public final class Cluster {
         () -> "n" + stats.id() + " used " + drive.peakBytes() + " bytes; now " + drive.fileSizes());
   }
 
-  private void checkSignal(int from, Signal signal) {
-    if (signal instanceof Signal.Append || signal instanceof Signal.Heartbeat) {
-      Reign reign = new Reign(signal.group(), signal.term());
+  private void checkRaftMessage(int from, RaftMessage raftMessage) {
+    if (raftMessage instanceof RaftMessage.Append || raftMessage instanceof RaftMessage.Heartbeat) {
+      Reign reign = new Reign(raftMessage.group(), raftMessage.term());
       Integer earlier = leaders.putIfAbsent(reign, from);
       Check.ONE_LEADER_A_TERM.require(
           earlier == null || earlier == from,
           () -> "n" + earlier + " and n" + from + " both led " + reign);
     }
-    // A handover has no trial vote, so one means that a leader was taken for lost.
+    // A handover has no pre-vote, so one means that a leader was taken for lost.
     Check.NO_NEEDLESS_ELECTION.require(
-        !(electionsForbidden && signal instanceof Signal.VoteRequest request && request.trial()),
-        () -> "n" + from + " sends " + signal);
+        !(electionsForbidden
+            && raftMessage instanceof RaftMessage.VoteRequest request
+            && request.preVote()),
+        () -> "n" + from + " sends " + raftMessage);
   }
 }

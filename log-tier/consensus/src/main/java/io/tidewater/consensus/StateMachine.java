@@ -1,0 +1,49 @@
+package io.tidewater.consensus;
+
+/**
+ * What a group replicates. Calls come on the state-machine thread, never from inside a call to
+ * {@link Group}.
+ */
+public interface StateMachine {
+  /** Where the durable state stands at start-up. Entries are applied from the next index. */
+  Checkpoint recovered();
+
+  /**
+   * Applies a proposal that is committed and on the local disk. Indexes skip the entries that
+   * consensus keeps for itself.
+   *
+   * @param walPosition where {@code data} starts, for {@link WalReader}; it stays readable until
+   *     this index is {@link Group#checkpointed}
+   */
+  void apply(long index, byte[] data, long walPosition);
+
+  /**
+   * A shorter form of an applied proposal, for a follower that lacks it. It may leave out whatever
+   * the entries applied since have undone: those are committed, so that follower applies them too
+   * before it could lead.
+   */
+  default byte[] abridge(byte[] data) {
+    return data;
+  }
+
+  /** This replica leads, and has applied every entry of earlier terms. */
+  void startedLeading(long term);
+
+  /** Proposals not yet applied may or may not commit. */
+  void stoppedLeading();
+
+  /**
+   * The log wants its space back: make the state durable through this applied index or a later one,
+   * then call {@link Group#checkpointed}. It may be asked again meanwhile.
+   */
+  void checkpointWanted(long index);
+
+  /**
+   * The leader's log no longer reaches back to this replica: fetch the state from that node, make
+   * it durable and call {@link Group#install}. It is repeated every 100 ms or so while that holds.
+   */
+  void catchUpFrom(int leader);
+
+  /** Travels with acknowledgements. An {@code OVERRUN} replica takes no entries. */
+  Room room();
+}

@@ -1,0 +1,161 @@
+package io.tidewater.consensus.raft;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.Room;
+import io.tidewater.consensus.StateMachine;
+import io.tidewater.consensus.state.Entry;
+import io.tidewater.consensus.state.EntryLog;
+import io.tidewater.consensus.state.Membership;
+import io.tidewater.consensus.wal.GroupStore;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Makes every call to a replica's machine, so that none comes from inside a call by it. */
+final class Applier {
+
+  private static final long BYTES_PER_FLUSH = 4 << 20;
+  private static final int ENTRIES_PER_FLUSH = 4096;
+
+  private final Replica replica;
+  private final GroupStore store;
+  private final EntryLog log;
+  private @Nullable StateMachine machine;
+  private long announcedTerm;
+  private long checkpointWanted;
+  private int catchUpSource;
+  private boolean loading;
+  private Membership encodedMembership = Membership.UNKNOWN;
+  private byte[] encodedBytes = Entry.NO_DATA;
+
+  Applier(Replica replica) {
+    this.replica = replica;
+    store = replica.store();
+    log = store.log();
+  }
+
+  Checkpoint start(StateMachine started) {
+    machine = started;
+    return started.recovered();
+  }
+
+  /** The term in which the machine believes that it leads, or 0. */
+  long announcedTerm() {
+    return announcedTerm;
+  }
+
+  Room room() {
+    return machine().room();
+  }
+
+  Entry abridge(Entry applied) {
+    return new Entry(applied.term(), applied.kind(), machine().abridge(applied.data()));
+  }
+
+  void wantCheckpoint(long index) {
+    checkpointWanted = Math.max(checkpointWanted, index);
+  }
+
+  void wantCatchUp(int leader) {
+    catchUpSource = leader;
+  }
+
+  /** Asks for a checkpoint of applied entries before a position, and loads uncommitted ones. */
+  void vacate(long position) {
+    if (store.oldestPosition() < position) {
+      wantCheckpoint(store.lastLyingBefore(position, store.checkpointed(), store.applied()));
+      long unloaded = store.firstUnloadedBefore(position);
+      if (unloaded != 0) {
+        load(unloaded);
+      }
+    }
+  }
+
+  /** Returns whether anything was done. */
+  boolean run() {
+    boolean acted = announceRole();
+    acted |= applyBatch();
+    acted |= announceRole();
+    long wanted = checkpointWanted;
+    int source = catchUpSource;
+    checkpointWanted = 0;
+    catchUpSource = 0;
+    if (wanted > store.checkpointed() && !replica.isClosed()) {
+      machine().checkpointWanted(wanted);
+      acted = true;
+    }
+    if (source != 0 && source == replica.leader() && !replica.isClosed()) {
+      machine().catchUpFrom(source);
+      acted = true;
+    }
+    return acted;
+  }
+
+  boolean announceRole() {
+    long serving = replica.servingTerm();
+    if (serving == announcedTerm) {
+      return false;
+    }
+    if (announcedTerm != 0) {
+      announcedTerm = 0;
+      machine().stoppedLeading();
+    } else {
+      announcedTerm = serving;
+      machine().startedLeading(serving);
+    }
+    return true;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The cache only saves encoding the same object again.
+  Checkpoint checkpointAt(long index) {
+    if (index == 0) {
+      return Checkpoint.NONE;
+    }
+    Membership membership = log.membershipAt(index);
+    if (membership != encodedMembership) {
+      encodedMembership = membership;
+      encodedBytes = membership.encode();
+    }
+    return new Checkpoint(index, log.termAt(index), encodedBytes);
+  }
+
+  private boolean applyBatch() {
+    long first = store.applied();
+    while (store.applied() < Math.min(store.commit(), store.durable())
+        && store.applied() - first < ENTRIES_PER_FLUSH
+        && log.bytesBetween(first, store.applied()) < BYTES_PER_FLUSH
+        && !replica.isClosed()) {
+      long index = store.applied() + 1;
+      if (log.kindAt(index) != Entry.Kind.PROPOSAL) {
+        store.markApplied(index);
+        continue;
+      }
+      byte[] data = log.dataAt(index);
+      if (data == null) {
+        load(index);
+        break;
+      }
+      store.markApplied(index);
+      machine().apply(index, data, log.walPositionAt(index) + Entry.HEADER_BYTES);
+    }
+    return store.applied() > first;
+  }
+
+  private void load(long first) {
+    if (!loading) {
+      loading = true;
+      replica.readBack(first, BYTES_PER_FLUSH, entries -> loaded(first, entries));
+    }
+  }
+
+  private void loaded(long first, List<Entry> entries) {
+    loading = false;
+    for (int i = 0; i < entries.size(); i++) {
+      log.remember(first + i, entries.get(i).data());
+    }
+  }
+
+  private StateMachine machine() {
+    return Objects.requireNonNull(machine, "the group is used before its machine is made");
+  }
+}

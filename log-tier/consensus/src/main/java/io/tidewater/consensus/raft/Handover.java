@@ -1,0 +1,198 @@
+package io.tidewater.consensus.raft;
+
+import io.tidewater.consensus.Room;
+import io.tidewater.consensus.state.Membership;
+import io.tidewater.platform.Component;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when another voter should lead, and passes the leadership to it: proposals stop, what is
+ * in flight is committed and applied, and the successor is told to stand.
+ */
+final class Handover {
+  private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+
+  /** After this long the leader no longer waits for its own disk, which may be the very reason. */
+  private static final long DRAIN_MILLIS = 50;
+
+  private static final long GIVE_UP_MILLIS = 400;
+  private static final long RETRY_MILLIS = 1000;
+  private static final long CLOSE_BEHIND_MILLIS = 200;
+  private static final long BEHIND_MILLIS_MAX = 1000;
+  private static final long STEADY_MILLIS = 300;
+  private static final long SLOW_DISK_PATIENCE_MILLIS = 400;
+  private static final long CRAMPED_PATIENCE_MILLIS = 2000;
+
+  /**
+   * How long a node that was away, slow or out of room must do well before it gets its group back.
+   */
+  private static final long PROBATION_MILLIS = 5000;
+
+  private final Replica replica;
+  private final Leader leadership;
+  private final RaftNode host;
+  private @Nullable Progress successor;
+  private long startedMillis;
+  private long toldAtMillis;
+  private long retryAtMillis;
+  private long slowDiskMillis;
+  private long crampedMillis;
+  private int preferred;
+  private long preferredTrustedAtMillis;
+
+  Handover(Replica replica, Leader leadership) {
+    this.replica = replica;
+    this.leadership = leadership;
+    host = replica.host();
+  }
+
+  boolean isUnderWay() {
+    return successor != null;
+  }
+
+  void tick() {
+    if (successor != null) {
+      if (host.now() - startedMillis >= GIVE_UP_MILLIS || !leadership.isCurrent(successor)) {
+        successor = null;
+        retryAtMillis = host.now() + RETRY_MILLIS;
+      }
+      replica.markDirty();
+      return;
+    }
+    Health own = replica.health();
+    watchPreferred(own);
+    watchDisk(own);
+    watchRoom(own);
+    if (host.now() >= retryAtMillis && replica.store().commit() >= leadership.firstIndex()) {
+      consider(own);
+    }
+  }
+
+  void proceed() {
+    long last = replica.log().last();
+    if (successor == null || host.now() < toldAtMillis + Leader.HEARTBEAT_MILLIS) {
+      return;
+    }
+    boolean drained = replica.store().applied() == last && successor.durable() == last;
+    if (drained || (host.now() - startedMillis >= DRAIN_MILLIS && successor.received() == last)) {
+      toldAtMillis = host.now();
+      successor.sendHeartbeat(false);
+      replica.send(
+          successor.node(), new RaftMessage.TimeoutNow(replica.store().group(), replica.term()));
+    }
+  }
+
+  private void consider(Health own) {
+    Membership membership = replica.log().membership();
+    List<Integer> aim = replica.aim();
+    boolean stable = membership.stage() == Membership.Stage.STABLE;
+    if (host.isLeaving()) {
+      start("it is stopping", Handover::isWilling);
+    } else if (replica.hasUnmendedDamage()) {
+      start("its log is damaged", Handover::isWilling);
+    } else if (slowDiskMillis >= SLOW_DISK_PATIENCE_MILLIS) {
+      start("its disk is slow", peer -> relievesDisk(peer, own));
+    } else if (crampedMillis > (own.isOutOfRoom() ? 0 : CRAMPED_PATIENCE_MILLIS)) {
+      start(
+          "it is out of room", peer -> isFit(peer, own) && peer.health().room() == Room.AVAILABLE);
+    } else if (membership.stage() == Membership.Stage.JOINT
+        && !membership.to().contains(host.self())) {
+      start(
+          "it is being removed", peer -> isWilling(peer) && membership.to().contains(peer.node()));
+    } else if (stable
+        && !aim.isEmpty()
+        && !aim.contains(host.self())
+        && membership.from().containsAll(aim)) {
+      start("it is to be removed", peer -> isWilling(peer) && aim.contains(peer.node()));
+    } else if (stable && host.now() >= preferredTrustedAtMillis) {
+      start("that node is preferred", peer -> peer.node() == preferred);
+    }
+  }
+
+  private void start(String reason, Predicate<Progress> suitable) {
+    Health own = replica.health();
+    successor =
+        leadership.peers().stream()
+            .filter(peer -> replica.log().membership().isVoter(peer.node()) && suitable.test(peer))
+            .max(
+                Comparator.comparing((Progress peer) -> isFit(peer, own))
+                    .thenComparing(peer -> replica.aim().contains(peer.node()))
+                    .thenComparing(peer -> peer.node() == preferred)
+                    .thenComparingLong(Progress::durable))
+            .orElse(null);
+    if (successor != null) {
+      LOG.info(
+          "Node {} hands group {} to node {}, as {}",
+          host.self(),
+          replica.store().group(),
+          successor.node(),
+          reason);
+      startedMillis = host.now();
+      toldAtMillis = host.now() - Leader.HEARTBEAT_MILLIS;
+      replica.markDirty();
+    }
+  }
+
+  private void watchPreferred(Health own) {
+    if (preferred != replica.preferredLeader()) {
+      preferred = replica.preferredLeader();
+      preferredTrustedAtMillis = host.now() + STEADY_MILLIS;
+    }
+    Progress peer = leadership.peer(preferred);
+    if (peer == null || !isFit(peer, own) || !peer.isWithin(CLOSE_BEHIND_MILLIS)) {
+      boolean ailing =
+          peer != null
+              && (!peer.isPresent()
+                  || (!peer.health().equals(Health.UNKNOWN) && isAiling(peer.health(), own)));
+      preferredTrustedAtMillis =
+          Math.max(
+              preferredTrustedAtMillis, host.now() + (ailing ? PROBATION_MILLIS : STEADY_MILLIS));
+    }
+  }
+
+  /** Only time spent writing counts, so that one slow write on an idle node is no reason. */
+  private void watchDisk(Health own) {
+    boolean outdone = false;
+    for (Progress peer : leadership.peers()) {
+      outdone |= relievesDisk(peer, own);
+    }
+    if (!outdone) {
+      slowDiskMillis = 0;
+    } else if (host.wal().isBusy()) {
+      slowDiskMillis += Component.TICK_MILLIS;
+    }
+  }
+
+  private void watchRoom(Health own) {
+    boolean cramped = own.isOutOfRoom() || host.wal().ring().isShortOfSpace();
+    crampedMillis =
+        cramped && leadership.majorityRoom() == Room.AVAILABLE
+            ? crampedMillis + Component.TICK_MILLIS
+            : 0;
+  }
+
+  private static boolean relievesDisk(Progress peer, Health own) {
+    // Where every disk is full, one whose log still moves can at least drain.
+    boolean drains = own.isOutOfRoom() && isWilling(peer);
+    return own.hasMuchSlowerDiskThan(peer.health()) && (drains || isFit(peer, own));
+  }
+
+  private static boolean isFit(Progress peer, Health own) {
+    return isWilling(peer) && !isAiling(peer.health(), own);
+  }
+
+  private static boolean isWilling(Progress peer) {
+    return peer.isWithin(BEHIND_MILLIS_MAX) && peer.health().ready();
+  }
+
+  private static boolean isAiling(Health other, Health own) {
+    return other.isOutOfRoom()
+        || other.room().compareTo(own.room()) > 0
+        || other.hasMuchSlowerDiskThan(own);
+  }
+}

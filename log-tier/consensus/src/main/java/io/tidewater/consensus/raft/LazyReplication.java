@@ -1,0 +1,160 @@
+package io.tidewater.consensus.raft;
+
+import io.tidewater.consensus.Room;
+import io.tidewater.consensus.state.Entry;
+import io.tidewater.consensus.state.Membership;
+import io.tidewater.consensus.wal.GroupStore;
+import io.tidewater.platform.Component;
+import java.util.ArrayDeque;
+
+/**
+ * Lets the followers that a commit does not need lag behind a busy log. Most jobs have finished by
+ * the time that they are sent an entry, and the machine leaves those out, so their payloads are
+ * never sent or written there. At any sign that a needed follower falters, nobody lags.
+ */
+final class LazyReplication {
+  private static final long DELAY_MILLIS = 80;
+  private static final int WINDOWS_MAX = 2;
+
+  /** Below this share of a window in the delay, there is little to save. */
+  private static final int WINDOW_PARTS_MIN = 32;
+
+  private static final long LATE_SLACK_NANOS = 3_000_000;
+  private static final long LATE_NANOS_MAX = 100_000_000;
+  private static final long PAUSE_MILLIS = 40;
+  private static final long TICKS_PER_WEIGHING = 3 * DELAY_MILLIS / Component.TICK_MILLIS;
+  private static final long REST_MILLIS_MIN = 200;
+  private static final long REST_MILLIS_MAX = 2_000;
+
+  private record Applied(long index, long millis) {}
+
+  private final Replica replica;
+  private final Leader leadership;
+  private final RaftNode host;
+  private final GroupStore store;
+  private final ArrayDeque<Applied> recent = new ArrayDeque<>();
+  private long agedIndex;
+  private long pausedUntilMillis;
+  private boolean holding;
+  private int heldTicks;
+  private long wholeBytes;
+  private long keptBytes;
+  private long restMillis = REST_MILLIS_MIN;
+
+  LazyReplication(Replica replica, Leader leadership) {
+    this.replica = replica;
+    this.leadership = leadership;
+    host = replica.host();
+    store = replica.store();
+    agedIndex = store.applied();
+  }
+
+  void tick() {
+    if (store.applied() > (recent.isEmpty() ? agedIndex : recent.getLast().index)) {
+      recent.add(new Applied(store.applied(), host.now()));
+    }
+    while (!recent.isEmpty() && isAged(recent.getFirst())) {
+      agedIndex = recent.removeFirst().index;
+    }
+    if (holding) {
+      replica.markDirty();
+      if (++heldTicks >= TICKS_PER_WEIGHING && wholeBytes > 0) {
+        weighSaving();
+      }
+    }
+  }
+
+  private boolean isAged(Applied applied) {
+    return host.now() - applied.millis >= DELAY_MILLIS
+        || store.log().bytesBetween(agedIndex, store.applied()) > WINDOWS_MAX * host.windowBytes();
+  }
+
+  /** No entry through this one is held back. */
+  long agedIndex() {
+    return agedIndex;
+  }
+
+  /** Tells each follower how far it may be sent the log. */
+  void review() {
+    holding = isWorthwhile() && host.now() >= pausedUntilMillis;
+    if (holding && !neededFollowersKeepUp()) {
+      holding = false;
+      pausedUntilMillis = host.now() + PAUSE_MILLIS;
+    }
+    for (Progress peer : leadership.peers()) {
+      peer.holdAfter(holding && isSpare(peer) ? agedIndex : Long.MAX_VALUE);
+    }
+  }
+
+  /** An applied proposal, less what later entries have undone. */
+  Entry abridge(Entry entry) {
+    Entry abridged = replica.applier().abridge(entry);
+    if (holding) {
+      wholeBytes += entry.data().length;
+      keptBytes += abridged.data().length;
+    }
+    return abridged;
+  }
+
+  /** Under a backlog jobs do not finish in time, and the spare copy would be late for nothing. */
+  private void weighSaving() {
+    if (keptBytes > wholeBytes * 7 / 8) {
+      pausedUntilMillis = host.now() + restMillis;
+      restMillis = Math.min(2 * restMillis, REST_MILLIS_MAX);
+    } else {
+      restMillis = REST_MILLIS_MIN;
+    }
+    wholeBytes = 0;
+    keptBytes = 0;
+    heldTicks = 0;
+  }
+
+  private boolean isWorthwhile() {
+    return store.log().bytesBetween(agedIndex, store.log().last())
+            >= host.windowBytes() / WINDOW_PARTS_MIN
+        && store.commit() >= leadership.firstIndex()
+        && store.log().membership().stage() == Membership.Stage.STABLE
+        && !leadership.isHandingOver()
+        && isSound(replica.health());
+  }
+
+  /** A needed follower may take twice as long as a spare one would. */
+  private boolean neededFollowersKeepUp() {
+    long limitNanos = LATE_NANOS_MAX;
+    for (Progress peer : leadership.peers()) {
+      if (isSpare(peer)) {
+        limitNanos = Math.min(limitNanos, 2 * peer.roundTrip().usualNanos() + LATE_SLACK_NANOS);
+      }
+    }
+    for (Progress peer : leadership.peers()) {
+      if (isVoter(peer)
+          && !isSpare(peer)
+          && !(peer.isStreaming()
+              && isSound(peer.health())
+              && peer.roundTrip().nanos() < limitNanos)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Leaders need the voters that come next by number, so every node is spared equally often. */
+  private boolean isSpare(Progress peer) {
+    int ahead = 0;
+    for (Progress other : leadership.peers()) {
+      if (isVoter(other)
+          && Integer.compareUnsigned(other.node() - host.self(), peer.node() - host.self()) < 0) {
+        ahead++;
+      }
+    }
+    return isVoter(peer) && ahead >= store.log().membership().from().size() / 2;
+  }
+
+  private boolean isVoter(Progress peer) {
+    return store.log().membership().isVoter(peer.node());
+  }
+
+  private static boolean isSound(Health health) {
+    return health.ready() && health.room() == Room.AVAILABLE;
+  }
+}

@@ -1,0 +1,110 @@
+package io.tidewater.consensus.raft;
+
+import io.tidewater.consensus.state.Entry;
+import io.tidewater.consensus.state.Membership;
+import io.tidewater.consensus.state.Position;
+import io.tidewater.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's word to another of its group.
+ *
+ * <p>A leader numbers its attempts to reach a follower in rounds, and replies echo the latest. An
+ * earlier incarnation of the follower cannot have seen a round that began after the present one's
+ * recovery request, so starting a round is all that it takes to void acknowledgements still in
+ * flight.
+ */
+public sealed interface RaftMessage {
+  int group();
+
+  /** The sender's present term. */
+  long term();
+
+  /** With no entries it asks whether those sent before it on the same connection arrived. */
+  @Tag(122)
+  record Append(
+      int group, long term, long round, Position previous, long commit, List<Entry> entries)
+      implements RaftMessage {}
+
+  /**
+   * Says who leads and what is committed, and checks one place of the log.
+   *
+   * @param previous a place that the follower should have, if any is known
+   * @param oldest the leader can send nothing before {@code previous}
+   * @param quiet the group is idle, and the next heartbeat may come later than usual
+   */
+  @Tag(123)
+  record Heartbeat(
+      int group,
+      long term,
+      long round,
+      @Nullable Position previous,
+      long commit,
+      boolean oldest,
+      boolean quiet)
+      implements RaftMessage {}
+
+  /** The log matches the leader's through {@code received}, and on disk through {@code durable}. */
+  @Tag(124)
+  record Ack(int group, long term, long round, long received, long durable, Health health)
+      implements RaftMessage {}
+
+  /** The log does not match where the leader thought. It may at {@code hint}, or before. */
+  @Tag(125)
+  record Reject(int group, long term, long round, Position hint, Health health)
+      implements RaftMessage {}
+
+  /** A {@code preVote} asks about the next term, and changes nothing. */
+  @Tag(126)
+  record VoteRequest(int group, long term, long nonce, boolean preVote, Position last)
+      implements RaftMessage {}
+
+  @Tag(127)
+  record Vote(int group, long term, long nonce, boolean granted) implements RaftMessage {}
+
+  /** The leader asks this follower to stand for election at once. */
+  @Tag(128)
+  record TimeoutNow(int group, long term) implements RaftMessage {}
+
+  /** The leader has stepped down, so nobody need wait out its silence. */
+  @Tag(129)
+  record Resign(int group, long term) implements RaftMessage {}
+
+  /** The sender may have lost what it acknowledged or voted for. */
+  @Tag(130)
+  record RecoveryRequest(int group, long term, long nonce) implements RaftMessage {}
+
+  /**
+   * What the sender has, and what it knows that it lacks.
+   *
+   * @param lostThrough the sender may have acknowledged entries up to here that it no longer has
+   * @param holders whom else to ask, if the sender's own log is too short to go by
+   */
+  @Tag(131)
+  record RecoveryResponse(
+      int group,
+      long term,
+      long nonce,
+      Position last,
+      Membership membership,
+      Position lostThrough,
+      List<Integer> holders)
+      implements RaftMessage {}
+
+  /**
+   * The asker may settle. Either the entry at {@code floor} was appended after the recovery request
+   * and committed without the asker, or the sender has kept the asker's farewell.
+   */
+  @Tag(132)
+  record Readmit(int group, long term, long nonce, Position floor) implements RaftMessage {}
+
+  /**
+   * The sender is about to stop, and will cast no vote and acknowledge nothing in this incarnation.
+   */
+  @Tag(133)
+  record Farewell(int group, long term, long round) implements RaftMessage {}
+
+  @Tag(134)
+  record FarewellHeard(int group, long term) implements RaftMessage {}
+}

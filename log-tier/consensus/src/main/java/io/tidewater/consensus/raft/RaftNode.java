@@ -1,0 +1,92 @@
+package io.tidewater.consensus.raft;
+
+import io.tidewater.consensus.wal.Wal;
+import io.tidewater.platform.Platform;
+import io.tidewater.platform.RunningTime;
+import java.io.IOException;
+
+/** What the replicas on one node share. */
+public final class RaftNode {
+  private static final long WINDOW_BYTES_MAX = 16 << 20;
+  private static final long LEAVING_MILLIS = 10_000;
+
+  private final Platform platform;
+  private final int self;
+  private final RunningTime time;
+  private final Outbox outbox;
+  private final Wal wal;
+  private long leavingUntilMillis;
+  private boolean sayingFarewell;
+
+  public RaftNode(Platform platform, long walBytesMax) throws IOException {
+    this.platform = platform;
+    self = platform.self();
+    time = new RunningTime(platform.clock(), platform.network()::lagMillis);
+    outbox = new Outbox(platform.network());
+    wal = new Wal(platform, time, walBytesMax);
+  }
+
+  Platform platform() {
+    return platform;
+  }
+
+  public int self() {
+    return self;
+  }
+
+  Outbox outbox() {
+    return outbox;
+  }
+
+  public Wal wal() {
+    return wal;
+  }
+
+  public void tick() {
+    time.tick();
+    wal.tick();
+  }
+
+  public void flush() {
+    wal.flush();
+    outbox.flush();
+  }
+
+  /**
+   * All groups beat together, so that their heartbeats to a node share a message. They do so by the
+   * real clock, as followers count the time in which this node was held up.
+   */
+  public long beat() {
+    return Math.floorDiv(platform.clock().monotonicMillis(), Leader.HEARTBEAT_MILLIS);
+  }
+
+  public long now() {
+    return time.millis();
+  }
+
+  /**
+   * The most that a group keeps unapplied, in flight to a follower, or in memory for one. All
+   * groups' windows together fit in a quarter of the ring, so their tails can be copied forward.
+   */
+  long windowBytes() {
+    return Math.min(
+        WINDOW_BYTES_MAX, wal.ring().capacityBytes() / 4 / Math.max(2, wal.groups().size()));
+  }
+
+  public void startLeaving() {
+    leavingUntilMillis = now() + LEAVING_MILLIS;
+  }
+
+  public void startSayingFarewell() {
+    sayingFarewell = true;
+  }
+
+  boolean isSayingFarewell() {
+    return sayingFarewell;
+  }
+
+  /** The node is about to stop, and would rather not lead. */
+  boolean isLeaving() {
+    return now() < leavingUntilMillis;
+  }
+}

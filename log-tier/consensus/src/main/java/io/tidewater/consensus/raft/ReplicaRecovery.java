@@ -1,0 +1,276 @@
+package io.tidewater.consensus.raft;
+
+import io.tidewater.consensus.state.HardState;
+import io.tidewater.consensus.state.Position;
+import io.tidewater.consensus.wal.GroupStore;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The returning-replica rule. A replica cannot tell from its disk that the disk is old, and nothing
+ * on its machine can, so in each incarnation it neither votes nor acknowledges until it has
+ * settled: by answers from all its peers, by a leader's readmission, by the keeper of its {@link
+ * Farewell}, or by an operator's word. Settling gives it a term and a floor that stand in for
+ * whatever it may have forgotten. If the answers show that a majority has lost entries, it waits
+ * for the operator.
+ */
+final class ReplicaRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaRecovery.class);
+  private static final long ASK_MILLIS = 200;
+
+  /** A disk from when this node was the only voter names nobody to ask, but others may call. */
+  private static final long SOLE_VOTER_LISTEN_MILLIS = 1000;
+
+  /** Nobody may reach the floor, if the node that set it has since lost an unsynced tail. */
+  private static final long FLOOR_DOUBT_MILLIS = 1000;
+
+  private final Replica replica;
+  private final RaftNode host;
+  private final GroupStore store;
+  private final TreeMap<Integer, RaftMessage.RecoveryResponse> answers = new TreeMap<>();
+  private final SortedSet<Integer> callers = new TreeSet<>();
+  private List<Integer> holders = List.of();
+  private @Nullable String doubt;
+  private boolean settledSinceStart;
+  private boolean asking;
+  private boolean lossLogged;
+  private long nonce;
+  private long sinceMillis;
+  private long askAtMillis;
+
+  ReplicaRecovery(Replica replica) {
+    this.replica = replica;
+    host = replica.host();
+    store = replica.store();
+    sinceMillis = host.now();
+  }
+
+  boolean isSettled() {
+    return settledSinceStart && store.hardState().hasSettledSinceLoss();
+  }
+
+  /** Begins a round of requests to which no earlier answer counts. */
+  void restart() {
+    LOG.debug("Group {} asks its peers", store.group());
+    asking = true;
+    lossLogged = false;
+    nonce = host.platform().random().nextLong();
+    answers.clear();
+    sinceMillis = host.now();
+    askAtMillis = sinceMillis;
+  }
+
+  void tick() {
+    if (isSettled() && (replica.leader() != 0 || !isBelowFloor())) {
+      asking = false;
+      sinceMillis = host.now();
+      return;
+    }
+    if (!asking && (!isSettled() || host.now() - sinceMillis >= FLOOR_DOUBT_MILLIS)) {
+      restart();
+    }
+    if (asking && host.now() >= askAtMillis) {
+      askAtMillis = host.now() + ASK_MILLIS;
+      SortedSet<Integer> nodes = heard().latestMembership().named();
+      nodes.addAll(callers);
+      nodes.addAll(replica.aim());
+      nodes.addAll(awaited());
+      nodes.forEach(this::ask);
+      settleIfAnswered();
+    }
+  }
+
+  /** An empty replica learns only in this way whom to ask. */
+  void heardOf(int node) {
+    if (!isSettled() && callers.add(node)) {
+      ask(node);
+    }
+  }
+
+  /** What a leader gets in place of an acknowledgement. */
+  void askAgain(int leader) {
+    if (!isSettled()) {
+      ask(leader);
+    }
+  }
+
+  void receive(int from, RaftMessage.RecoveryResponse answer) {
+    if (asking && answer.nonce() == nonce) {
+      SortedSet<Integer> asked = awaited();
+      answers.put(from, answer);
+      awaited().stream().filter(node -> !asked.contains(node)).forEach(this::ask);
+      settleIfAnswered();
+    }
+  }
+
+  void receive(RaftMessage.Readmit readmit) {
+    if (asking && !isSettled() && readmit.nonce() == nonce) {
+      LOG.debug("Group {} is readmitted by its leader", store.group());
+      settle(readmit.term(), readmit.floor());
+    }
+  }
+
+  void placedOn(List<Integer> nodes) {
+    holders = List.copyOf(nodes);
+  }
+
+  RaftMessage.RecoveryResponse answerTo(long recoveryNonce) {
+    return new RaftMessage.RecoveryResponse(
+        store.group(),
+        store.term(),
+        recoveryNonce,
+        store.log().end(),
+        store.log().membership(),
+        store.hardState().lostThrough(),
+        isEmptyReplica() ? holders : List.of());
+  }
+
+  void noteIfCaughtUp() {
+    HardState hardState = store.hardState();
+    if (hardState.lostEntries()
+        && isSettled()
+        && !isBelowFloor()
+        && store.durable() >= Math.min(hardState.floor().index(), store.log().last())) {
+      replica.save(hardState.caughtUp());
+    }
+  }
+
+  void doubtIfAlone(@Nullable String reason) {
+    doubt = reason;
+  }
+
+  void acceptRisk() {
+    if (isSettled() && (replica.leader() != 0 || !isBelowFloor())) {
+      return;
+    }
+    RecoveryResponses heard = heard();
+    boolean founds = !heard.hasVoter();
+    if (founds && (heard.mostAdvanced() != host.self() || !awaited().isEmpty())) {
+      return;
+    }
+    LOG.warn("Group {} goes on at an operator's risk: {}", store.group(), trouble());
+    long term = Epochs.firstTermAfter(heard.highestTerm());
+    if (founds) {
+      replica.found(term);
+    } else {
+      settle(term, heard.floor());
+    }
+  }
+
+  void settle(long term, Position floor) {
+    boolean wasSettled = isSettled();
+    replica.observeTerm(term);
+    int vote = wasSettled ? store.hardState().vote() : HardState.FORFEITED;
+    boolean lacksEntries = !isIntact() && store.log().end().isBefore(floor);
+    replica.save(store.hardState().settling(vote, floor, lacksEntries));
+    settledSinceStart = true;
+    asking = false;
+    sinceMillis = host.now();
+    answers.clear();
+    callers.clear();
+  }
+
+  @Nullable String trouble() {
+    String loss = majorityLoss();
+    if (loss != null) {
+      return loss;
+    }
+    if (isSettled()) {
+      return replica.leader() == 0 && isBelowFloor()
+          ? "no leader; it votes only for a node whose log reaches entry %d of term %d, which it may once have acknowledged"
+              .formatted(store.hardState().floor().index(), store.hardState().floor().term())
+          : null;
+    }
+    RecoveryResponses heard = heard();
+    if (heard.latestMembership().named().isEmpty()) {
+      return holders.isEmpty() || !awaited().isEmpty()
+          ? "empty; waiting to hear from a replica that knows the group"
+          : "every copy is empty, so all that it held may be gone. " + remedy();
+    }
+    String why =
+        !isIntact()
+            ? "its disk lacks entries that it may have acknowledged"
+            : "it has restarted, and cannot tell whether its disk is an old one";
+    if (!awaited().isEmpty()) {
+      return why + "; waiting for nodes " + awaited() + " to answer, or for a leader to readmit it";
+    }
+    return why + "; " + Objects.requireNonNullElse(doubt, "listening for peers");
+  }
+
+  private void ask(int node) {
+    if (asking && node != host.self()) {
+      replica.send(node, new RaftMessage.RecoveryRequest(store.group(), store.term(), nonce));
+    }
+  }
+
+  private void settleIfAnswered() {
+    RecoveryResponses heard = heard();
+    SortedSet<Integer> named = heard.latestMembership().named();
+    if (named.isEmpty() || !awaited().isEmpty()) {
+      return;
+    }
+    if (!heard.lostMajority().isEmpty()) {
+      if (!lossLogged) {
+        LOG.error("Group {} waits for an operator: {}", store.group(), majorityLoss());
+      }
+      lossLogged = true;
+      return;
+    }
+    boolean alone = named.size() == 1 && named.contains(host.self());
+    if (alone && (doubt != null || host.now() - sinceMillis < SOLE_VOTER_LISTEN_MILLIS)) {
+      return;
+    }
+    LOG.debug(
+        "Group {} has heard from all its peers, and takes floor {}", store.group(), heard.floor());
+    settle(heard.highestTerm(), heard.floor());
+  }
+
+  private @Nullable String majorityLoss() {
+    if (!asking || !awaited().isEmpty()) {
+      return null;
+    }
+    RecoveryResponses heard = heard();
+    List<Integer> lost = heard.lostMajority();
+    if (lost.isEmpty()) {
+      return null;
+    }
+    Position end = heard.furthestEnd();
+    return "nodes %s, a majority, have lost data. The best copy left is node %d's, and whatever was saved after its entry %d of term %d may be gone. %s"
+        .formatted(lost, heard.mostAdvanced(), end.index(), end.term(), remedy());
+  }
+
+  private String remedy() {
+    return "Put a lost data directory back, or else run: tidewater node accept-risk %d --yes"
+        .formatted(store.group());
+  }
+
+  private RecoveryResponses heard() {
+    return new RecoveryResponses(host.self(), answerTo(nonce), answers);
+  }
+
+  private SortedSet<Integer> awaited() {
+    return heard().awaited(replica.aim());
+  }
+
+  private boolean isBelowFloor() {
+    return store.log().end().isBefore(store.hardState().floor());
+  }
+
+  /**
+   * It may have left the group, deleted its log, and be joining again. An old disk's membership
+   * still names it, but it knows nothing of what happened since. The nodes in its map do.
+   */
+  private boolean isEmptyReplica() {
+    return store.log().last() == 0 || (store.hardState().lostEntries() && isBelowFloor());
+  }
+
+  private boolean isIntact() {
+    return store.hardState().lostThrough().equals(Position.START) && store.log().last() > 0;
+  }
+}

@@ -1,0 +1,118 @@
+package io.tidewater.consensus.wal;
+
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.HugePages;
+import io.tidewater.platform.WriteMark;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Puts batches on disk, one at a time, away from the state-machine thread. */
+final class BatchWriter {
+  private static final byte[] PADDING = new byte[BatchHeader.BLOCK_BYTES];
+
+  private final Disk disk;
+  private final WriteMark mark;
+  private final int segmentBytes;
+  private final long incarnation;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private @Nullable SegmentFile lastFile;
+  private long end;
+
+  BatchWriter(Disk disk, int segmentBytes, long incarnation, long end) throws IOException {
+    mark = new WriteMark(disk.open(SegmentFile.FOLDER + WriteMark.SUFFIX));
+    this.end = end;
+    this.disk = disk;
+    this.segmentBytes = segmentBytes;
+    this.incarnation = incarnation;
+    if (segmentBytes > Batcher.BATCH_BYTES_MAX) {
+      buffer = HugePages.allocate(Batcher.BATCH_BYTES_MAX);
+    }
+  }
+
+  /** Returns where the batch ends. It may be tried again only after a {@link DiskFullException}. */
+  long write(
+      Batch batch, Segment segment, long previousEnd, List<SegmentFile> discarded, boolean uncached)
+      throws IOException {
+    for (SegmentFile file : discarded) {
+      delete(file);
+    }
+    if (previousEnd != end) {
+      throw new DiskFullException("the write before this one found no room");
+    }
+    SegmentFile file = segment.file();
+    int offset = Segment.offsetOf(batch.position());
+    boolean created = offset == 0 && file.size() == 0;
+    SegmentFile before = lastFile;
+    lastFile = null;
+    if (offset == 0) {
+      begin(file, before);
+    }
+    BatchHeader header = encode(batch, segment.salt(), previousEnd);
+    file.write(offset, buffer, uncached);
+    file.sync();
+    if (created) {
+      syncFolder();
+    }
+    lastFile = file;
+    end = header.end();
+    // A second sync would double the cost of a commit, so the kernel writes it when it will.
+    mark.write(end);
+    return end;
+  }
+
+  SegmentFile delete(SegmentFile file) throws IOException {
+    file.delete();
+    syncFolder();
+    return file;
+  }
+
+  private void begin(SegmentFile file, @Nullable SegmentFile before) throws IOException {
+    if (before != null) {
+      fillOut(before);
+    }
+    file.open();
+    if (file.size() > 0) {
+      // A torn first batch could otherwise leave the old header over what looks like damage.
+      file.writeZeros(0, BatchHeader.BLOCK_BYTES);
+      file.sync();
+    }
+  }
+
+  /** Only a whole file is reused, since only that is sure to need no more room on the disk. */
+  private void fillOut(SegmentFile file) throws IOException {
+    if (file.size() < segmentBytes) {
+      file.writeZeros(file.size(), segmentBytes);
+      file.sync();
+    }
+  }
+
+  private BatchHeader encode(Batch batch, long salt, long previousEnd) {
+    int bytes = BatchHeader.padded(batch.recordBytes());
+    if (buffer.capacity() < bytes) {
+      int capacity = Integer.highestOneBit(bytes - 1) * 2 + BatchHeader.BLOCK_BYTES;
+      buffer = ByteBuffer.allocateDirect(capacity).alignedSlice(BatchHeader.BLOCK_BYTES);
+    }
+    buffer.clear().position(BatchHeader.BYTES);
+    int digest = 0;
+    for (WalRecord record : batch.records()) {
+      digest = BatchHeader.digest(digest, record.writeTo(buffer));
+    }
+    buffer.put(PADDING, 0, bytes - buffer.position()).flip();
+    BatchHeader header =
+        new BatchHeader(
+            batch.position(), previousEnd, salt, incarnation, batch.recordBytes(), digest);
+    header.writeTo(buffer);
+    return header;
+  }
+
+  private void syncFolder() throws IOException {
+    try {
+      disk.syncFolder(SegmentFile.FOLDER);
+    } catch (IOException e) {
+      throw new IOException("cannot sync the write-ahead log's folder: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package io.tidewater.consensus.wal;
+
+import io.tidewater.consensus.WalReader;
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFullException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of the write-ahead log and the space in them. It grows by a file at a time up to its
+ * bound, and then reuses the oldest. Only {@link WalReader}'s methods may be called from other
+ * threads.
+ */
+public final class Ring implements WalReader {
+  public static final long UNLIMITED = Long.MAX_VALUE;
+
+  /** Written in full at the first start and used last, so that a full disk leaves room to work. */
+  static final int RESERVE_FILES = 4;
+
+  private static final int OUTCOME_FILES_MAX = 10;
+  private static final int FILES_MIN = 8;
+  private static final long BYTES_MIN = FILES_MIN * 4L * BatchHeader.BLOCK_BYTES;
+  private static final long USUAL_SEGMENT_BYTES_MIN = 4 << 20;
+  private static final long SEGMENT_BYTES_MAX = 16 << 20;
+
+  private final int segmentBytes;
+  private final int filesMax;
+  private final Disk disk;
+  private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private final ArrayDeque<SegmentFile> spares = new ArrayDeque<>();
+  private final List<SegmentFile> discarded = new ArrayList<>();
+  private final LongAdder readBytes = new LongAdder();
+  private int lastFileNumber;
+  private long pinnedFrom;
+  private boolean diskFull;
+  private long limitBytes = UNLIMITED;
+  private int usableFiles;
+  private int pinnedFiles;
+  private int idleFiles;
+  private volatile boolean fillingUp;
+
+  Ring(Disk disk, long bytesMax) {
+    if (bytesMax < BYTES_MIN) {
+      throw new IllegalArgumentException(
+          "the write-ahead log needs at least " + BYTES_MIN + " bytes, got " + bytesMax);
+    }
+    this.disk = disk;
+    long smallest = Math.min(USUAL_SEGMENT_BYTES_MIN, bytesMax / FILES_MIN);
+    long bytes = Math.clamp(bytesMax / 32, smallest, SEGMENT_BYTES_MAX);
+    segmentBytes = (int) (bytes / BatchHeader.BLOCK_BYTES * BatchHeader.BLOCK_BYTES);
+    filesMax = Math.toIntExact(bytesMax / segmentBytes);
+  }
+
+  public int segmentBytes() {
+    return segmentBytes;
+  }
+
+  /** Takes over what recovery found, and makes up the reserve. Blocking. */
+  void adopt(List<Segment> found, List<SegmentFile> unused) throws IOException {
+    for (Segment segment : found) {
+      segments.put(segment.sequence(), segment);
+      lastFileNumber = Math.max(lastFileNumber, segment.file().number());
+    }
+    for (SegmentFile file : unused) {
+      lastFileNumber = Math.max(lastFileNumber, file.number());
+      if (isWhole(file) && files() < filesMax) {
+        spares.add(file);
+      } else {
+        file.delete();
+      }
+    }
+    while (files() < filesMax && spares.size() + count(s -> isWhole(s.file())) < RESERVE_FILES) {
+      SegmentFile file = new SegmentFile(disk, ++lastFileNumber);
+      try {
+        file.open();
+        file.writeZeros(0, segmentBytes);
+      } catch (DiskFullException e) {
+        file.delete();
+        throw new DiskFullException(
+            "the disk has no room for the first %d bytes of the write-ahead log"
+                .formatted((long) RESERVE_FILES * segmentBytes));
+      }
+      file.sync();
+      spares.add(file);
+    }
+    disk.syncFolder(SegmentFile.FOLDER);
+    recount();
+  }
+
+  @Override
+  public void read(long walPosition, ByteBuffer into) throws IOException {
+    Segment segment = segments.get(Segment.sequenceOf(walPosition));
+    if (segment == null) {
+      throw new IOException("position " + walPosition + " has left the write-ahead log");
+    }
+    readBytes.add(into.remaining());
+    segment.file().read(Segment.offsetOf(walPosition), into);
+  }
+
+  @Override
+  public boolean isFillingUp() {
+    return fillingUp;
+  }
+
+  public int bytesMin() {
+    return RESERVE_FILES * segmentBytes;
+  }
+
+  long readBytes() {
+    return readBytes.sum();
+  }
+
+  @Nullable Segment newest() {
+    return segments.isEmpty() ? null : segments.lastEntry().getValue();
+  }
+
+  /** Nothing before this position is in the ring any longer. */
+  long start() {
+    return segments.isEmpty() ? 0 : Segment.startOf(segments.firstKey());
+  }
+
+  long oldestPinnedEnd() {
+    return Segment.startOf(pinnedFrom + 1);
+  }
+
+  /** Starts a segment. It needs a {@linkplain #freeSegments free} one. */
+  Segment advance(long salt) {
+    long sequence = segments.isEmpty() ? 1 : segments.lastKey() + 1;
+    Segment segment = new Segment(takeFile(), sequence, salt);
+    segments.put(sequence, segment);
+    recount();
+    return segment;
+  }
+
+  /** Under any limit the ring stops growing, and above it gives up idle files. */
+  public void limitTo(long bytes) {
+    limitBytes = bytes;
+    if (isLimited() && !diskFull) {
+      setDiskFull(true);
+    }
+  }
+
+  boolean isLimited() {
+    return limitBytes != UNLIMITED;
+  }
+
+  /** Takes an idle file out of a ring that is over its limit. Null if none can be spared. */
+  @Nullable SegmentFile takeExcessFile() {
+    if (!isLimited() || diskBytes() <= limitBytes) {
+      return null;
+    }
+    SegmentFile file = null;
+    if (!segments.isEmpty() && segments.firstKey() < pinnedFrom) {
+      boolean needed = isWhole(segments.firstEntry().getValue().file()) && !hasFileToSpare();
+      file = needed ? null : segments.pollFirstEntry().getValue().file();
+    } else if (hasFileToSpare()) {
+      file = spares.remove();
+    }
+    recount();
+    return file;
+  }
+
+  /** The last free segment is kept for Raft's own records. */
+  private boolean hasFileToSpare() {
+    return usableFiles > RESERVE_FILES && idleFiles > 1;
+  }
+
+  /** Files that have left the ring, oldest first, for the next write to delete. */
+  List<SegmentFile> takeDiscarded() {
+    List<SegmentFile> taken = List.copyOf(discarded);
+    discarded.clear();
+    return taken;
+  }
+
+  /** Segments wholly before this position may be reused. */
+  void releaseBefore(long position) {
+    if (Segment.sequenceOf(position) != pinnedFrom) {
+      pinnedFrom = Segment.sequenceOf(position);
+      recount();
+    }
+  }
+
+  boolean mayGrow() {
+    return files() < filesMax;
+  }
+
+  boolean isDiskFull() {
+    return diskFull;
+  }
+
+  /** While the disk is full, the ring makes do with the whole files that it has. */
+  void setDiskFull(boolean full) {
+    diskFull = full || isLimited();
+    recount();
+  }
+
+  boolean isWhole(SegmentFile file) {
+    return file.size() == segmentBytes;
+  }
+
+  int freeSegments() {
+    return usableFiles - pinnedFiles;
+  }
+
+  long pinnedBytes() {
+    return (long) pinnedFiles * segmentBytes;
+  }
+
+  public long capacityBytes() {
+    return (long) usableFiles * segmentBytes;
+  }
+
+  /** What is left is for outcomes and for Raft's own records. */
+  public boolean isShortOfSpace() {
+    return freeSegments() <= Math.clamp(usableFiles / 4, 1, OUTCOME_FILES_MAX);
+  }
+
+  /** The position before which the ring wants its space back, or 0. */
+  public long agedBefore() {
+    boolean pressed = diskFull || pinnedFiles >= usableFiles / 2 || idleFiles < RESERVE_FILES - 1;
+    if (!pressed || segments.isEmpty() || pinnedFrom >= segments.lastKey()) {
+      return 0;
+    }
+    // The room of one file is enough to free the next, but only if nothing younger takes it first.
+    int count =
+        isLimited() ? 1 : Math.max(1, Math.max(usableFiles / 4, pinnedFiles - usableFiles / 2));
+    return Segment.startOf(Math.min(pinnedFrom + count, segments.lastKey()));
+  }
+
+  public long diskBytes() {
+    long bytes = (long) spares.size() * segmentBytes;
+    for (Segment segment : segments.values()) {
+      bytes += segment.file().size();
+    }
+    return bytes;
+  }
+
+  private SegmentFile takeFile() {
+    while (diskFull || files() >= filesMax) {
+      boolean canReuse = !segments.isEmpty() && segments.firstKey() < pinnedFrom;
+      if (!canReuse || (!diskFull && !spares.isEmpty())) {
+        return spares.remove();
+      }
+      SegmentFile oldest = segments.pollFirstEntry().getValue().file();
+      if (isWhole(oldest) && files() < filesMax) {
+        return oldest;
+      }
+      discarded.add(oldest);
+    }
+    return new SegmentFile(disk, ++lastFileNumber);
+  }
+
+  private void recount() {
+    idleFiles = spares.size() + count(s -> s.sequence() < pinnedFrom && isWhole(s.file()));
+    pinnedFiles = count(s -> s.sequence() >= pinnedFrom && (!diskFull || isWhole(s.file())));
+    usableFiles = diskFull ? Math.min(filesMax, idleFiles + pinnedFiles) : filesMax;
+    fillingUp = pinnedFiles > usableFiles * 2 / 3;
+  }
+
+  private int files() {
+    return segments.size() + spares.size();
+  }
+
+  private int count(Predicate<Segment> test) {
+    return (int) segments.values().stream().filter(test).count();
+  }
+}

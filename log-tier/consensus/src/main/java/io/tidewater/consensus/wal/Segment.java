@@ -1,0 +1,19 @@
+package io.tidewater.consensus.wal;
+
+/**
+ * One use of one file of the write-ahead log. A position in the log is a segment's sequence number
+ * in the upper half and an offset in the lower.
+ */
+record Segment(SegmentFile file, long sequence, long salt) {
+  static long sequenceOf(long position) {
+    return position >>> Integer.SIZE;
+  }
+
+  static int offsetOf(long position) {
+    return (int) position;
+  }
+
+  static long startOf(long sequence) {
+    return sequence << Integer.SIZE;
+  }
+}

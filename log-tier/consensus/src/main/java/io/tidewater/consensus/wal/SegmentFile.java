@@ -1,0 +1,113 @@
+package io.tidewater.consensus.wal;
+
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A file of the write-ahead log, opened at first use. Only {@link #size} does not block. */
+final class SegmentFile {
+  static final String FOLDER = "wal";
+
+  private static final ByteBuffer ZEROS =
+      ByteBuffer.allocateDirect((1 << 18) + BatchHeader.BLOCK_BYTES)
+          .alignedSlice(BatchHeader.BLOCK_BYTES)
+          .asReadOnlyBuffer();
+
+  private final int number;
+  private final Disk disk;
+  private final String folder;
+  private volatile @Nullable DiskFile file;
+  private volatile long size;
+
+  SegmentFile(Disk disk, int number) {
+    this(disk, FOLDER, number);
+  }
+
+  SegmentFile(Disk disk, String folder, int number) {
+    this.disk = disk;
+    this.folder = folder;
+    this.number = number;
+  }
+
+  int number() {
+    return number;
+  }
+
+  String name() {
+    return folder + "/" + number;
+  }
+
+  long size() {
+    return size;
+  }
+
+  void open() throws IOException {
+    if (file == null) {
+      DiskFile opened = disk.open(name());
+      size = opened.size();
+      file = opened;
+    }
+  }
+
+  void write(long offset, ByteBuffer bytes) throws IOException {
+    write(offset, bytes, false);
+  }
+
+  void write(long offset, ByteBuffer bytes, boolean uncached) throws IOException {
+    long end = offset + bytes.remaining();
+    if (uncached) {
+      opened().writeUncached(offset, bytes);
+    } else {
+      opened().write(offset, bytes);
+    }
+    if (end > size) {
+      size = end;
+    }
+  }
+
+  void writeZeros(long from, long to) throws IOException {
+    for (long offset = from; offset < to; offset += ZEROS.capacity()) {
+      write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), to - offset)));
+    }
+  }
+
+  void read(long offset, ByteBuffer into) throws IOException {
+    opened().read(offset, into);
+  }
+
+  /** Its failure is never a {@code DiskFullException}, as nothing may be tried again after it. */
+  void sync() throws IOException {
+    try {
+      opened().sync();
+    } catch (IOException e) {
+      throw new IOException("cannot sync " + name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  void rewrite(long from, long to) throws IOException {
+    opened().rewrite(from, to);
+  }
+
+  void delete() throws IOException {
+    close();
+    disk.delete(name());
+  }
+
+  void close() throws IOException {
+    DiskFile opened = file;
+    file = null;
+    if (opened != null) {
+      opened.close();
+    }
+  }
+
+  private DiskFile opened() throws IOException {
+    DiskFile opened = file;
+    if (opened == null) {
+      throw new IOException(name() + " is no longer part of the write-ahead log");
+    }
+    return opened;
+  }
+}

@@ -1,0 +1,271 @@
+package io.tidewater.consensus.wal;
+
+import io.tidewater.platform.Background.Pool;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
+import io.tidewater.platform.RunningTime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node's write-ahead log. One write reaches the disk at a time, and the next takes whatever all
+ * the stores gathered meanwhile. Under heavy load that one is laid out early, and waits its turn.
+ */
+public final class Wal {
+  private static final Logger LOG = LoggerFactory.getLogger(Wal.class);
+  private static final long BACKLOG_BYTES_MAX = 64 << 20;
+  private static final long SLOW_WRITE_MILLIS = 250;
+  private static final long FULL_DISK_RETRY_MILLIS = 100;
+
+  private final Ring ring;
+  private final NavigableMap<Integer, GroupStore> stores;
+  private final Platform platform;
+  private final RunningTime time;
+  private final BatchWriter writer;
+  private final SpaceWatch space;
+  private final CacheUse cacheUse = new CacheUse();
+  private final Batcher batcher;
+  private long durableEnd;
+  private long writtenEnd;
+  private boolean mayHaveWork = true;
+  private int writesUnderWay;
+  private boolean oneAtATime;
+  private boolean starved;
+  private long backlogBytes;
+  private long busySinceMillis;
+  private long lastWriteMillis;
+  private long retryAtMillis;
+  private long bytesUnderWay;
+
+  /** Recovers the log. Blocking. */
+  public Wal(Platform platform, RunningTime time, long bytesMax) throws IOException {
+    this.platform = platform;
+    this.time = time;
+    ring = new Ring(platform.disk(), bytesMax);
+    space = new SpaceWatch(platform, time, ring, this::changed);
+    WalRecovery recovery = new WalRecovery(platform.disk());
+    ring.adopt(recovery.segments(), recovery.unusedFiles());
+    stores = recovery.stores();
+    long incarnation = platform.random().nextLong();
+    writer = new BatchWriter(platform.disk(), ring.segmentBytes(), incarnation, recovery.end());
+    durableEnd = recovery.end();
+    writtenEnd = durableEnd;
+    batcher = new Batcher(ring, stores, time, platform.random(), durableEnd);
+    release();
+    if (recovery.foundDamage() && ring.freeSegments() <= 0) {
+      dropTailsThatCannotMove();
+    }
+  }
+
+  /** The group's store, which is new and empty if the log has none. */
+  public GroupStore storeOf(int group) {
+    return stores.computeIfAbsent(group, GroupStore::new);
+  }
+
+  public Set<Integer> groups() {
+    return Collections.unmodifiableSet(stores.keySet());
+  }
+
+  public long unappliedBytes() {
+    long bytes = 0;
+    for (GroupStore store : stores.values()) {
+      bytes += store.log().bytesBetween(store.applied(), store.log().last());
+    }
+    return bytes;
+  }
+
+  public Ring ring() {
+    return ring;
+  }
+
+  public void readBack(GroupStore store, long first, long bytesMax, Consumer<ReadBack> done) {
+    platform.background().run(Pool.READ, new ReadBack(ring, store, first, bytesMax)::run, done);
+  }
+
+  public int entryBytesMax() {
+    return batcher.entryBytesMax();
+  }
+
+  public void remove(int group) {
+    if (stores.remove(group) != null) {
+      batcher.remove(group);
+      changed();
+      release();
+    }
+  }
+
+  /** A store has something new to write. */
+  public void changed() {
+    mayHaveWork = true;
+  }
+
+  public void appended(int bytes) {
+    backlogBytes += WalRecord.HEADER_BYTES + bytes;
+    batcher.appended();
+    mayHaveWork = true;
+  }
+
+  /** How many times over its usual bound the data that waits for the disk is. */
+  public long backlogFactor() {
+    return backlogBytes / Math.min(BACKLOG_BYTES_MAX, ring.capacityBytes() / 16);
+  }
+
+  /** It is writing, or has something to write and no room for it. */
+  public boolean isBusy() {
+    return writesUnderWay > 0 || starved;
+  }
+
+  /** How long the last write took, or the present one has taken if that is longer. */
+  public long lagMillis() {
+    return Math.max(lastWriteMillis, isBusy() ? time.millis() - busySinceMillis : 0);
+  }
+
+  /** Frees the segments that no store needs any longer. */
+  public void release() {
+    long oldest = durableEnd;
+    for (GroupStore store : stores.values()) {
+      oldest = Math.min(oldest, store.oldestPosition());
+    }
+    ring.releaseBefore(oldest);
+    mayHaveWork = true;
+  }
+
+  /** Sees to it that uncommitted entries do not pin what lies before a position. */
+  public void vacate(long position) {
+    batcher.vacate(position);
+    mayHaveWork = true;
+  }
+
+  public void tick() {
+    space.tick(durableEnd);
+  }
+
+  public void flush() {
+    if (writesUnderWay == 0) {
+      deleteExcessFile();
+    }
+    if (!mayHaveWork || time.millis() < retryAtMillis) {
+      return;
+    }
+    if (writesUnderWay > 0) {
+      if (!mayLayOutAhead()) {
+        return;
+      }
+      stores.values().forEach(GroupStore::laterWriteBegins);
+    }
+    mayHaveWork = false;
+    if (!batcher.hasWork()) {
+      starved = false;
+      return;
+    }
+    // A segment whose first write failed would be left with its last lap's header.
+    Batch batch = batcher.next(Segment.sequenceOf(durableEnd) == Segment.sequenceOf(writtenEnd));
+    boolean wasStarved = starved;
+    starved = writesUnderWay == 0 && batch.records().isEmpty() && batcher.hasUnwritten();
+    if (!batch.records().isEmpty()) {
+      write(batch);
+    } else if (starved && !wasStarved) {
+      LOG.debug("Entries wait for a checkpoint to free the write-ahead log");
+      busySinceMillis = time.millis();
+    }
+  }
+
+  /**
+   * The disk would otherwise idle while word of its last write comes round. Whatever is unusual,
+   * such as a shortage of room, goes one write at a time.
+   */
+  private boolean mayLayOutAhead() {
+    return writesUnderWay == 1
+        && !oneAtATime
+        && backlogBytes - bytesUnderWay >= ring.segmentBytes() / 16
+        && batcher.isRoutine();
+  }
+
+  /**
+   * Damage may have taken the copies that freed the oldest segment, or the news of their commit.
+   */
+  private void dropTailsThatCannotMove() {
+    for (GroupStore store : stores.values()) {
+      if (store.hasUncommittedBefore(ring.oldestPinnedEnd())) {
+        long kept = Math.max(store.commit(), store.log().base());
+        LOG.error("Group {} gives up its entries after {} to damage", store.group(), kept);
+        store.loseEntriesAfter(kept);
+      }
+    }
+    release();
+  }
+
+  private void deleteExcessFile() {
+    SegmentFile file = ring.takeExcessFile();
+    if (file != null) {
+      LOG.info("The disk is full, so the write-ahead log shrinks to {} bytes", ring.diskBytes());
+      batcher.dropEntriesThatLeftTheRing();
+      writesUnderWay++;
+      oneAtATime = true;
+      busySinceMillis = time.millis();
+      platform.background().run(Pool.WAL, () -> writer.delete(file), _ -> finished(0, false));
+    }
+  }
+
+  private void write(Batch batch) {
+    Segment target = batcher.segment();
+    List<SegmentFile> discarded = ring.takeDiscarded();
+    long previousEnd = writtenEnd;
+    int removalCount = batcher.pendingRemovals();
+    boolean uncached =
+        cacheUse.bypasses(
+            batch.recordBytes(), !ring.isWhole(target.file()), ring.readBytes(), time.millis());
+    busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
+    bytesUnderWay += batch.recordBytes();
+    writtenEnd = batch.end();
+    platform
+        .background()
+        .run(
+            Pool.WAL,
+            () -> writer.write(batch, target, previousEnd, discarded, uncached),
+            end -> {
+              batcher.removalsWritten(removalCount);
+              durableEnd = end;
+              batch.succeeded(writesUnderWay > 1);
+              finished(batch.recordBytes(), false);
+            },
+            failure -> {
+              makeDo(failure, batch, ring.isWhole(target.file()));
+              finished(batch.recordBytes(), true);
+            });
+  }
+
+  private void finished(int bytes, boolean failed) {
+    writesUnderWay--;
+    oneAtATime = failed;
+    bytesUnderWay -= bytes;
+    lastWriteMillis = time.millis() - busySinceMillis;
+    busySinceMillis = time.millis();
+    if (lastWriteMillis >= SLOW_WRITE_MILLIS) {
+      LOG.info("A write to the log took {} ms", lastWriteMillis);
+    }
+    backlogBytes = 0;
+    for (GroupStore store : stores.values()) {
+      backlogBytes += store.log().bytesBetween(store.durable(), store.log().last());
+    }
+    release();
+  }
+
+  private void makeDo(IOException failure, Batch batch, boolean inWholeFile) {
+    if (!(failure instanceof DiskFullException)) {
+      throw new UncheckedIOException(failure);
+    }
+    space.ranOut();
+    retryAtMillis = inWholeFile ? time.millis() + FULL_DISK_RETRY_MILLIS : retryAtMillis;
+    batcher.failed(batch, inWholeFile);
+    batch.failed();
+    writtenEnd = durableEnd;
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidewater.consensus.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.consensus.state.Entry;
+import io.tidewater.consensus.state.HardState;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each invariant can fail. The simulator shows that none does. */
+class GroupStoreTest {
+  private final GroupStore store = new GroupStore(1);
+
+  @BeforeEach
+  void commitTwoOfThreeEntriesInTermFive() {
+    store.save(HardState.NEW.voting(5, 2));
+    for (int i = 0; i < 3; i++) {
+      store.append(entryOf(5));
+    }
+    store.commitThrough(2);
+  }
+
+  @Test
+  void termsAndVotesNeverGoBack() {
+    assertBreaks("the term never falls", () -> store.save(HardState.NEW.voting(4, 2)));
+    assertBreaks("votes once in a term", () -> store.save(HardState.NEW.voting(5, 3)));
+    assertBreaks("terms never fall along the log", () -> store.append(entryOf(4)));
+    assertBreaks("terms never fall along the log", () -> store.append(entryOf(6)));
+  }
+
+  @Test
+  void onlyDamageTakesACommittedEntry() {
+    assertBreaks("what is committed is in the log", () -> store.commitThrough(4));
+    assertBreaks("a committed entry is never replaced", () -> store.truncateAfter(1));
+    store.commitThrough(1);
+    assertThat(store.commit()).isEqualTo(2);
+    store.loseEntriesAfter(1);
+    assertThat(store.commit()).isEqualTo(1);
+    assertThat(store.hardState().lostEntries()).isTrue();
+  }
+
+  @Test
+  void anEntryIsAppliedInOrderOnceItIsCommittedAndOnDisk() {
+    assertBreaks("applied in order", () -> store.markApplied(1));
+    for (int position = 1; position <= 3; position++) {
+      store.entryWritten(position);
+    }
+    store.writeSucceeded(false);
+    assertBreaks("applied in order", () -> store.markApplied(2));
+    store.markApplied(1);
+    store.markApplied(2);
+    assertBreaks("applied in order", () -> store.markApplied(3));
+    assertBreaks("an applied entry stays", () -> store.loseEntriesAfter(1));
+  }
+
+  private static Entry entryOf(long term) {
+    return new Entry(term, Entry.Kind.NO_OP, Entry.NO_DATA);
+  }
+
+  private static void assertBreaks(String invariant, Runnable step) {
+    assertThatThrownBy(step::run).hasMessageContaining(invariant).hasMessageContaining("group 1");
+  }
+}
