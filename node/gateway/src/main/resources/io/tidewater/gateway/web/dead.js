@@ -16,6 +16,7 @@ const redriving = new Set();
 export function showDeadOf({ queue, type }) {
   Object.assign(view, { scope: queue ? { queue, type } : {}, jobs: [] });
   Object.assign($('#dead-scope'), { hidden: !queue, textContent: `${type} in ${queue} ×` });
+  draw('Loading…');
   $('#dead').scrollIntoView({ block: 'nearest' });
   load();
 }
@@ -35,8 +36,11 @@ async function load(more = false) {
   try {
     const { jobs, cursor } = await call('GET', `dead?${new URLSearchParams({ ...view.scope, ...page })}`);
     if (ticket !== view.loads) return;
+    const unchanged = !more && jobs.length > 0 && `${jobs.map(({ key }) => key)}` === `${view.jobs.map(({ key }) => key)}`;
     Object.assign(view, { cursor, jobs: more ? [...view.jobs, ...jobs] : jobs });
-    draw(view.jobs.length ? `${plural(view.jobs.length, 'dead letter')} shown` : 'No dead letters');
+    $('#more-dead').hidden = !cursor;
+    // Redrawing would only drop a selection of text.
+    if (!unchanged) draw(view.jobs.length ? `${plural(view.jobs.length, 'dead letter')} shown` : 'No dead letters');
   } catch ({ message }) {
     if (ticket !== view.loads) return;
     Object.assign(view, { cursor: undefined, jobs: [], total: undefined });

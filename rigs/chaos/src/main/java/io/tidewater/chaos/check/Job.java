@@ -115,6 +115,7 @@ final class Job {
     return runs.stream()
         .flatMap(run ->
             run.delivery().attempt() >= send.kind().attemptsMax()
+                    && run.delivery().via() != Event.Via.SQS
                 ? run.confirmed(Action.FAIL, Action.FAIL_PERMANENTLY)
                 : run.confirmed(Action.FAIL_PERMANENTLY));
   }

@@ -11,6 +11,8 @@ import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
+import java.util.List;
 
 /** Checks when each job ran, under which attempt, and what its holders were told. */
 record LeaseChecks(History history, Verdict verdict, Faults faults) {
@@ -68,7 +70,7 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
       int attempt = run.delivery().attempt();
       verdict.expect(
           ATTEMPTS,
-          attempt >= 1 && attempt <= most,
+          attempt >= 1 && (attempt <= most || mayFollowSqs(job, run.delivery())),
           "an attempt is outside what the policy allows",
           id);
     }
@@ -82,7 +84,13 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
     }
     if (job.said(Action.FAIL_PERMANENTLY).findAny().isEmpty()) {
       job.deaths.forEach(dead ->
-          verdict.expect(ATTEMPTS, dead.attempts() == most, "a job died with attempts left", id));
+          verdict.expect(
+              ATTEMPTS,
+              dead.attempts() == most
+                  || (dead.attempts() > most
+                      && job.runs.stream().anyMatch(run -> run.delivery().via() == Via.SQS)),
+              "a job died with attempts left",
+              id));
     }
     // A complete is never too late, unless the job has ended in some other way.
     if (job.deaths.isEmpty() && id.cancels.isEmpty()) {
@@ -94,6 +102,19 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
                   "a completion was called stale",
                   id));
     }
+  }
+
+  /** An SQS receive is never a job's last attempt. In a fault, its reply may have been lost. */
+  private boolean mayFollowSqs(Job job, Delivery later) {
+    List<Run> before =
+        job.runs.stream().filter(run -> run.delivery().attempt() == later.attempt() - 1).toList();
+    if (before.stream()
+        .anyMatch(run ->
+            run.delivery().via() != Via.SQS && run.confirmed(Action.FAIL).findAny().isPresent())) {
+      return false;
+    }
+    return before.stream().anyMatch(run -> run.delivery().via() == Via.SQS)
+        || !faults.isCalm(job.send.start(), later.end());
   }
 
   private void checkPair(History.Id id, Run earlier, Delivery later) {
