@@ -21,7 +21,19 @@ public record Demand(
 
   /** Sorted, because a dispatcher keeps one copy of equal lists. */
   public Demand {
-    types = types.stream().sorted().toList();
+    types = isSorted(types) ? List.copyOf(types) : types.stream().sorted().toList();
+  }
+
+  /** An immutable list that is sorted already is shared with the caller. */
+  private static boolean isSorted(List<String> types) {
+    String last = "";
+    for (String type : types) {
+      if (type.compareTo(last) < 0) {
+        return false;
+      }
+      last = type;
+    }
+    return true;
   }
 
   /** What is wrong with it, naming the field, or null. */

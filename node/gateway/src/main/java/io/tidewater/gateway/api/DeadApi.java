@@ -3,6 +3,7 @@ package io.tidewater.gateway.api;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.message.ShardRequest.Selection;
 import java.util.List;
@@ -23,16 +24,26 @@ final class DeadApi {
             call.time("from_ms", 0),
             call.time("to_ms", Long.MAX_VALUE),
             List.of());
+    return list(call, selection, (int) call.number("limit", 1, 1_000, 100));
+  }
+
+  /** Only the cluster can make a cursor, so a page that is too large is asked for again. */
+  private static CompletableFuture<Response> list(Call call, Selection selection, int limit) {
     return call.cluster()
         .admin()
-        .listDead(selection, (int) call.number("limit", 1, 1_000, 100), call.text("cursor"))
-        .thenApply(page ->
-            Response.json(
-                JsonObject.listing("jobs", page.jobs(), JobForms::of)
-                    .and(out -> {
-                      if (page.cursor() != null) {
-                        out.writeStringProperty("cursor", page.cursor());
-                      }
-                    })));
+        .listDead(selection, limit, call.text("cursor"))
+        .thenCompose(page -> {
+          int fit = JobForms.countThatFit(page.jobs(), JobView::job);
+          return fit < page.jobs().size()
+              ? list(call, selection, fit)
+              : CompletableFuture.completedFuture(
+                  Response.json(
+                      JsonObject.listing("jobs", page.jobs(), JobForms::of)
+                          .and(out -> {
+                            if (page.cursor() != null) {
+                              out.writeStringProperty("cursor", page.cursor());
+                            }
+                          })));
+        });
   }
 }

@@ -7,6 +7,7 @@ import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,9 +25,16 @@ final class LeasesApi {
   static CompletableFuture<Response> lease(Call call) {
     return call.cluster()
         .poll(call.request().json(LeasesApi::read), call.request())
-        .thenApply(jobs ->
-            Response.json(JsonObject.listing("jobs", jobs, JobForms::of))
-                .ifUndelivered(() -> call.cluster().release(jobs)));
+        .thenApply(leased -> reply(call.cluster(), leased));
+  }
+
+  private static Response reply(Cluster cluster, List<Delivery> leased) {
+    List<Delivery> jobs = leased.subList(0, JobForms.countThatFit(leased, Delivery::job));
+    if (jobs.size() < leased.size()) {
+      cluster.release(leased.subList(jobs.size(), leased.size()));
+    }
+    return Response.json(JsonObject.listing("jobs", jobs, JobForms::of))
+        .ifUndelivered(() -> cluster.release(jobs));
   }
 
   private static Cluster.Poll read(JsonInput in) {

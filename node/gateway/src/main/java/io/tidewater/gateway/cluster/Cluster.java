@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token null if none is needed
  */
-public record Cluster(Tidewater client, @Nullable Token token) {
+public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLists) {
   /** An election takes about a second, so statistics wait this long for a missing shard. */
   private static final Duration STATS_WAIT = Duration.ofMillis(2_500);
 
@@ -43,17 +43,19 @@ public record Cluster(Tidewater client, @Nullable Token token) {
 
   /** If the caller hangs up, the poll ends with no jobs, and any on their way are given back. */
   public CompletableFuture<List<Delivery>> poll(Poll poll, Request caller) {
+    TypeLists.Shared types = typeLists.share(poll.types);
     CompletableFuture<List<Delivery>> jobs =
         client
             .leases()
             .lease(
                 poll.queue,
-                poll.types,
+                types.types(),
                 poll.max,
                 poll.waitMillis,
                 poll.leaseMillis,
                 poll.chargesEachExpiry)
             .jobs();
+    var _ = jobs.whenComplete((_, _) -> types.release());
     CompletableFuture<List<Delivery>> answer =
         jobs.exceptionallyCompose(failure ->
             jobs.isCancelled()

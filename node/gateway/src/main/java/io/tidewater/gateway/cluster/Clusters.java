@@ -24,6 +24,7 @@ public final class Clusters implements AutoCloseable {
 
   private final Supplier<Tokens> tokens;
   private final Transport transport;
+  private final TypeLists typeLists = new TypeLists(Runtime.getRuntime().maxMemory() / 16);
   private final Supplier<Tidewater.Builder> builders;
   private final Map<Key, Tidewater> clients = new ConcurrentHashMap<>();
 
@@ -42,7 +43,7 @@ public final class Clusters implements AutoCloseable {
   public Cluster of(@Nullable Token token) {
     Key key = new Key(token == null ? "" : token.secret(), nearestLoop());
     Tidewater known = clients.get(key);
-    return new Cluster(known != null ? known : open(key), token);
+    return new Cluster(known != null ? known : open(key), token, typeLists);
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Writes one connection's replies, and counts those that its socket has not yet taken. */
 final class ReplyWriter {
@@ -104,6 +105,10 @@ final class ReplyWriter {
           exchange.claim.release();
           server.traffic.unsentBytes.addAndGet(-bytes);
           if (!written.isSuccess()) {
+            // A caller that hangs up is no news.
+            LOG.atLevel(written.cause() instanceof IOException ? Level.DEBUG : Level.ERROR)
+                .setCause(written.cause())
+                .log("Could not send an HTTP reply of {} bytes", bytes);
             undo(response);
             var _ = channel.close();
           } else if (!exchange.keepAlive) {

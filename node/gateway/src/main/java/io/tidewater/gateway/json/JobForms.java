@@ -10,13 +10,43 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 
 /** Jobs and enqueue results as JSON. */
 public final class JobForms {
+  /** A reply with several jobs stays within this. One job alone may grow to a little over 6 MiB. */
+  private static final long LISTING_BYTES_MAX = 8 << 20;
+
+  private static final int ESCAPE_BYTES = 6;
+
   private JobForms() {}
+
+  /** How many of the first fit one reply, once JSON has escaped them. At least one does. */
+  public static <T> int countThatFit(List<T> items, Function<T, Job> jobOf) {
+    long bytes = 0;
+    for (int i = 0; i < items.size(); i++) {
+      bytes += jsonBytesOf(jobOf.apply(items.get(i)));
+      if (bytes > LISTING_BYTES_MAX && i > 0) {
+        return i;
+      }
+    }
+    return items.size();
+  }
+
+  /** About what it takes, as text or as Base64. */
+  private static long jsonBytesOf(Job job) {
+    long asText = job.payload().length;
+    for (byte each : job.payload()) {
+      asText +=
+          (each >= 0 && each < ' ') ? ESCAPE_BYTES - 1 : (each == '"' || each == '\\') ? 1 : 0;
+    }
+    long rest = (long) job.weightBytes() - job.payload().length;
+    return ESCAPE_BYTES * rest + Math.max(asText, job.payload().length * 4L / 3);
+  }
 
   public static JsonObject of(Delivery delivery) {
     return out -> {
