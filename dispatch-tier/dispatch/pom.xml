@@ -8,6 +8,7 @@
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-platform</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-log</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-world</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>io.tidewater</groupId><artifactId>tidewater-bench</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
   </dependencies>
 </project>

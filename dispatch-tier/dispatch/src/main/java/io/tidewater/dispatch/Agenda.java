@@ -1,11 +1,20 @@
 package io.tidewater.dispatch;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 
 /** What the scheduler is to look at in the next flush, so that it never scans for work. */
 final class Agenda {
   final ArrayDeque<JobType> types = new ArrayDeque<>();
   final ArrayDeque<Pool> pools = new ArrayDeque<>();
+
+  /** What a wide queue's other dispatchers have yet to hear. */
+  final Map<JobType, Integer> strikes = new LinkedHashMap<>();
+
+  final Set<Pool> backingOff = new LinkedHashSet<>();
 
   /** The type may have a job to start. */
   void offer(JobType type) {
@@ -17,7 +26,7 @@ final class Agenda {
 
   /** The pool may have a slot to fill. */
   void wake(Pool pool) {
-    if (!pool.woken && !pool.lanes.isEmpty()) {
+    if (!pool.woken && pool.controller.hasWaiters()) {
       pool.woken = true;
       pools.add(pool);
     }

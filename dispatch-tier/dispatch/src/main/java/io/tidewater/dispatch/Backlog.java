@@ -14,6 +14,7 @@ final class Backlog {
   private static final int WINDOW_JOBS_MAX = 8_192;
   private static final int PULL_JOBS_MIN = 4;
   private static final int PULL_JOBS_MAX = 512;
+  private static final int RETRY_PULL_JOBS = 32;
   private static final int PULL_BYTES_MAX = 2 << 20;
 
   /** Pulled jobs that sit here longer than this were fetched too early. */
@@ -27,6 +28,11 @@ final class Backlog {
 
   private int nextSession;
   private int openPulls;
+  private int retryPullsLeft;
+  private long looksForRetriesAt;
+
+  /** The session whose jobs a look for retries has shown to be oldest, which is pulled next. */
+  private int laggard = -1;
 
   /** Jobs asked for, plus pulled ones still buffered. */
   private int aheadJobs;
@@ -61,7 +67,19 @@ final class Backlog {
   }
 
   boolean wantsPull() {
-    return !pullable.isEmpty() && aheadJobs <= windowJobs / 2;
+    return !pullable.isEmpty() && (aheadJobs <= windowJobs / 2 || retryPullsLeft > 0);
+  }
+
+  /** Has the next pulls ask each shard for retries only, unless they have just found none. */
+  boolean looksForRetries(long now) {
+    if (retryPullsLeft > 0 || now < looksForRetriesAt) {
+      return false;
+    }
+    // What is held here keeps older jobs of other shards waiting.
+    windowJobs = WINDOW_JOBS_MIN;
+    retryPullsLeft = pullable.cardinality();
+    looksForRetriesAt = now + LEAD;
+    return true;
   }
 
   void waitsAt(Session session, long dueAtMillis) {
@@ -85,15 +103,19 @@ final class Backlog {
   }
 
   Pull nextPull(TypeName type, long bufferBytesMax) {
-    int jobs = Math.min(windowJobs / 2, pullJobs);
+    int jobs = retryPullsLeft > 0 ? RETRY_PULL_JOBS : Math.min(windowJobs / 2, pullJobs);
     long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
     long bytes = Math.min(bytesMax, jobs * (meanJobBytes + meanJobBytes / 4L));
     long oneJobBytes = Math.max(nextJobBytes, Math.min(meanJobBytes, bufferBytesMax / 2));
-    return new Pull(type, jobs, (int) Math.max(bytes, oneJobBytes));
+    return new Pull(type, jobs, (int) Math.max(bytes, oneJobBytes), retryPullsLeft > 0);
   }
 
   /** Returns the index of the session to send it to. Shards take turns. */
   int open(Pull pull) {
+    if (laggard >= 0 && !pull.retriesOnly()) {
+      nextSession = laggard;
+      laggard = -1;
+    }
     int index = pullable.nextSetBit(nextSession);
     if (index < 0) {
       index = pullable.nextSetBit(0);
@@ -101,6 +123,7 @@ final class Backlog {
     pullable.clear(index);
     nextSession = index + 1;
     nextJobBytes = 0;
+    retryPullsLeft = Math.max(0, retryPullsLeft - 1);
     openPulls++;
     aheadJobs += pull.jobsMax();
     return index;
@@ -112,8 +135,19 @@ final class Backlog {
   }
 
   /** Call before its jobs are buffered. */
-  void answered(Session session, Pulled pulled, boolean ranDry) {
+  void answered(Session session, Pull pull, Pulled pulled, boolean ranDry) {
     int got = pulled.jobs().size();
+    if (pull.retriesOnly()) {
+      pullable.set(session.index, pulled.more());
+      held &= !isEmpty();
+      nextJobBytes = Math.max(nextJobBytes, pulled.nextBytes());
+      if (pulled.more() && (laggard < 0 || pulled.oldestDueAtMillis() < oldestDueAtMillis)) {
+        laggard = session.index;
+        oldestDueAtMillis = pulled.oldestDueAtMillis();
+      }
+      looksForRetriesAt = got > 0 ? 0 : looksForRetriesAt;
+      return;
+    }
     if (!pulled.more()) {
       pullable.clear(session.index);
       held &= !isEmpty();

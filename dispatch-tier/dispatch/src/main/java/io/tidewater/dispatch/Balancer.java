@@ -97,7 +97,7 @@ final class Balancer {
         queue.hungryAt = now;
         if (!type.hasTakers()) {
           stranded.add(type.name);
-        } else if (!type.claims.stream().allMatch(claim -> claim.pool.reserve.isWide())) {
+        } else if (!type.claims.stream().allMatch(claim -> claim.pool.controller.isHoldingBack())) {
           int supply = supplyOf(type.claims.stream().map(claim -> claim.pool), shards);
           bySupply.computeIfAbsent(supply, _ -> new ArrayList<>()).add(type.name);
         }
@@ -142,11 +142,11 @@ final class Balancer {
     }
     return type.waitedFor(now) > HUNGRY_AFTER
         && type.canStart(now)
-        && type.claims.stream().anyMatch(claim -> claim.lane != null);
+        && type.claims.stream().anyMatch(claim -> claim.flow.isWaiting());
   }
 
   private void redirectPolls(Pool pool, int node, long now) {
-    if (pool.lanes.isEmpty() && pool.queue.openPulls == 0) {
+    if (!pool.controller.hasWaiters() && pool.queue.openPulls == 0) {
       for (Taker poll : pool.freeTakers((pool.freeSlots + 1) / 2)) {
         takers.dismiss(poll, new Refusal.Redirect(poll.id, node, 0), now);
       }
@@ -209,7 +209,7 @@ final class Balancer {
 
   /** A quarter of what the pool can spare, and no more than doubles what the peer has. */
   private static List<Taker> idleIn(Pool pool, int theirs) {
-    if (!pool.lanes.isEmpty() || pool.queue.openPulls > 0) {
+    if (pool.controller.hasWaiters() || pool.queue.openPulls > 0) {
       return List.of();
     }
     List<Taker> idle = pool.freeTakers(Math.ceilDiv(pool.freeSlots - pool.running / 2, 4));

@@ -31,4 +31,8 @@ final class BufferedJob extends HeldJob {
     this.arrivedAt = arrivedAt;
     this.dueAt = dueAt;
   }
+
+  boolean isRetry() {
+    return relayed.attempts() > 0;
+  }
 }

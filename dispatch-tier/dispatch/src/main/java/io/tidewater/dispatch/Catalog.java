@@ -49,7 +49,6 @@ final class Catalog {
   private final ObjLongConsumer<JobType> changed;
   private final Map<String, JobQueue> queues = new LinkedHashMap<>();
   private @Nullable Topology topology;
-  private long claimsMade;
   private int workerlessQueues;
   private long strandedAskedAt;
 
@@ -97,7 +96,7 @@ final class Catalog {
   }
 
   static boolean hasIdleWorker(Pool pool) {
-    return pool.freeSlots > 0 && pool.lanes.isEmpty();
+    return pool.freeSlots > 0 && !pool.controller.hasWaiters();
   }
 
   /** The types here that the pool handles. */
@@ -335,7 +334,7 @@ final class Catalog {
     memory.free(Use.WORKERS, pool.key.bytes());
     listings.forget(pool.queue, pool);
     for (JobType type : typesOf(pool)) {
-      type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
+      type.claims.forEach(claim -> claim.pool.controller.withdraw(claim.flow));
       type.claims.removeIf(claim -> claim.pool == pool);
       changed.accept(type, now);
     }
@@ -349,7 +348,7 @@ final class Catalog {
       waitsAt.andNot(sessions.lapsed());
       waitsAt.stream().forEach(index -> missed(type.queue, type.name, sessions.at(index)));
     }
-    type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
+    type.claims.forEach(Claim::close);
     type.queue.types.remove(type.name);
     limiter.unbind(type.throttle);
     eviction.remove(type);
@@ -358,7 +357,7 @@ final class Catalog {
 
   private void link(JobType type, Pool pool) {
     if (pool.handles(type.name)) {
-      type.claims.add(new Claim(type, pool, claimsMade++));
+      type.claims.add(new Claim(type, pool));
     }
   }
 

@@ -35,7 +35,7 @@ public final class Dispatcher implements Component {
   private final Listings listings;
   private final Catalog catalog;
   private final Prefetcher prefetcher;
-  private final Hearsay hearsay;
+  private final Gossip gossip;
   private final Leases leases;
   private final Outbox outbox;
   private final Scheduler scheduler;
@@ -61,8 +61,8 @@ public final class Dispatcher implements Component {
     prefetcher = new Prefetcher(clock, memory, catalog);
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
-    hearsay = new Hearsay(platform.self(), platform.network(), catalog);
-    leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays, hearsay);
+    gossip = new Gossip(platform.self(), platform.network(), catalog, agenda);
+    leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher);
@@ -74,7 +74,7 @@ public final class Dispatcher implements Component {
 
   public void topologyChanged(Topology topology) {
     catalog.topologyChanged(topology, now());
-    hearsay.topologyChanged(now());
+    gossip.topologyChanged(now());
   }
 
   public void receive(int from, RelayMessage.ToDispatcher message) {
@@ -83,7 +83,8 @@ public final class Dispatcher implements Component {
 
   public void receive(int from, DispatchMessage message) {
     switch (message) {
-      case DispatchMessage.Suspects suspects -> hearsay.receive(suspects, now());
+      case DispatchMessage.Strikes strikes -> gossip.receive(strikes, now());
+      case DispatchMessage.Backoff backoff -> gossip.receive(from, backoff, now());
       case DispatchMessage.Hunger hunger -> balancer.receive(from, hunger, now());
     }
   }
@@ -112,7 +113,7 @@ public final class Dispatcher implements Component {
     listings.tick();
     scheduler.tick();
     balancer.tick(now);
-    hearsay.tell(now);
+    gossip.tick(now);
     limiter.tick(now);
     outbox.closeStuckLinks(now);
     if (now - tidiedAt >= Nanos.SECOND) {
@@ -192,7 +193,7 @@ public final class Dispatcher implements Component {
   }
 
   private void typeChanged(JobType type, long now) {
-    type.claims.forEach(claim -> claim.pool.lanes.remove(claim));
+    type.claims.forEach(claim -> claim.pool.controller.withdraw(claim.flow));
     prefetcher.reconsider(type, now);
     agenda.offer(type);
   }

@@ -191,7 +191,7 @@ final class Intake {
     }
     JobType type = closePull(session, pull);
     if (!session.recalled) {
-      type.backlog.answered(session, pulled, type.buffered == 0);
+      type.backlog.answered(session, pull, pulled, type.buffered == 0);
     }
     long wallMillis = clock.wallMillis();
     int bytesLeft = pull.bytesMax();
@@ -276,8 +276,7 @@ final class Intake {
     if (type != null) {
       boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > OLD_BACKLOG_MILLIS;
       if (old && type.startedAt == Nanos.NEVER) {
-        type.suspectedAt = now;
-        type.claims.forEach(claim -> claim.pool.reserve.backlogChangesHands(now));
+        type.claims.forEach(claim -> claim.pool.controller.inherited(claim.flow, now));
       }
       type.backlog.waitsAt(session, waiting.oldestDueAtMillis());
       type.activeAt = now;

@@ -28,7 +28,7 @@ final class JobQueue {
 
   int openPulls;
 
-  /** Its peers when {@link Hearsay} last looked. */
+  /** Its peers when {@link Gossip} last looked. */
   Peers briefed = Peers.UNKNOWN;
 
   long starts;
@@ -44,7 +44,7 @@ final class JobQueue {
   void measureStarts(long elapsed) {
     startsPerSecond = starts * Nanos.SECOND / elapsed;
     starts = 0;
-    boolean contended = pools.values().stream().anyMatch(pool -> !pool.lanes.isEmpty());
+    boolean contended = pools.values().stream().anyMatch(pool -> pool.controller.hasWaiters());
     loadPerSecond = Math.max(startsPerSecond, contended ? loadPerSecond : 0);
   }
 

@@ -1,6 +1,8 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.limits.Throttle;
+import io.tidewater.dispatch.policy.Breaker;
+import io.tidewater.dispatch.policy.WorkerHealth.PeerResults;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
@@ -20,6 +22,8 @@ final class JobType implements Throttle.Owner {
   final List<Claim> claims = new ArrayList<>(1);
   final Backlog backlog = new Backlog();
   final Throttle throttle = new Throttle(this);
+  final Breaker breaker = new Breaker();
+  final PeerResults peerResults = new PeerResults();
   private final Agenda agenda;
   PolicyInForce policy;
 
@@ -32,9 +36,6 @@ final class JobType implements Throttle.Owner {
 
   long activeAt;
   long startedAt = Nanos.NEVER;
-
-  /** When a peer found it slow, or it arrived here with an old backlog. */
-  long suspectedAt = Nanos.NEVER;
 
   /** Whether the scheduler is to look at it in the next flush. */
   boolean offered;
@@ -89,7 +90,44 @@ final class JobType implements Throttle.Owner {
   }
 
   boolean canStart(long now) {
-    return oldest != null && throttle.allows(now);
+    return oldest != null && passesBreaker(oldest, now) && throttle.allows(now);
+  }
+
+  /**
+   * Retries keep to their schedule, and no job is held for longer than all its retries would take.
+   */
+  private boolean passesBreaker(BufferedJob job, long now) {
+    if (breaker.admitsFirstAttempt(now) || job.isRetry()) {
+      return true;
+    }
+    // An older job in the log cannot be fetched until this one makes room.
+    long olderBy = backlog.isEmpty() ? 0 : job.relayed.dueAtMillis() - backlog.oldestDueAtMillis();
+    long heldMillis = (now - job.dueAt) / Nanos.MILLI + Math.max(0, olderBy);
+    return heldMillis >= policy.retryMillis().stream().mapToLong(wait -> wait).sum();
+  }
+
+  void firstAttemptFailed(long now) {
+    boolean wasOpen = breaker.isOpen();
+    breaker.firstAttemptFailed(now);
+    for (BufferedJob job = wasOpen || !breaker.isOpen() ? null : oldest; job != null; ) {
+      BufferedJob next = job.newer;
+      if (job.isRetry()) {
+        remove(job);
+        add(job);
+      }
+      job = next;
+    }
+  }
+
+  void tellPeers(int strikes) {
+    if (queue.peers.wide()) {
+      agenda.strikes.put(this, strikes);
+    }
+  }
+
+  /** Whether retries may be stuck in the log, behind the first attempts that the breaker holds. */
+  boolean mayHaveRetriesWaiting() {
+    return breaker.isOpen() && oldest != null && !oldest.isRetry();
   }
 
   long waitedFor(long now) {
@@ -128,14 +166,25 @@ final class JobType implements Throttle.Owner {
       suspects.add(job);
       return;
     }
-    job.older = newest;
-    if (newest == null) {
+    buffered++;
+    // While the breaker is open, the jobs that may pass it must stand first.
+    BufferedJob before = breaker.isOpen() && job.isRetry() ? null : newest;
+    while (breaker.isOpen() && before != null && !before.isRetry() && before.dueAt > job.dueAt) {
+      before = before.older;
+    }
+    BufferedJob after = before == null ? oldest : before.newer;
+    job.older = before;
+    job.newer = after;
+    if (before == null) {
       oldest = job;
     } else {
-      newest.newer = job;
+      before.newer = job;
     }
-    newest = job;
-    buffered++;
+    if (after == null) {
+      newest = job;
+    } else {
+      after.older = job;
+    }
   }
 
   void remove(BufferedJob job) {

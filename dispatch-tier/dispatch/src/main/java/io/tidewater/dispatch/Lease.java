@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.policy.Run;
 import io.tidewater.protocol.LeaseToken;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,7 @@ final class Lease extends HeldJob {
   /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
   boolean timed;
 
-  /** How it got its slot. */
-  final Lane lane;
+  final Run<Claim> run;
 
   @Nullable PendingReport extension;
   @Nullable PendingReport ending;
@@ -36,14 +36,14 @@ final class Lease extends HeldJob {
       BufferedJob job,
       LeaseToken token,
       Claim claim,
-      Lane lane,
+      Run<Claim> run,
       Taker taker,
       long lengthMillis,
       long now) {
     super(job.session, job.type, job.key);
     this.token = token;
     this.claim = claim;
-    this.lane = lane;
+    this.run = run;
     this.taker = taker;
     sentTo = taker.id;
     this.lengthMillis = lengthMillis;

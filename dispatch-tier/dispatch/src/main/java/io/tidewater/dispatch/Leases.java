@@ -30,7 +30,7 @@ final class Leases {
   private final Memory memory;
   private final Agenda agenda;
   private final Strays strays;
-  private final Hearsay hearsay;
+  private final FaultyWorkers faultyWorkers;
   private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
   /** Nearly all leases end here, in order of their start, and never need sorting. */
@@ -44,24 +44,25 @@ final class Leases {
   private long lastLeaseId;
   private long lastReportId;
 
-  Leases(
-      int self, long firstLeaseId, Memory memory, Agenda agenda, Strays strays, Hearsay hearsay) {
+  Leases(int self, long firstLeaseId, Memory memory, Agenda agenda, Strays strays) {
     this.self = self;
     this.lastLeaseId = firstLeaseId;
     this.memory = memory;
     this.agenda = agenda;
     this.strays = strays;
-    this.hearsay = hearsay;
+    faultyWorkers = new FaultyWorkers(agenda);
   }
 
-  Lease start(BufferedJob job, Claim claim, Lane lane, Taker taker, long now) {
+  Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type;
     long id = ++lastLeaseId | (taker.chargesEachExpiry ? LeaseToken.VISIBILITY_BIT : 0);
     var token =
         new LeaseToken(
             job.key, job.relayed.attempts() + 1, self, id, 0, type.throttle.started(now));
     long millis = taker.leaseMillis > 0 ? taker.leaseMillis : type.policy.leaseMillis();
-    var lease = new Lease(job, token, claim, lane, taker, millis, now);
+    var lease =
+        new Lease(
+            job, token, claim, claim.pool.controller.start(claim.flow, now), taker, millis, now);
     memory.move(Use.BUFFER, Use.LEASES, Lease.BYTES);
     job.session.jobs.put(job.key.sequence(), lease);
     byId.put(token.leaseId(), lease);
@@ -75,8 +76,9 @@ final class Leases {
     type.startedAt = now;
     type.queue.starts++;
     claim.pool.running++;
-    claim.pool.diagnosis.started(claim, lane, now);
-    claim.pool.lanes.started(claim, lane);
+    if (!job.isRetry()) {
+      type.breaker.firstAttemptStarted(now);
+    }
     return lease;
   }
 
@@ -85,8 +87,11 @@ final class Leases {
       Lease lease = young.getFirst();
       extend(lease, lease.deadline);
       doubtWorker(lease, Worker.Standing.QUIET);
-      hearsay.lastedASecond(lease, now);
+      if (lease.run.isOverdue(now)) {
+        faultyWorkers.ran(lease, false, now);
+      }
     }
+    faultyWorkers.tick(now);
     while (!byDeadline.isEmpty() && byDeadline.first().deadline <= now) {
       Lease lease = byDeadline.first();
       // A live worker does not renew a lease that already covers the policy's longest run.
@@ -216,7 +221,8 @@ final class Leases {
       PendingReport report = extend(lease, now + millis * Nanos.MILLI);
       return repeat ? payForRepeat(report) : report;
     }
-    stop(lease, now);
+    judge(lease, outcome.action(), now);
+    stop(lease, outcome.action() == Action.COMPLETE, now);
     uncount(lease, now);
     lease.taker.busy--;
     agenda.refresh(lease.taker);
@@ -275,7 +281,7 @@ final class Leases {
 
   /** Ends a lease whose worker may still be running the job. */
   private void abandon(Lease lease, long now) {
-    stop(lease, now);
+    stop(lease, false, now);
     // The shard may have extended a limited lease without this dispatcher, so that awaits its word.
     if (lease.token.epoch() == null) {
       uncount(lease, now);
@@ -285,7 +291,25 @@ final class Leases {
     agenda.refresh(lease.taker);
   }
 
-  private void stop(Lease lease, long now) {
+  /** A permanent failure or a release says nothing of the worker, or of the type's downstream. */
+  private void judge(Lease lease, Action action, long now) {
+    JobType type = lease.type;
+    if (action == Action.COMPLETE) {
+      faultyWorkers.ran(lease, !lease.run.isOverdue(now), now);
+      if (type.breaker.isOpen()) {
+        agenda.offer(type);
+      }
+      type.breaker.completed();
+    } else if (action == Action.FAIL) {
+      faultyWorkers.ran(lease, false, now);
+      if (lease.token.attempt() == 1) {
+        type.firstAttemptFailed(now);
+        agenda.offer(type);
+      }
+    }
+  }
+
+  private void stop(Lease lease, boolean completed, long now) {
     (lease.timed ? byDeadline : young).remove(lease);
     lease.running = false;
     lease.taker.worker.leases--;
@@ -295,8 +319,7 @@ final class Leases {
     Pool pool = lease.claim.pool;
     pool.running--;
     pool.usedAt = now;
-    pool.diagnosis.finished(lease, now);
-    pool.lanes.finished(lease.claim, now);
+    pool.controller.finish(lease.run, completed, now);
     agenda.wake(pool);
   }
 

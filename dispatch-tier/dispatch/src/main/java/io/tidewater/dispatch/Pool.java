@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.policy.SlotController;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,9 +24,8 @@ final class Pool {
 
   final JobQueue queue;
   final Key key;
-  final Lanes lanes = new Lanes(this);
-  final Diagnosis diagnosis = new Diagnosis(this);
-  final Reserve reserve = new Reserve(this);
+  final PoolSlots slots = new PoolSlots(this);
+  final SlotController<Claim> controller = new SlotController<>(slots);
 
   /** In order of arrival. */
   final SequencedSet<Taker> takers = new LinkedHashSet<>();

@@ -246,7 +246,7 @@ final class Prefetcher {
 
   private static boolean isUnsuspected(JobType type, long now) {
     for (Claim claim : type.claims) {
-      if (claim.pool.diagnosis.isUnsuspected(claim, now)) {
+      if (claim.flow.isFavoured(now)) {
         return type.throttle.isOpen(now);
       }
     }
@@ -255,7 +255,7 @@ final class Prefetcher {
 
   private static boolean hasIdleWorker(JobType type, long now) {
     for (Claim claim : type.claims) {
-      if (claim.pool.freeSlots > 0 && claim.pool.lanes.isEmpty()) {
+      if (claim.pool.freeSlots > 0 && !claim.pool.controller.hasWaiters()) {
         return type.buffered == 0 && type.throttle.isOpen(now);
       }
     }

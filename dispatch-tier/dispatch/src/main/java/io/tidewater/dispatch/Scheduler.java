@@ -1,10 +1,14 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.policy.Flow;
+import io.tidewater.dispatch.policy.SlotController;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 
-/** Matches buffered jobs with free slots. {@link Lanes} decides who goes first in a shortage. */
+/**
+ * Matches buffered jobs with free slots. Each pool's {@link SlotController} says who goes first.
+ */
 final class Scheduler {
   private final Agenda agenda;
   private final Leases leases;
@@ -12,22 +16,24 @@ final class Scheduler {
   private final Prefetcher prefetcher;
   private final Quarantine quarantine;
 
-  /** Pools with waiting types, which time alone can free. */
+  /** Pools with waiting types, and types that are only being probed: time alone can free these. */
   private final Set<Pool> contended = new LinkedHashSet<>();
+
+  private final Set<JobType> probed = new LinkedHashSet<>();
 
   Scheduler(Agenda agenda, Leases leases, Outbox outbox, Prefetcher prefetcher) {
     this.agenda = agenda;
     this.leases = leases;
     this.outbox = outbox;
     this.prefetcher = prefetcher;
-    quarantine =
-        new Quarantine(
-            agenda, (job, claim, taker, now) -> start(job, claim, Lane.FAIR, taker, now));
+    quarantine = new Quarantine(agenda, this::start);
   }
 
   void tick() {
     contended.forEach(agenda::wake);
     contended.clear();
+    probed.forEach(agenda::offer);
+    probed.clear();
   }
 
   void run(long now) {
@@ -38,10 +44,11 @@ final class Scheduler {
       startWhereSlotsAbound(type, now);
       if (type.canStart(now)) {
         for (Claim claim : type.claims) {
-          claim.pool.lanes.confirm(claim, now);
+          claim.pool.controller.offer(claim.flow, now);
           agenda.wake(claim.pool);
         }
       }
+      noteProbing(type, now);
     }
     for (Pool pool = agenda.pools.poll(); pool != null; pool = agenda.pools.poll()) {
       pool.woken = false;
@@ -59,59 +66,76 @@ final class Scheduler {
       Pool pool = claim.pool;
       if (!pool.key.polled()
           && pool.freeSlots - type.buffered >= pool.slots() / 4
-          && pool.lanes.isEmpty()) {
-        while (pool.freeSlots > 0 && type.canStart(now)) {
-          Lane lane = pool.diagnosis.laneOf(claim, now);
-          if (!pool.reserve.admits(claim, lane, now)) {
-            break;
-          }
-          start(claim, lane, now);
+          && !pool.controller.hasWaiters()) {
+        pool.controller.review(now);
+        while (pool.freeSlots > 0
+            && type.canStart(now)
+            && pool.controller.admits(claim.flow, now)) {
+          startOldest(claim, now);
         }
       }
     }
   }
 
   private void fill(Pool pool, long now) {
+    pool.slots.count(now);
+    pool.controller.review(now);
     while (pool.freeSlots > 0) {
-      Claim claim = pool.lanes.next(now);
-      if (claim == null) {
+      Flow<Claim> flow = pool.controller.next(now);
+      if (flow == null) {
         break;
       }
-      Lane lane = Objects.requireNonNull(claim.lane);
-      if (pool.reserve.mayHoldUpPoller(claim, lane, now)) {
-        Taker poll = pool.nextTaker();
-        if (pool.reserve.shouldSpare(poll)) {
-          poll.slots = poll.busy;
-          poll.refresh();
-          continue;
-        }
-        poll.hasSlowJob = true;
+      if (pool.key.polled() && !flow.isQuick(now) && sparesPoll(pool)) {
+        continue;
       }
-      start(claim, lane, now);
-      pool.lanes.place(claim, now);
+      startOldest(flow.demand(), now);
+      pool.controller.offer(flow, now);
+      noteProbing(flow.demand().type, now);
     }
-    if (!pool.lanes.isEmpty()) {
-      pool.lanes.stillWaiting(now);
+    if (pool.queue.peers.wide() && pool.controller.backoff() != null) {
+      agenda.backingOff.add(pool);
+    }
+    if (pool.controller.hasWaiters()) {
       contended.add(pool);
     }
   }
 
-  private void start(Claim claim, Lane lane, long now) {
-    JobType type = claim.type;
-    BufferedJob job = Objects.requireNonNull(type.oldest());
-    if ((lane != Lane.FAIR && lane != Lane.OVERDUE) || !type.isBehind(now)) {
-      claim.pool.reserve.timelyStart(claim, now);
+  /**
+   * Many pollers ask again only once their whole batch is done, so slow jobs go in the same polls
+   * as each other. Returns true if the next poll has quick jobs, and was closed for that reason.
+   */
+  private static boolean sparesPoll(Pool pool) {
+    Taker poll = pool.nextTaker();
+    boolean othersExist = pool.running > poll.busy || pool.takersWithRoom() > 1;
+    if (poll.busy > 0 && !poll.hasSlowJob && othersExist && pool.controller.hasAssuredShare()) {
+      poll.slots = poll.busy;
+      poll.refresh();
+      return true;
     }
-    start(job, claim, lane, claim.pool.nextTaker(), now);
+    poll.hasSlowJob = true;
+    return false;
   }
 
-  private Lease start(BufferedJob job, Claim claim, Lane lane, Taker taker, long now) {
+  private void startOldest(Claim claim, long now) {
+    start(Objects.requireNonNull(claim.type.oldest()), claim, claim.pool.nextTaker(), now);
+  }
+
+  private Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type;
+    Lease lease = leases.start(job, claim, taker, now);
     type.remove(job);
     type.backlog.started(job, now);
-    Lease lease = leases.start(job, claim, lane, taker, now);
     outbox.add(lease, job, now);
     prefetcher.consider(type, now);
     return lease;
+  }
+
+  private void noteProbing(JobType type, long now) {
+    if (type.buffered > 0 && type.breaker.isOpen()) {
+      probed.add(type);
+      if (type.mayHaveRetriesWaiting() && type.backlog.looksForRetries(now)) {
+        prefetcher.consider(type, now);
+      }
+    }
   }
 }

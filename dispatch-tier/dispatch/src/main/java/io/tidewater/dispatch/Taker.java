@@ -62,7 +62,10 @@ final class Taker {
 
   /** Tells the pool of a change in its free slots. It loses no place in line. */
   void refresh() {
-    int free = ended || !worker.takesJobs() ? 0 : Math.max(0, slots - busy);
+    int free =
+        ended || !worker.takesJobs()
+            ? 0
+            : Math.max(0, (worker.health.isFaulty() ? 1 : slots) - busy);
     if (free > 0 && offeredSlots == 0) {
       pool.list(this, worker.isDoubtful());
     } else if (free == 0 && offeredSlots > 0) {

@@ -84,7 +84,7 @@ final class Takers {
       return null;
     }
     if (worker == null) {
-      worker = new Worker(link, Math.min(memory.limitBytes() / 16, 4 << 20));
+      worker = new Worker(link, takersMade, Math.min(memory.limitBytes() / 16, 4 << 20));
       worker.heardAt = now;
       byLink.put(link, worker);
     }

@@ -29,6 +29,7 @@ final class TypeEviction {
   /** Room that a worker is idle for is worth a longer search. */
   private static final int FORCED_STEPS = 1_024;
 
+  private static final long FIRST_TURN = Nanos.SECOND;
   private static final long LEAVING_MAX = 5 * Nanos.SECOND;
 
   private final Memory memory;
@@ -75,6 +76,10 @@ final class TypeEviction {
       leaving.put(next, now);
       setLeaving(next, true, now);
     }
+    if (next != null) {
+      // The sweeps have gone full circle, so the next call would pick the same one.
+      ring.addLast(next);
+    }
     return false;
   }
 
@@ -118,7 +123,9 @@ final class TypeEviction {
   private static boolean isAmong(Victims victims, JobType type, long now) {
     return !type.isServed()
         || type.isIdle(now)
-        || victims == Victims.ANY
+        // One that waits only for its first pull would otherwise be the first to go, every time.
+        || (victims == Victims.ANY
+            && (type.startedAt != Nanos.NEVER || now - type.activeAt > FIRST_TURN))
         || (victims == Victims.SERVED_ONCE && type.startedAt != Nanos.NEVER);
   }
 

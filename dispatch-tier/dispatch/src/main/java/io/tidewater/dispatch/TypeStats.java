@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.policy.Reason;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
@@ -11,7 +12,7 @@ final class TypeStats {
   static DispatchType of(JobType type, long now) {
     double runTime = 0;
     for (Claim claim : type.claims) {
-      runTime = Math.max(runTime, claim.meanRun());
+      runTime = Math.max(runTime, claim.flow.meanRun());
     }
     BufferedJob oldest = type.oldest();
     return new DispatchType(
@@ -27,6 +28,9 @@ final class TypeStats {
     if (type.policy.paused()) {
       return Cause.PAUSED;
     }
+    if (type.breaker.isOpen()) {
+      return Cause.FAILING;
+    }
     if (type.buffered == 0 && type.backlog.isEmpty()) {
       return Cause.NONE;
     }
@@ -37,12 +41,21 @@ final class TypeStats {
     if (limit != Cause.NONE) {
       return limit;
     }
-    if (type.claims.stream().allMatch(claim -> claim.pool.lanes.isEmpty())) {
-      return Cause.NONE;
-    }
     return type.claims.stream()
-            .anyMatch(claim -> claim.hasSlowed(now) || claim.meanRun() > Nanos.SECOND)
-        ? Cause.SLOW_HANDLERS
-        : Cause.WORKERS_BUSY;
+        .filter(claim -> claim.flow.isWaiting())
+        .findFirst()
+        .map(claim -> causeOf(claim.pool.controller.reasonOf(claim.flow, now)))
+        .orElse(Cause.NONE);
+  }
+
+  private static Cause causeOf(Reason reason) {
+    return switch (reason) {
+      case SLOTS_BUSY -> Cause.WORKERS_BUSY;
+      case SLOTS_HUNG -> Cause.SLOTS_HUNG;
+      case ON_TRIAL -> Cause.ON_TRIAL;
+      case SLOW -> Cause.SLOW_HANDLERS;
+      case HUNG -> Cause.HUNG;
+      case BACKED_OFF -> Cause.BACKED_OFF;
+    };
   }
 }

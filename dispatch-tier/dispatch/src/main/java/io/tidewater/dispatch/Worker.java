@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.policy.WorkerHealth;
 import io.tidewater.protocol.message.Link;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class Worker {
   }
 
   final Link link;
+  final WorkerHealth health;
   final Map<Long, Taker> takers = new LinkedHashMap<>(2);
 
   /**
@@ -28,6 +30,10 @@ final class Worker {
 
   Standing standing = Standing.HEARD;
   long heardAt;
+
+  // Kept by FaultyWorkers.
+  boolean resting;
+  long warnAt;
 
   /** Whether {@link Quarantine} has it to itself. */
   boolean setAside;
@@ -45,7 +51,8 @@ final class Worker {
 
   private final long unsentBytesMax;
 
-  Worker(Link link, long unsentBytesMax) {
+  Worker(Link link, long serial, long unsentBytesMax) {
+    health = new WorkerHealth(serial);
     this.link = link;
     this.unsentBytesMax = unsentBytesMax;
   }
@@ -55,7 +62,7 @@ final class Worker {
   }
 
   boolean takesJobs() {
-    return !setAside && standing != Standing.SILENT && !isClogged();
+    return !setAside && !resting && standing != Standing.SILENT && !isClogged();
   }
 
   boolean isDoubtful() {

@@ -1,21 +1,26 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.bench.plan.Stamp;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.NullUnmarked;
 
 /** A job as a {@link FakeShard} keeps it, with what has happened to it. */
 @NullUnmarked
 final class FakeJob {
-  private static final Map<Integer, byte[]> PAYLOADS = new HashMap<>();
+  private static final Map<Integer, byte[]> PAYLOADS = new ConcurrentHashMap<>();
 
   final String queue;
   final String type;
   final int payloadBytes;
   final long firstDueAt;
+
+  /** Only in the {@link Model}. */
+  Stamp stamp;
+
   JobKey key;
   long dueAt;
   int attempts;

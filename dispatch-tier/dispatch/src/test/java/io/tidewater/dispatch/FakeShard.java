@@ -295,16 +295,23 @@ final class FakeShard {
     List<Relayed> jobs = new ArrayList<>();
     int bytesLeft = pull.bytesMax();
     int nextBytes = 0;
-    while (!line.jobs.isEmpty() && jobs.size() < pull.jobsMax() && nextBytes == 0) {
-      Relayed relayed = line.jobs.element().relayed();
+    PriorityQueue<FakeJob> wanted = pull.retriesOnly() ? new PriorityQueue<>(line.jobs) : line.jobs;
+    if (pull.retriesOnly()) {
+      wanted.removeIf(job -> job.attempts == 0);
+    }
+    while (!wanted.isEmpty() && jobs.size() < pull.jobsMax() && nextBytes == 0) {
+      Relayed relayed = wanted.element().relayed();
       int bytes = relayed.job().weightBytes();
       if (bytes > bytesLeft) {
         nextBytes = bytes;
       } else {
         bytesLeft -= bytes;
         jobs.add(relayed);
-        line.jobs.remove().dispatched = true;
+        wanted.remove().dispatched = true;
       }
+    }
+    if (pull.retriesOnly()) {
+      line.jobs.removeIf(job -> job.dispatched);
     }
     boolean more = !line.jobs.isEmpty();
     line.held &= more;

@@ -2,21 +2,31 @@ package io.tidewater.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.bench.check.Verdict;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
+/** {@link PassRates} runs the same scenarios on many more seeds. */
 class IsolationTest {
-  static Stream<Named<Workload>> workloads() {
-    return Workloads.small().stream().map(workload -> Named.of(workload.name(), workload));
+  private static final long SEEDS = Long.getLong("isolation.seeds", 3);
+
+  static Stream<Arguments> runs() {
+    return Scenario.small().stream()
+        .flatMap(scenario ->
+            LongStream.rangeClosed(1, SEEDS)
+                .mapToObj(seed -> Arguments.of(Named.of(scenario.name(), scenario), seed)));
   }
 
-  @ParameterizedTest(name = "{0}")
-  @MethodSource("workloads")
-  void healthyTypesKeepUpAndBacklogsDrainWithNoConfiguration(Workload workload) {
-    var model = new Model(workload, 1);
-    assertThat(model.run()).isNotEmpty().allMatch(Model.Result::ok);
-    assertThat(model.rig.nodes).allMatch(node -> node.peakBytes <= workload.memoryBytes());
+  @ParameterizedTest(name = "{0}, seed {1}")
+  @MethodSource("runs")
+  void healthyTypesKeepUpAndBacklogsDrainWithNoConfiguration(Scenario scenario, long seed) {
+    Verdict verdict = new Model(scenario, seed).run();
+
+    assertThat(verdict.rules()).allMatch(Verdict.Rule::ok);
+    assertThat(verdict.conditions()).isNotEmpty().allMatch(Verdict.Measured::ok);
   }
 }

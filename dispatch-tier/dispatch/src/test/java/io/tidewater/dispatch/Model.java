@@ -1,279 +1,239 @@
 package io.tidewater.dispatch;
 
-import io.tidewater.dispatch.Workload.BacklogBound;
-import io.tidewater.dispatch.Workload.Condition;
-import io.tidewater.dispatch.Workload.DownstreamUse;
-import io.tidewater.dispatch.Workload.Group;
-import io.tidewater.dispatch.Workload.SlotShare;
-import io.tidewater.dispatch.Workload.Steps;
-import io.tidewater.dispatch.Workload.Wait;
+import io.tidewater.bench.check.Ledger;
+import io.tidewater.bench.check.Leftovers;
+import io.tidewater.bench.check.Usage;
+import io.tidewater.bench.check.Verdict;
+import io.tidewater.bench.load.Downstreams;
+import io.tidewater.bench.load.Hand;
+import io.tidewater.bench.load.Time;
+import io.tidewater.bench.log.Records.Answer;
+import io.tidewater.bench.plan.Arrivals;
+import io.tidewater.bench.plan.Payloads;
+import io.tidewater.bench.plan.Roster;
+import io.tidewater.bench.plan.Send;
+import io.tidewater.bench.plan.Stamp;
+import io.tidewater.bench.plan.Ticks;
+import io.tidewater.bench.plan.Traits;
+import io.tidewater.bench.workload.Workload;
 import io.tidewater.protocol.Outcome.Action;
-import java.util.ArrayDeque;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.NullUnmarked;
 
-/** Runs a {@link Workload} on a {@link Rig} and judges it. Its main runs them by name. */
+/**
+ * Runs a {@link Scenario} on a {@link Rig}. The jobs, the handlers and the judge are those of
+ * {@code tidewater bench}. Enqueues take no time here, and workers never leave.
+ */
 @NullUnmarked
-final class Model {
-  private static final int DRAIN_SECONDS = 10;
-
-  record Result(Condition condition, double value, boolean ok) {}
-
-  private static final class Type {
-    final Group group;
-    final List<FakeJob> jobs = new ArrayList<>();
-
-    Type(Group group) {
-      this.group = group;
-    }
-  }
-
-  /** One line that lets a call through at fixed intervals, and saves up nothing. */
-  private final class Downstream {
-    final Steps capacity;
-    final ArrayDeque<Runnable> line = new ArrayDeque<>();
-    final long[] passedBySecond = new long[workload.seconds() + DRAIN_SECONDS + 1];
-    boolean closed;
-
-    Downstream(Steps capacity) {
-      this.capacity = capacity;
-    }
-
-    void call(Runnable then) {
-      line.add(then);
-      if (!closed) {
-        open();
-      }
-    }
-
-    void open() {
-      closed = !line.isEmpty();
-      if (closed) {
-        passedBySecond[(int) seconds()]++;
-        rig.after((long) (Nanos.SECOND / capacity.at(seconds())), this::open);
-        line.remove().run();
-      }
-    }
-  }
+final class Model implements Time, Leftovers {
+  private static final long SECOND = 1_000_000_000;
+  private static final long MILLI = 1_000_000;
 
   final Rig rig;
+  private final Scenario scenario;
   private final Workload workload;
-  private final Map<String, Type> types = new LinkedHashMap<>();
-  private final Map<String, Downstream> downstreams = new HashMap<>();
-  private final Map<String, int[]> running = new HashMap<>();
-  private final Map<String, double[]> meanRunningBySecond = new HashMap<>();
+  private final Hand.Scene scene;
+  private final Arrivals arrivals;
+  private final io.tidewater.bench.plan.Catalog draws;
+  private final String[] typeNames;
   private final List<FakeWorker> workers = new ArrayList<>();
-  private final long[] backlogBySecond;
-  private long delayed;
+  private final List<Found> dead = new ArrayList<>();
+
+  /** The latest job of each ID that may be sent again. */
+  private final Map<Integer, FakeJob> repeatable = new HashMap<>();
+
   private long commitsAt;
 
-  Model(Workload workload, long seed) {
-    this.workload = workload;
-    Workload.Fleet fleet = workload.fleet();
-    double[] widths = fleet.dispatchers().pairs();
-    int nodes =
-        (int)
-            IntStream.range(0, widths.length / 2)
-                .mapToDouble(i -> widths[2 * i + 1])
-                .max()
-                .orElseThrow();
-    rig = new Rig(seed, workload.memoryBytes(), nodes, (int) widths[1], fleet.shards());
-    rig.pollGapNanos = 15 * Nanos.MILLI;
-    backlogBySecond = new long[workload.seconds() + DRAIN_SECONDS + 1];
-    workload.downstreams().forEach((name, steps) -> downstreams.put(name, new Downstream(steps)));
-    workload.groups().forEach(this::produce);
-    for (int i = 0; i < fleet.workers(); i++) {
-      workers.add(new FakeWorker(rig, List.of(), fleet.slots(), fleet.polls(), this::handle));
+  Model(Scenario scenario, long seed) {
+    this.scenario = scenario;
+    workload = scenario.workload(seed);
+    double[] widths = scenario.width().values();
+    rig =
+        new Rig(
+            seed,
+            scenario.memoryBytes() > 0 ? scenario.memoryBytes() : workload.dispatchBytes() / 3,
+            (int) Arrays.stream(widths).max().orElseThrow(),
+            (int) widths[0],
+            scenario.shards());
+    rig.pollGapNanos = 15 * MILLI;
+    var records = new io.tidewater.bench.log.Records();
+    scene =
+        new Hand.Scene(
+            workload, workload.groupOfType(), Downstreams.unshared(workload), this, records);
+    arrivals = new Arrivals(workload);
+    draws = new io.tidewater.bench.plan.Catalog(workload);
+    typeNames =
+        IntStream.range(0, workload.typeCount()).mapToObj(i -> "t" + i).toArray(String[]::new);
+    List<Long> retries = workload.retrySeconds().stream().map(s -> (long) (s * 1_000)).toList();
+    rig.setPolicy(
+        TypeName.ANY, new Policy(retries, null, null, null, null, null, null, null, null));
+    rig.shards.forEach(this::keepRetryWaits);
+    for (Roster.Step step : Roster.of(workload)) {
+      if (step.move() == Roster.Move.JOIN && step.atSeconds() == Roster.BEFORE) {
+        join(step);
+      }
     }
-    for (int i = 2; i < widths.length; i += 2) {
-      int width = (int) widths[i + 1];
-      rig.after((long) (widths[i] * Nanos.SECOND), () -> setWidth(width));
+    for (int step = 1; step < widths.length; step++) {
+      int width = (int) widths[step];
+      at((long) (scenario.width().times()[step] * SECOND), () -> setWidth(width));
     }
-    rig.readNanosPerJob = fleet.strain().readNanosPerJob();
-    if (fleet.strain().pauseMillisMax() > 0) {
-      // What a shard could not commit meanwhile comes all at once. Waits count from then.
-      pauseNowAndThen(
-          fleet.strain().pauseMillisMax(), millis -> commitsAt = rig.now + millis * Nanos.MILLI);
-      rig.nodes.forEach(
-          node -> pauseNowAndThen(fleet.strain().dispatcherPauseMillisMax(), node::pauseMillis));
-    }
-    rig.every(100 * Nanos.MILLI, this::sample);
+    strain(scenario.strain());
+    sendNext();
   }
 
-  public static void main(String[] names) {
-    Stream.concat(Workloads.large().stream(), Workloads.small().stream())
-        .filter(workload -> Arrays.stream(names).anyMatch(workload.name()::matches))
-        .forEach(workload -> System.out.println(describe(workload, Long.getLong("seed", 1))));
+  Verdict run() {
+    rig.runMillis((long) (workload.durationSeconds() * 1_000));
+    do {
+      rig.runMillis(1_000);
+    } while (rig.now < workload.deadlineSeconds() * SECOND
+        && !rig.shards.stream().allMatch(shard -> shard.unfinished.isEmpty()));
+    List<String> breaches =
+        rig.nodes.stream()
+            .filter(node -> node.peakBytes > rig.memoryBytes)
+            .map(node -> "node " + node.id + " held " + node.peakBytes + " bytes")
+            .toList();
+    return Verdict.of(
+        new Ledger(workload, scene.records()),
+        new Payloads(workload.seed(), 0, workload.typeCount()),
+        this,
+        new Usage(List.of(), List.of(), breaches, rig.nodes.size(), 1, rig.memoryBytes, 0),
+        1);
   }
 
-  private static String describe(Workload workload, long seed) {
-    var model = new Model(workload, seed);
-    var text = new StringBuilder(String.format("%-16s", workload.name()));
-    for (Result result : model.run()) {
-      text.append(String.format(result.value() < 1 ? " %.2f" : " %.0f", result.value()));
-      text.append(result.ok() ? "" : "(FAIL)");
-    }
-    long pulls = model.rig.shards.stream().mapToLong(shard -> shard.pulls).sum();
-    long pulled = model.rig.shards.stream().mapToLong(shard -> shard.pulledJobs).sum();
-    long returned = model.rig.shards.stream().mapToLong(shard -> shard.returnedJobs).sum();
-    return text + " | pulls " + pulls + ", pulled " + pulled + ", returned " + returned;
+  @Override
+  public long nanos() {
+    return rig.now;
   }
 
-  List<Result> run() {
-    rig.runMillis(1_000L * (workload.seconds() + DRAIN_SECONDS));
-    return workload.conditions().stream().map(this::judge).toList();
+  @Override
+  public void at(long nanos, Runnable task) {
+    rig.after(Math.max(0, nanos - rig.now), task);
+  }
+
+  @Override
+  public List<Found> deadLetters() {
+    return dead;
+  }
+
+  @Override
+  public List<Found> unfinished(List<Integer> originals) {
+    return rig.shards.stream()
+        .flatMap(shard -> shard.unfinished.values().stream())
+        .map(job -> new Found(job.stamp, job.attempts, Ticks.NEVER))
+        .toList();
+  }
+
+  private void keepRetryWaits(FakeShard shard) {
+    shard.onReport =
+        outcome -> {
+          if (outcome.action() == Action.FAIL) {
+            shard.retryNanos =
+                (long) (workload.retrySeconds().get(outcome.lease().attempt() - 1) * SECOND);
+          }
+        };
+  }
+
+  private void join(Roster.Step step) {
+    Workload.Pool pool = workload.pools().get(step.pool());
+    Hand hand = new Hand(step.worker(), pool);
+    FakeWorker.Handler handler =
+        (job, done) ->
+            hand.start(
+                scene,
+                job.stamp,
+                job.attempts + 1,
+                (failed, confirmed) -> {
+                  boolean dies = failed && job.attempts + 1 == workload.attemptsMax();
+                  if (dies) {
+                    dead.add(new Found(job.stamp, workload.attemptsMax(), ticks()));
+                  }
+                  done.accept(
+                      dies ? Action.FAIL_PERMANENTLY : failed ? Action.FAIL : Action.COMPLETE);
+                  job.finished |= dies || !failed;
+                  confirmed.run();
+                });
+    workers.add(new FakeWorker(rig, List.of(), pool.slots(), scenario.polls(), handler));
   }
 
   private void setWidth(int width) {
     rig.setWidth(width);
-    workers.forEach(worker -> rig.after(rig.random.nextLong(50 * Nanos.MILLI), worker::followMap));
+    workers.forEach(worker -> rig.after(rig.random.nextLong(50 * MILLI), worker::followMap));
+    for (int second = 0; second <= 2; second++) {
+      rig.after(second * SECOND + 1, () -> rig.shards.forEach(this::keepRetryWaits));
+    }
+  }
+
+  private void strain(Scenario.Strain strain) {
+    rig.readNanosPerJob = strain.readNanosPerJob();
+    if (strain.pauseMillisMax() > 0) {
+      // What a shard could not commit meanwhile comes all at once.
+      pauseNowAndThen(strain.pauseMillisMax(), millis -> commitsAt = rig.now + millis * MILLI);
+      rig.nodes.forEach(
+          node -> pauseNowAndThen(strain.dispatcherPauseMillisMax(), node::pauseMillis));
+    }
   }
 
   private void pauseNowAndThen(int millisMax, LongConsumer pauseMillis) {
     rig.after(
-        rig.random.nextLong(Nanos.SECOND, 3 * Nanos.SECOND),
+        rig.random.nextLong(SECOND, 3 * SECOND),
         () -> {
           // Most pauses are short.
-          double share = Math.pow(rig.random.nextDouble(), 4);
-          pauseMillis.accept((long) (share * millisMax));
+          pauseMillis.accept((long) (Math.pow(rig.random.nextDouble(), 4) * millisMax));
           pauseNowAndThen(millisMax, pauseMillis);
         });
   }
 
-  private double seconds() {
-    return (double) rig.now / Nanos.SECOND;
+  private void sendNext() {
+    if (arrivals.hasNext()) {
+      Send send = arrivals.next();
+      at(
+          Math.max(commitsAt, (long) (send.atSeconds() * SECOND)),
+          () -> {
+            enqueue(send);
+            sendNext();
+          });
+    }
   }
 
-  private void produce(Group group) {
-    double[] cumulative = new double[group.types];
-    String[] names = new String[group.types];
-    double sum = 0;
-    for (int rank = 0; rank < names.length; rank++) {
-      sum += Math.pow(rank + 1.0, -group.zipf);
-      cumulative[rank] = sum;
-      names[rank] = group.name + rank;
-      types.put(names[rank], new Type(group));
-    }
-    running.put(group.name, new int[1]);
-    meanRunningBySecond.put(group.name, new double[backlogBySecond.length]);
-    if (group.reshuffleEverySeconds > 0) {
-      rig.every(
-          group.reshuffleEverySeconds * Nanos.SECOND,
-          () -> Collections.shuffle(Arrays.asList(names), rig.random));
-    }
-    send(group, names, cumulative);
-  }
-
-  private void send(Group group, String[] names, double[] cumulative) {
-    if (seconds() >= workload.seconds()) {
+  private void enqueue(Send send) {
+    boolean repeats = workload.groups().get(send.group()).repeat().copies() > 0;
+    FakeJob earlier = repeats ? repeatable.get(send.original()) : null;
+    boolean duplicate = earlier != null && !earlier.finished;
+    int sentAt = Ticks.ofSeconds(send.atSeconds());
+    Answer answer = duplicate ? Answer.DUPLICATE : Answer.SAVED;
+    scene.records().sends.append(send.number(), sentAt, sentAt, answer.code);
+    if (duplicate) {
       return;
     }
-    double draw = rig.random.nextDouble(cumulative[names.length - 1]);
-    String type = names[-1 - Arrays.binarySearch(cumulative, draw)];
-    boolean delays = rig.random.nextDouble() < group.delayShare;
-    long delay = delays ? rig.random.nextLong(Nanos.SECOND, 8 * Nanos.SECOND) : 0;
-    FakeShard shard = rig.shards.get(rig.random.nextInt(workload.fleet().shards()));
-    int step = (group.payloadBytesMax - group.payloadBytesMin) / 24;
-    int payloadBytes = group.payloadBytesMin + step * rig.random.nextInt(25);
-    rig.after(
-        Math.max(commitsAt - rig.now, Math.floorMod(-rig.now, group.beatNanos)),
-        () -> types.get(type).jobs.add(shard.enqueue(type, payloadBytes, delay)));
-    if (delays) {
-      delayed++;
-      rig.after(delay, () -> delayed--);
+    Traits traits = draws.traitsOf(send);
+    // Jobs of about one size share one array.
+    int grain = Integer.highestOneBit(traits.payloadBytes()) / 16;
+    long delay = Math.max(0, (long) (traits.dueSeconds() * SECOND) - rig.now);
+    FakeShard shard = rig.shards.get(rig.random.nextInt(scenario.shards()));
+    FakeJob job =
+        shard.enqueue(typeNames[traits.type()], traits.payloadBytes() / grain * grain, delay);
+    job.stamp =
+        new Stamp(
+            send.number(),
+            send.original(),
+            traits.type(),
+            0,
+            traits.handlerTicks(),
+            traits.poison());
+    if (repeats) {
+      repeatable.put(send.original(), job);
     }
-    double gap = rig.random.nextExponential() / group.jobsPerSecond.at(seconds());
-    rig.after((long) (gap * Nanos.SECOND), () -> send(group, names, cumulative));
   }
 
-  private void handle(FakeJob job, Consumer<Action> done) {
-    Group group = types.get(job.type).group;
-    running.get(group.name)[0]++;
-    call(group, 0, done);
-  }
-
-  private void call(Group group, int step, Consumer<Action> done) {
-    if (step < group.calls.size()) {
-      downstreams.get(group.calls.get(step)).call(() -> call(group, step + 1, done));
-      return;
-    }
-    Workload.Lognormal handler = group.handler;
-    double sigma = Math.log(handler.p99Millis() / handler.medianMillis()) / 2.326;
-    double millis = handler.medianMillis() * Math.exp(sigma * rig.random.nextGaussian());
-    rig.after(
-        (long)
-            (Math.min(millis, handler.capMillis())
-                * group.handlerFactor.at(seconds())
-                * Nanos.MILLI),
-        () -> {
-          running.get(group.name)[0]--;
-          done.accept(rig.random.nextDouble() < group.failShare ? Action.FAIL : Action.COMPLETE);
-        });
-  }
-
-  private void sample() {
-    int second = (int) seconds();
-    long unfinished = rig.shards.stream().mapToLong(shard -> shard.unfinished.size()).sum();
-    backlogBySecond[second] = Math.max(backlogBySecond[second], unfinished - delayed);
-    running.forEach((group, count) -> meanRunningBySecond.get(group)[second] += count[0] / 10.0);
-  }
-
-  private Result judge(Condition condition) {
-    IntStream window = IntStream.range(condition.from(), condition.to());
-    return switch (condition) {
-      case Wait wait -> {
-        List<Type> chosen =
-            types.values().stream().filter(t -> wait.groups().contains(t.group.name)).toList();
-        double millis =
-            wait.eachType()
-                ? chosen.stream().mapToDouble(t -> waitOf(List.of(t), wait)).max().orElseThrow()
-                : waitOf(chosen, wait);
-        yield new Result(wait, millis, millis <= wait.maxMillis());
-      }
-      case DownstreamUse use -> {
-        Downstream downstream = downstreams.get(use.downstream());
-        double share =
-            window
-                .mapToDouble(s -> downstream.passedBySecond[s] / downstream.capacity.at(s))
-                .average()
-                .orElseThrow();
-        yield new Result(use, share, share >= use.min());
-      }
-      case BacklogBound bound -> {
-        long most = window.mapToLong(s -> backlogBySecond[s]).max().orElseThrow();
-        yield new Result(bound, (double) most, most <= bound.max());
-      }
-      case SlotShare slots -> {
-        double[] bySecond = meanRunningBySecond.get(slots.group());
-        double mean = window.mapToDouble(s -> bySecond[s]).average().orElseThrow();
-        double share = mean / workload.fleet().workers() / workload.fleet().slots();
-        yield new Result(slots, share, share >= slots.min());
-      }
-    };
-  }
-
-  private static double waitOf(List<Type> chosen, Wait wait) {
-    double[] millis =
-        chosen.stream()
-            .flatMap(type -> type.jobs.stream())
-            .filter(job -> job.firstDueAt >= wait.from() * Nanos.SECOND)
-            .filter(job -> job.firstDueAt < wait.to() * Nanos.SECOND)
-            .mapToDouble(job ->
-                job.starts == 0
-                    ? Double.POSITIVE_INFINITY
-                    : (double) (job.firstStartAt - job.firstDueAt) / Nanos.MILLI)
-            .sorted()
-            .toArray();
-    return millis.length == 0 ? 0 : millis[(int) Math.ceil(millis.length * wait.p() / 100) - 1];
+  private int ticks() {
+    return (int) (rig.now / Ticks.NANOS);
   }
 }

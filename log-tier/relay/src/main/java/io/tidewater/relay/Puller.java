@@ -96,7 +96,7 @@ final class Puller {
    * Takes nothing, but finds the lane's oldest job and charges leases that have ended before it.
    */
   static void peek(Relay relay, Lane lane, Runnable done) {
-    new Puller(relay, lane, new Pull(lane.name(), 0, 0), null, done).enter();
+    new Puller(relay, lane, new Pull(lane.name(), 0, 0, false), null, done).enter();
   }
 
   private void enter() {
@@ -131,21 +131,28 @@ final class Puller {
     long now = clock.wallMillis();
     Source coldPlain = Source.cold(plain.jobs(), !plain.next().equals(Position.END));
     Source coldTimed = Source.cold(timed.jobs(), timed.next().atMillis() <= now);
+    Source residentTimed = new Source(lane::firstResidentTimed, lane::take, false);
     List<Source> sources =
-        List.of(
-            coldPlain,
-            coldTimed,
-            new Source(lane::firstResidentPlain, lane::take, false),
-            new Source(lane::firstResidentTimed, lane::take, false));
+        pull.retriesOnly()
+            ? List.of(coldTimed, residentTimed)
+            : List.of(
+                coldPlain,
+                coldTimed,
+                new Source(lane::firstResidentPlain, lane::take, false),
+                residentTimed);
     int jobsMax = isWanted() ? pull.jobsMax() : 0;
     long bytesLeft = pull.bytesMax();
-    while (!coldPlain.needsReading() && !coldTimed.needsReading()) {
+    while (!needsReading(coldPlain, coldTimed)) {
       Source oldest = oldestDue(sources, now);
       JobRef job = oldest == null ? null : oldest.head;
       if (oldest == null || job == null) {
         break;
       }
       if (isFree(job)) {
+        if (pull.retriesOnly() && job.statusOrInitial().attempts() == 0) {
+          // A delayed job stands in the same list, which can only be read in order.
+          break;
+        }
         int bytes = estimatedWeight(job);
         if (chosen.size() >= jobsMax || bytes > bytesLeft) {
           nextBytes = chosen.isEmpty() && jobsMax > 0 ? bytes : 0;
@@ -161,7 +168,11 @@ final class Puller {
         coldPlain.head != null ? Position.of(coldPlain.head) : plain.next(),
         coldTimed.head != null ? Position.of(coldTimed.head) : timed.next(),
         coldPlain.head != null || plain.jobs().isEmpty() ? coldPlain.head : plain.jobs().getLast());
-    return chosen.isEmpty() && (coldPlain.needsReading() || coldTimed.needsReading());
+    return chosen.isEmpty() && needsReading(coldPlain, coldTimed);
+  }
+
+  private boolean needsReading(Source coldPlain, Source coldTimed) {
+    return coldTimed.needsReading() || (coldPlain.needsReading() && !pull.retriesOnly());
   }
 
   private static @Nullable Source oldestDue(List<Source> sources, long nowMillis) {

@@ -2,6 +2,7 @@ package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import java.util.Map;
 
 /** Between the dispatchers of one queue. Each is repeated while it is true, so any may be lost. */
 public sealed interface DispatchMessage extends Message {
@@ -29,7 +30,18 @@ public sealed interface DispatchMessage extends Message {
     }
   }
 
-  /** These types have proved slow at the sender. It is sent from cluster format 2 on. */
+  /**
+   * The sender holds the sluggish types of a pool to this share of its slots, and a dispatcher with
+   * a higher ID is to do the same.
+   *
+   * @param pool a hash of the types that the pool's workers list, and of whether they poll
+   * @param overloaded whether that has been found to complete more, as opposed to being tried
+   */
+  @Tag(185)
+  record Backoff(String queue, int pool, double share, boolean overloaded)
+      implements DispatchMessage {}
+
+  /** How many overdue jobs in a row these types have had; 0 for one that is on time again. */
   @Tag(184)
-  record Suspects(String queue, List<String> types) implements DispatchMessage {}
+  record Strikes(String queue, Map<String, Integer> byType) implements DispatchMessage {}
 }

@@ -211,8 +211,12 @@ public sealed interface RelayMessage extends Message {
   /** {@code next} is null at the end of the list. */
   record Listed(long id, List<Waiting> waiting, @Nullable ListCursor next) {}
 
-  /** Gets exactly one {@link Pulled}. At most one is open for each type. It uses no credit. */
-  record Pull(TypeName name, int jobsMax, int bytesMax) {}
+  /**
+   * Gets exactly one {@link Pulled}. At most one is open for each type. It uses no credit.
+   *
+   * @param retriesOnly passes over the jobs that have had no attempt, however old they are
+   */
+  record Pull(TypeName name, int jobsMax, int bytesMax, boolean retriesOnly) {}
 
   /**
    * The oldest waiting jobs that fit the pull; possibly none.

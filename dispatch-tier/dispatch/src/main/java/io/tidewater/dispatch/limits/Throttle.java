@@ -85,8 +85,12 @@ public final class Throttle {
     if (leaseEpoch == null || leaseEpoch.equals(epoch)) {
       countedInEpoch -= leaseEpoch == null ? 0 : 1;
       count(-1);
+      // Under a shared limit it must wait its turn, though its own limit would let it go on.
+      boolean shares = !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.name.shared());
       for (int i = 0; i < gates.size(); i++) {
-        gates.get(i).wake(now);
+        if (gates.get(i).name.shared() == shares) {
+          gates.get(i).wake(now);
+        }
       }
     }
   }

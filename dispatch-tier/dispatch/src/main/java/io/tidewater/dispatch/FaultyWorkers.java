@@ -1,0 +1,57 @@
+package io.tidewater.dispatch;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives fewer jobs to the workers that fail, or stall on, what their peers complete. */
+final class FaultyWorkers {
+  private static final Logger LOG = LoggerFactory.getLogger(FaultyWorkers.class);
+
+  /** A worker that is faulty for this long is not having a hiccup, and is worth a warning. */
+  private static final long WARN_AFTER = Nanos.SECOND;
+
+  private final Agenda agenda;
+  private final Set<Worker> resting = new LinkedHashSet<>();
+
+  FaultyWorkers(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
+  void ran(Lease lease, boolean good, long now) {
+    if (lease.taker.pool.key.polled()) {
+      // One connection may carry the polls of many workers.
+      return;
+    }
+    Worker worker = lease.taker.worker;
+    boolean wasFaulty = worker.health.isFaulty();
+    worker.health.ran(lease.type.peerResults, lease.startedAt, good, now);
+    if (!wasFaulty && !worker.health.isFaulty()) {
+      return;
+    }
+    if (!wasFaulty) {
+      worker.warnAt = now + WARN_AFTER;
+    } else if (worker.health.isFaulty() && now >= worker.warnAt) {
+      worker.warnAt = Long.MAX_VALUE;
+      LOG.warn(
+          "Worker {} fails or stalls on jobs of {}/{} that others complete, so it gets one at a time until it completes one",
+          worker.link,
+          lease.type.queue.name,
+          lease.type.name);
+    }
+    worker.resting = worker.health.isResting(now);
+    resting.add(worker);
+    worker.takers.values().forEach(agenda::refresh);
+  }
+
+  void tick(long now) {
+    resting.removeIf(worker -> {
+      worker.resting = worker.health.isResting(now);
+      if (!worker.resting) {
+        worker.takers.values().forEach(agenda::refresh);
+      }
+      return !worker.resting;
+    });
+  }
+}

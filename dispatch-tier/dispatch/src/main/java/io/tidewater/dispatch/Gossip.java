@@ -1,0 +1,126 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.dispatch.policy.Backoff;
+import io.tidewater.platform.Network;
+import io.tidewater.protocol.message.DispatchMessage;
+import io.tidewater.protocol.message.DispatchMessage.Strikes;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Lets a wide queue's dispatchers act as one. Each has only its part of the slots, and would
+ * otherwise spend them on trying every slow type for itself. And each would find that it gains by
+ * sending more to an overloaded downstream, at the others' cost.
+ */
+final class Gossip {
+  private static final int TYPES_TOLD_MAX = 8_192;
+  private static final long TELL_EVERY = 20 * Nanos.MILLI;
+
+  /** By then a newcomer has the map too, and its first workers. */
+  private static final long BRIEFS_AFTER = 100 * Nanos.MILLI;
+
+  private final int self;
+  private final Network network;
+  private final Catalog catalog;
+  private final Agenda agenda;
+  private long tellsAt;
+  private long briefsAt = Long.MAX_VALUE;
+
+  Gossip(int self, Network network, Catalog catalog, Agenda agenda) {
+    this.self = self;
+    this.network = network;
+    this.catalog = catalog;
+    this.agenda = agenda;
+  }
+
+  void topologyChanged(long now) {
+    briefsAt = Math.min(briefsAt, now + BRIEFS_AFTER);
+  }
+
+  void tick(long now) {
+    if (now >= briefsAt) {
+      briefsAt = Long.MAX_VALUE;
+      catalog.queues().forEach(queue -> briefNewcomers(queue, now));
+    }
+    if (now >= tellsAt) {
+      tellsAt = now + TELL_EVERY;
+      tellStrikes();
+      for (Pool pool : agenda.backingOff) {
+        Backoff backoff = pool.controller.backoff();
+        if (backoff != null) {
+          tell(
+              pool.queue,
+              new DispatchMessage.Backoff(
+                  pool.queue.name, idOf(pool), backoff.share(), backoff.overloaded()));
+        }
+      }
+      agenda.backingOff.clear();
+    }
+  }
+
+  void receive(int from, DispatchMessage.Backoff message, long now) {
+    JobQueue queue = catalog.find(message.queue());
+    if (queue != null && from < self) {
+      for (Pool pool : queue.pools.values()) {
+        if (idOf(pool) == message.pool()) {
+          pool.controller.follow(new Backoff(message.share(), message.overloaded()), now);
+        }
+      }
+    }
+  }
+
+  void receive(Strikes message, long now) {
+    JobQueue queue = catalog.find(message.queue());
+    if (queue == null) {
+      return;
+    }
+    message
+        .byType()
+        .forEach((name, strikes) -> {
+          JobType type = strikes > 0 ? catalog.spareType(queue, name, now) : queue.types.get(name);
+          if (type != null) {
+            type.claims.forEach(claim -> claim.pool.controller.hear(claim.flow, strikes, now));
+            agenda.offer(type);
+          }
+        });
+  }
+
+  private void tellStrikes() {
+    Map<JobQueue, Map<String, Integer>> byQueue = new LinkedHashMap<>();
+    var news = agenda.strikes.entrySet().iterator();
+    for (int told = 0; told < TYPES_TOLD_MAX && news.hasNext(); told++) {
+      var next = news.next();
+      byQueue
+          .computeIfAbsent(next.getKey().queue, _ -> new LinkedHashMap<>())
+          .put(next.getKey().name, next.getValue());
+      news.remove();
+    }
+    byQueue.forEach((queue, types) -> tell(queue, new Strikes(queue.name, types)));
+  }
+
+  private void tell(JobQueue queue, DispatchMessage message) {
+    queue.peers.nodes().stream()
+        .filter(node -> node != self)
+        .forEach(node -> network.send(node, message));
+  }
+
+  private static int idOf(Pool pool) {
+    return 2 * pool.key.types().hashCode() + (pool.key.polled() ? 1 : 0);
+  }
+
+  /** Only two speak, of which one may be the newcomer. All have seen the same mix. */
+  private void briefNewcomers(JobQueue queue, long now) {
+    boolean speaks = queue.peers.wide() && queue.peers.firstTwo().contains(self);
+    if (speaks && !queue.peers.equals(queue.briefed)) {
+      for (JobType type : queue.types.values()) {
+        for (Claim claim : type.claims) {
+          int strikes = claim.flow.strikes(now);
+          if (strikes > 0) {
+            type.tellPeers(strikes);
+          }
+        }
+      }
+    }
+    queue.briefed = queue.peers;
+  }
+}

@@ -1,0 +1,222 @@
+package io.tidewater.dispatch.policy;
+
+import static io.tidewater.dispatch.policy.Conduct.JOBS_AVERAGED;
+import static io.tidewater.dispatch.policy.Times.NEVER;
+import static io.tidewater.dispatch.policy.Times.SECOND;
+
+/**
+ * Finds the concurrency at which a pool's sluggish types complete the most. It tries a little less
+ * now and then. If more gets done, the downstream is being overloaded, and the limit keeps moving
+ * whichever way does better until it no longer holds anything back. Otherwise there is no limit.
+ */
+final class ConcurrencySearch {
+  /** Swinging by this much around the best concurrency loses about a tenth of the throughput. */
+  private static final double STEP = 1.2;
+
+  /** After so many good steps in a row they double in size. */
+  private static final int STREAK = 3;
+
+  /** So many steps at once are about a halving or a doubling. */
+  private static final int STEPS_MAX = 4;
+
+  /** So many jobs measure throughput to within a third of a step. */
+  private static final int JOBS_PER_ROUND = 256;
+
+  /** A try that did not help is followed by a rest this many times as long, so it costs 2%. */
+  private static final int REST_FACTOR = 8;
+
+  private static final int NO_LIMIT = Integer.MAX_VALUE;
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  /** The jobs that started under one limit, and have ended. */
+  private static final class Round {
+    long from;
+    long firstStart = NOT_YET;
+    int jobs;
+    int answered;
+    double heldSum;
+
+    /** Each job stands for its run time over the number that ran beside it, by Little's law. */
+    double time;
+
+    double timeSquares;
+
+    Round(long from) {
+      this.from = from;
+    }
+
+    double rate() {
+      return answered / time;
+    }
+
+    /** Of the rate, relative to it. */
+    double variance() {
+      return Math.max(0, timeSquares / (time * time) - 1.0 / jobs);
+    }
+
+    boolean mostlyTimedOut() {
+      return 2 * answered < jobs;
+    }
+
+    /** It needs about as many jobs as run at once, or it would see only the shortest. */
+    boolean isComplete(long now) {
+      return (jobs >= JOBS_AVERAGED && mostlyTimedOut())
+          || (jobs > 0
+              && jobs >= heldSum / jobs * 3 / 4
+              && (jobs >= JOBS_PER_ROUND || now - firstStart > 2 * SECOND));
+    }
+  }
+
+  private int held;
+  private double heldTime;
+  private long heldChangedAt;
+
+  private int limit = NO_LIMIT;
+  private boolean overloaded;
+  private boolean lowering;
+  private boolean follows;
+  private boolean turned;
+  private int steps;
+  private int streak;
+  private Round round = new Round(NEVER);
+  private Round last = round;
+  private long movedAt;
+  private long restsUntil = NEVER;
+  private long boundAt = NEVER;
+
+  boolean isLimiting() {
+    return limit != NO_LIMIT;
+  }
+
+  /** Whether less concurrency has been seen to complete more, and not just once. */
+  boolean hasFoundOverload() {
+    return overloaded;
+  }
+
+  int limit() {
+    return limit;
+  }
+
+  boolean leads() {
+    return isLimiting() && !follows;
+  }
+
+  /** Takes a peer's limit in place of its own. */
+  void follow(int peersLimit, boolean peerIsOverloaded, long now) {
+    limit = peersLimit;
+    overloaded = peerIsOverloaded;
+    follows = true;
+    boundAt = now;
+  }
+
+  boolean admits() {
+    return held < limit;
+  }
+
+  /** Follows each change in the slots that the sluggish types hold. */
+  void hold(int change, long now) {
+    heldTime = heldTime(now);
+    heldChangedAt = now;
+    held += change;
+    round.from = round.from == NOT_YET && held <= limit ? now : round.from;
+  }
+
+  /** The slot time that they have used so far. A job notes it as it starts. */
+  double heldTime(long now) {
+    return heldTime + (double) held * (now - heldChangedAt);
+  }
+
+  /** {@code answered} is false for a job that failed after a long wait. */
+  void finished(long startedAt, double heldTimeAtStart, boolean answered, long now) {
+    double took = now - startedAt + 1.0;
+    double beside = (heldTime(now) - heldTimeAtStart) / took;
+    if (!follows && startedAt >= round.from && beside > 0) {
+      round.firstStart = Math.min(round.firstStart, startedAt);
+      round.jobs++;
+      round.answered += answered ? 1 : 0;
+      round.heldSum += beside;
+      round.time += took / beside;
+      round.timeSquares += took * took / (beside * beside);
+      // Deciding at once keeps a whole batch from starting under the old limit.
+      if (now - boundAt <= SECOND && round.isComplete(now)) {
+        decide(now);
+      }
+    }
+  }
+
+  /**
+   * @param wantsMore whether any sluggish type is waiting for a slot
+   * @param inDoubt the slots of all the types that may be slow. While most of those are not known
+   *     to be sluggish, no limit could tell anything
+   */
+  void review(boolean wantsMore, int inDoubt, long now) {
+    boundAt =
+        !follows && wantsMore && (isLimiting() ? held >= limit / STEP : 2 * held >= inDoubt)
+            ? now
+            : boundAt;
+    if (now - boundAt > (follows ? Times.LONG_RUN : SECOND)) {
+      lift();
+    }
+  }
+
+  private void decide(long now) {
+    double gain = StrictMath.log(round.rate() / last.rate());
+    // It takes more to believe in an overload than to keep track of one.
+    double noise = Math.sqrt(round.variance() + last.variance()) * (overloaded ? 1 : 2);
+    double margin = Math.max(noise, steps * StrictMath.log(STEP) / 3);
+    if (round.mostlyTimedOut() && limit > 1) {
+      overloaded = true;
+      lowering = true;
+      steps = STEPS_MAX;
+      streak = 0;
+    } else if (!isLimiting()) {
+      // A rest is cut short when the downstream is plainly not what it was.
+      if (now < restsUntil && Math.abs(gain) < STEPS_MAX * StrictMath.log(STEP)) {
+        round = new Round(now);
+        return;
+      }
+      lowering = true;
+      steps = 1;
+      streak = 0;
+    } else if (lowering ? gain > margin : gain > -margin) {
+      overloaded |= ++streak > 1;
+      boolean farToGo = gain > steps * StrictMath.log(STEP) * 3 / 4;
+      steps =
+          farToGo && (streak >= STREAK || !turned)
+              ? Math.min(2 * steps, STEPS_MAX)
+              : Math.max(1, steps / 2);
+    } else if (overloaded) {
+      lowering = !lowering;
+      turned = true;
+      steps = Math.max(1, steps / 2);
+      streak = 0;
+    } else {
+      restsUntil = now + REST_FACTOR * (now - movedAt);
+      lift();
+      return;
+    }
+    move(
+        isLimiting() ? limit : Math.max(1, (int) Math.min(held, round.heldSum / round.jobs + 1)),
+        now);
+  }
+
+  private void move(int from, long now) {
+    double factor = StrictMath.pow(STEP, steps);
+    lowering &= from > 1;
+    limit =
+        lowering
+            ? Math.clamp(Math.round(from / factor), 1, from - 1)
+            : Math.max(from + 1, (int) Math.round(from * factor));
+    last = round;
+    round = new Round(held <= limit ? now : NOT_YET);
+    movedAt = now;
+  }
+
+  private void lift() {
+    limit = NO_LIMIT;
+    overloaded = false;
+    turned = false;
+    follows = false;
+    round = new Round(heldChangedAt);
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidewater.dispatch.policy;
+
+import org.jspecify.annotations.Nullable;
+
+/** One job's hold on a slot. */
+public final class Run<D extends Demand> {
+  final Flow<D> flow;
+  final Tier tier;
+  final long startedAt;
+  final boolean wasBehind;
+  final boolean caughtUp;
+  final double heldTimeAtStart;
+
+  // Kept by RunningJobs.
+  long finishesBefore;
+  @Nullable Run<D> older;
+  @Nullable Run<D> newer;
+
+  Run(
+      Flow<D> flow,
+      Tier tier,
+      long startedAt,
+      boolean wasBehind,
+      boolean caughtUp,
+      double heldTimeAtStart) {
+    this.heldTimeAtStart = heldTimeAtStart;
+    this.flow = flow;
+    this.tier = tier;
+    this.startedAt = startedAt;
+    this.wasBehind = wasBehind;
+    this.caughtUp = caughtUp;
+  }
+
+  /** Whether it has been out for longer than its type's habit explains. */
+  public boolean isOverdue(long now) {
+    return now - startedAt > flow.conduct.overdueAfter();
+  }
+}
