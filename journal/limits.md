@@ -31,6 +31,9 @@ Instead the job is delivered at once, and the client extends the lease before it
 
 ## Wrong guesses
 
+- A dispatcher gave a slot back when a shard refused to record a lease, since its worker would not start it. But a split has leases recorded a second time, and refuses that for jobs that run.
+  The simulator found 3 jobs under a limit of 2, in about one seed of a thousand. Now such a slot is freed only by the next count.
+- Starts that dispatchers held were not counted against the issuer's bucket, so a failover let 27 jobs start in a second under a rate of 20.
 - Types were to take turns in the order in which they came to wait. But all are woken together, the first takes everything, and they come back in the same order.
   Two types split a rate 1,596 to about 400. They now wait in order of their last start. On three dispatchers the split is still 1,197 to about 800.
 - A type under two limits must get both at one dispatcher, so all limits were to favour the same dispatcher in a turn. Then one dispatcher had every type's own slot and only half of the shared ones,

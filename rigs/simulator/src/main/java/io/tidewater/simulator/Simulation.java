@@ -138,10 +138,27 @@ public final class Simulation {
 
   private void awaitDrainOnFullDisks(Schedule faults) {
     if (!holdsInTime(this::leadersHaveNoJobs)) {
+      // Nobody can count the leases of a shard that waits, so limited jobs wait with it.
+      boolean anyWaits = cluster.map().shards().stream().anyMatch(faults::waitsForLostCopy);
       Check.DRAINS_ON_A_FULL_DISK.require(
-          undrainedShards().stream().allMatch(faults::waitsForLostCopy), cluster::describe);
+          undrainedShards().stream()
+              .allMatch(shard ->
+                  faults.waitsForLostCopy(shard) || (anyWaits && hasOnlyLimitedJobs(shard))),
+          cluster::describe);
       world.count("a lost copy found no room, and its shard needed it");
     }
+  }
+
+  /** Statistics are by node, so this also asks it of the leader's other shards. */
+  private boolean hasOnlyLimitedJobs(ClusterMap.Shard shard) {
+    return cluster.nodes().stream()
+        .filter(host ->
+            Cluster.replicasOf(host).stream()
+                .anyMatch(replica -> replica.shard() == shard.id() && replica.leading()))
+        .anyMatch(host ->
+            host.program().node().stats(true).logTypes().stream()
+                .allMatch(type ->
+                    type.unfinished() == 0 || cluster.audits().history().isLimited(type.name())));
   }
 
   private boolean leadersHaveNoJobs() {

@@ -78,9 +78,11 @@ public sealed interface LimitMessage extends Message {
    * @param held the most jobs that may run at the dispatcher until it is answered
    * @param demand how many it would like to run; {@link #ALL} if jobs wait for the limit
    * @param inUse whether jobs wait for the limit, or have lately started
+   * @param keptStarts starts that it may still use
    * @param unusedStarts starts that it gives back
    */
-  record Want(Limit.Name limit, int held, int demand, boolean inUse, int unusedStarts) {
+  record Want(
+      Limit.Name limit, int held, int demand, boolean inUse, int keptStarts, int unusedStarts) {
     public static final int ALL = Integer.MAX_VALUE;
   }
 

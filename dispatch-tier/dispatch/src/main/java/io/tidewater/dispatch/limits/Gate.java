@@ -169,6 +169,7 @@ final class Gate {
             limitsConcurrency() ? Math.max(running, runningMax) : 0,
             waits ? Want.ALL : Math.max(demand, running),
             now - usedAt < LINGER,
+            newerStarts,
             olderStarts);
     demand = 0;
     olderStarts = newerStarts;

@@ -37,7 +37,7 @@ final class QueueAccount {
   private static final long IDLE_MILLIS = 60_000;
 
   /** One dispatcher's part of one limit. */
-  private record Share(int held, int demand, boolean lacksStarts) {}
+  private record Share(int held, int demand, int starts, boolean lacksStarts) {}
 
   private static final class Holder {
     final long id;
@@ -87,13 +87,14 @@ final class QueueAccount {
       Limit limit = topology.limitOf(queue, want.limit());
       List<Holder> turns = holdersInTurn(want.limit(), now);
       needsCensus |= limit.concurrency() > 0;
-      holder.shares.put(want.limit(), new Share(0, want.demand(), false));
+      holder.shares.put(want.limit(), new Share(0, want.demand(), want.keptStarts(), false));
       int slots = limit.concurrency() - inherited.getOrDefault(want.limit(), 0);
       int runningMax =
           current && census.isComplete() ? slotsFor(holder, want.limit(), slots, turns) : 0;
       int starts = limit.ratePerSecond() > 0 ? startsFor(holder, want, limit, turns, now) : 0;
       int held = current ? Math.max(want.held(), runningMax) : 0;
-      holder.shares.put(want.limit(), new Share(held, want.demand(), starts == 0));
+      holder.shares.put(
+          want.limit(), new Share(held, want.demand(), want.keptStarts() + starts, starts == 0));
       permits.add(new Permit(runningMax, starts));
     }
     if (needsCensus) {
@@ -175,10 +176,12 @@ final class QueueAccount {
     boolean waits = want.demand() == Want.ALL;
     int takers = 1;
     int ahead = 0;
+    long handedOut = 0;
     boolean passed = false;
     for (Holder each : turns) {
       Share share = each.shares.get(want.limit());
       passed |= each == holder;
+      handedOut += share == null ? 0 : share.starts();
       if (each != holder && share != null && share.demand() == Want.ALL) {
         takers++;
         ahead += share.lacksStarts() && !(passed && waits) ? 1 : 0;
@@ -186,6 +189,12 @@ final class QueueAccount {
     }
     return buckets
         .computeIfAbsent(want.limit(), _ -> new StartBucket(now))
-        .take(limit.ratePerSecond(), want.unusedStarts(), ahead, want.inUse() ? takers : 0, now);
+        .take(
+            limit.ratePerSecond(),
+            want.unusedStarts(),
+            handedOut,
+            ahead,
+            want.inUse() ? takers : 0,
+            now);
   }
 }

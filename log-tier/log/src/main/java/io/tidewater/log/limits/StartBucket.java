@@ -18,13 +18,15 @@ final class StartBucket {
   /**
    * Takes one dispatcher's starts, after adding those that it has returned.
    *
+   * @param handedOut how many the dispatchers may still have, which adds to any burst
    * @param ahead how many others wait for a start, and are to get one first
    * @param takers how many share what there is
    */
-  int take(double ratePerSecond, int returned, int ahead, int takers, long now) {
+  int take(double ratePerSecond, int returned, long handedOut, int ahead, int takers, long now) {
     perMilli = ratePerSecond / 1_000;
     double depth = perMilli * DEPTH_MILLIS;
-    starts = Math.min(starts + perMilli * (now - filledAtMillis) + returned, 1 + depth);
+    double room = 1 + Math.clamp(2 * depth - handedOut, 0, depth);
+    starts = Math.min(starts + perMilli * (now - filledAtMillis) + returned, room);
     filledAtMillis = now;
     int taken =
         takers == 0 ? 0 : (int) Math.max(0, Math.min(starts - ahead, Math.ceil(depth / takers)));

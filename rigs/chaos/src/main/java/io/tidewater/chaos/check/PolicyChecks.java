@@ -13,16 +13,11 @@ import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
 
 /** Checks that a type's jobs start only as its policy allows. */
 record PolicyChecks(History history, Verdict verdict, Faults faults) {
-  private static final long MOVE_MAX = 5 * SECOND;
 
   private record Type(String queue, Kind kind) {}
 
@@ -43,12 +38,11 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
               .flatMap(job -> job.runs.stream())
               .sorted(Comparator.comparingLong(run -> run.delivery().end()))
               .toList();
-      NavigableMap<Long, Integer> dispatchers = dispatchersOf(limit.queue());
       if (limit.concurrency() > 0) {
-        checkConcurrency(limit, runs, dispatchers);
+        checkConcurrency(limit, runs);
       }
       if (limit.ratePerSecond() > 0) {
-        checkRate(limit, runs.stream().map(Run::delivery).toList(), dispatchers);
+        checkRate(limit, runs.stream().map(Run::delivery).toList());
       }
     }
   }
@@ -71,48 +65,17 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
     }
   }
 
-  private void checkConcurrency(
-      Limit limit, List<Run> runs, NavigableMap<Long, Integer> dispatchers) {
+  private void checkConcurrency(Limit limit, List<Run> runs) {
     List<Run> running = new ArrayList<>();
     for (Run run : runs) {
-      long now = run.delivery().end();
       running.add(run);
-      running.removeIf(each -> heldUntil(each) <= now);
-      long since =
-          running.stream().mapToLong(each -> faults.leasedAfter(each.delivery())).min().orElse(now);
-      if (faults.isCalm(since, now)) {
-        verdict.expect(
-            LIMITS_HOLD,
-            running.size() <= limit.concurrency() * countAround(dispatchers, since, now),
-            "more jobs ran at once than their limit",
-            () -> List.of(limit, running));
-      }
+      running.removeIf(each -> heldUntil(each) <= run.delivery().end());
+      verdict.expect(
+          LIMITS_HOLD,
+          running.size() <= limit.concurrency(),
+          "more jobs ran at once than their limit",
+          () -> List.of(limit, running));
     }
-  }
-
-  /** By time, as far as tokens tell. */
-  private NavigableMap<Long, Integer> dispatchersOf(String queue) {
-    NavigableMap<Long, Integer> dispatchers = new TreeMap<>();
-    history.jobs.values().stream()
-        .filter(job -> job.send.queue().equals(queue))
-        .flatMap(job -> job.runs.stream().map(Run::delivery))
-        .filter(delivery -> delivery.dispatcher() != Delivery.UNKNOWN_DISPATCHER)
-        .forEach(delivery -> dispatchers.put(delivery.end(), delivery.dispatcher()));
-    return dispatchers;
-  }
-
-  /**
-   * While a queue moves, each of its dispatchers may apply the whole limit. One that is merely wide
-   * has the same ones in every second.
-   */
-  private static long countAround(NavigableMap<Long, Integer> dispatchers, long start, long end) {
-    Set<Integer> near = new HashSet<>(dispatchers.subMap(start - SECOND, end + SECOND).values());
-    for (long at = start - MOVE_MAX; at < end + MOVE_MAX; at += SECOND) {
-      if (!dispatchers.subMap(at, at + SECOND).values().containsAll(near)) {
-        return near.size();
-      }
-    }
-    return 1;
   }
 
   private long heldUntil(Run run) {
@@ -121,8 +84,7 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
   }
 
   /** Any three seconds' worth of starts must take two seconds at least. */
-  private void checkRate(
-      Limit limit, List<Delivery> starts, NavigableMap<Long, Integer> dispatchers) {
+  private void checkRate(Limit limit, List<Delivery> starts) {
     int count = 3 * limit.ratePerSecond();
     for (int end = count; end <= starts.size(); end++) {
       List<Delivery> window = starts.subList(end - count, end);
@@ -131,7 +93,7 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
       if (faults.isCalm(since, until)) {
         verdict.expect(
             LIMITS_HOLD,
-            (until - since) * countAround(dispatchers, since, until) >= 2 * SECOND,
+            until - since >= 2 * SECOND,
             "jobs started faster than their rate",
             () -> List.of(limit, window.getFirst(), window.getLast()));
       }

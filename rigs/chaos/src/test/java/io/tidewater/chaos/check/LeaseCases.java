@@ -30,12 +30,12 @@ final class LeaseCases {
     return List.of(
         new Case(
             LIMITS_HOLD,
-            "only a move between dispatchers doubles a limit",
+            "a move between dispatchers doubles a limit",
             s -> {
               s.add(new Limit("q", Kind.PLAIN, 1, 0));
               s.report(s.lease(s.saved("a", 0), 1, 10), Action.COMPLETE, 200, Status.OK);
-              s.dispatcher = s.pick(2, 1);
-              s.finish(s.saved("b", 0), 1, 190);
+              s.dispatcher = 2;
+              s.finish(s.saved("b", 0), 1, s.pick(210, 190));
             }),
         new Case(
             LIMITS_HOLD,
