@@ -37,7 +37,7 @@ supervisor restarts it into just that state.
 | `syncfs` | One call, but it waits for every other program's dirty pages on that file system |
 | **Sync every file and folder of the data directory before anything is read** | Chosen. One line in `Node.identify`, which the simulator runs too |
 
-The two logs, which a start trusts without a later record of their sync, are also written again in place: RocksDB's logs whole, and the last batch of our own.
+With 12,000 small clean files, as many as 750 GB of spill files, a start spent 0.7 s on this and on making them private, on a busy machine. The two logs, which a start trusts without a later record of their sync, are also written again in place: RocksDB's logs whole, and the last batch of our own.
 
 ## Proving that there is no hole
 
