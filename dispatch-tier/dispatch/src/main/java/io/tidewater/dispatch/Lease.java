@@ -24,6 +24,9 @@ final class Lease extends HeldJob {
   /** Whether it still counts against its type's limits. */
   boolean counts = true;
 
+  /** Whether its shard has confirmed an extension. */
+  boolean recorded;
+
   /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
   boolean timed;
 

@@ -185,8 +185,12 @@ final class Leases {
         uncount(lease, now);
       }
       remove(lease);
-    } else if (verdict.status() != Status.OK && lease.running && epoch != null) {
-      // Its epoch may be over, and then its worker will not start it.
+    } else if (verdict.status() == Status.OK) {
+      lease.recorded = true;
+    } else if (lease.running && !lease.recorded && epoch != null) {
+      // Its epoch may be over, and then its worker will not start it. Only a count can be sure of
+      // that, so the slot stays taken until the next.
+      lease.counts = false;
       lease.type.throttle.lost(epoch);
       apply(lease, Outcome.of(lease.token, Action.RELEASE), now);
     }
