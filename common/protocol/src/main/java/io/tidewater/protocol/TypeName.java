@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.netty.buffer.ByteBufUtil;
 /** A type within its queue. In a policy's name, the type {@code *} is the queue's default. */
 public record TypeName(String queue, String type) implements Comparable<TypeName> {
   public static final String ANY = "*";
@@ -7,7 +8,16 @@ public record TypeName(String queue, String type) implements Comparable<TypeName
   /** In stats, stands for all the types that are too many to list. */
   public static final TypeName OTHERS = new TypeName(ANY, ANY);
 
-  @Override
+  /** About what the characters take, in memory or encoded. */
+ public int sizeBytes() {
+ return bytesOf(queue) + bytesOf(type);
+ }
+
+ private static int bytesOf(String name) {
+ return ByteBufUtil.utf8Bytes(name) == name.length() ? name.length() : 2 * name.length();
+ }
+
+ @Override
   public int compareTo(TypeName other) {
     int byQueue = queue.compareTo(other.queue);
     return byQueue != 0 ? byQueue : type.compareTo(other.type);

@@ -235,7 +235,7 @@ final class Lanes {
 
   private void setForgettable(Lane lane, boolean is) {
     if (is ? forgettable.add(lane) : forgettable.remove(lane)) {
-      forgettableBytes += (is ? 1L : -1L) * (BYTES_PER_LANE + NameBudget.bytesOf(lane.name()));
+      forgettableBytes += (is ? 1L : -1L) * (BYTES_PER_LANE + lane.name().sizeBytes());
     }
   }
 

@@ -99,7 +99,7 @@ final class Outbox {
             take(
                 pulled,
                 pull -> pull.jobs().stream().mapToLong(job -> job.job().weightBytes()).sum()),
-            take(emptied, NameBudget::bytesOf),
+            take(emptied, TypeName::sizeBytes),
             take(waiting, Outbox::bytesOf),
             take(listed, list -> list.waiting().stream().mapToLong(Outbox::bytesOf).sum()),
             relist,
@@ -124,7 +124,7 @@ final class Outbox {
   }
 
   private static long bytesOf(Waiting type) {
-    return 16L + NameBudget.bytesOf(type.name());
+    return 16L + type.name().sizeBytes();
   }
 
   void clear() {

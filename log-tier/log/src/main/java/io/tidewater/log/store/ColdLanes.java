@@ -260,7 +260,7 @@ final class ColdLanes {
   private void countIn(Rows.Lane lane, int sign) {
     if (!lane.tally().isEmpty()) {
       count += sign;
-      nameBytes += (long) sign * NameBudget.bytesOf(lane.name());
+      nameBytes += (long) sign * lane.name().sizeBytes();
       total = sign > 0 ? total.plus(lane.tally()) : total.minus(lane.tally());
       addBytes(bytesByQueue, lane, sign);
     }
@@ -276,14 +276,14 @@ final class ColdLanes {
     if (!lane.tally().isEmpty()) {
       byNumber.put(lane.number(), lane);
       byName.put(lane.name(), lane);
-      cachedBytes += BYTES_PER_LANE + NameBudget.bytesOf(lane.name());
+      cachedBytes += BYTES_PER_LANE + lane.name().sizeBytes();
     }
   }
 
   private void uncache(Rows.Lane lane) {
     if (byNumber.remove(lane.number()) != null) {
       byName.remove(lane.name());
-      cachedBytes -= BYTES_PER_LANE + NameBudget.bytesOf(lane.name());
+      cachedBytes -= BYTES_PER_LANE + lane.name().sizeBytes();
     }
   }
 }

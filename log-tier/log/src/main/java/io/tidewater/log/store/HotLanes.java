@@ -55,7 +55,7 @@ final class HotLanes {
       lane = byNumber.get(freeNumbers.removeAt(freeNumbers.size() - 1));
       byName.put(name, lane);
       names.set(lane.number, name);
-      lane.nameBytes = NameBudget.bytesOf(name);
+      lane.nameBytes = name.sizeBytes();
     }
     return lane.number;
   }

@@ -11,14 +11,7 @@ public final class NameBudget {
     this.bytes = bytes;
   }
 
-  /** What the characters take, at most. The objects around them are not counted. */
-  public static int bytesOf(TypeName name) {
-    return bytesOf(name.queue()) + bytesOf(name.type());
-  }
-
-  private static int bytesOf(String name) {
-    return name.chars().allMatch(c -> c < 0x80) ? name.length() : 2 * name.length();
-  }
+  
 
   public void shareAmong(int shardCount) {
     shards = Math.max(1, shardCount);
