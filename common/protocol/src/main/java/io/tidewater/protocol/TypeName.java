@@ -1,6 +1,7 @@
 package io.tidewater.protocol;
 
 import io.netty.buffer.ByteBufUtil;
+
 /** A type within its queue. In a policy's name, the type {@code *} is the queue's default. */
 public record TypeName(String queue, String type) implements Comparable<TypeName> {
   public static final String ANY = "*";
@@ -9,15 +10,15 @@ public record TypeName(String queue, String type) implements Comparable<TypeName
   public static final TypeName OTHERS = new TypeName(ANY, ANY);
 
   /** About what the characters take, in memory or encoded. */
- public int sizeBytes() {
- return bytesOf(queue) + bytesOf(type);
- }
+  public int sizeBytes() {
+    return bytesOf(queue) + bytesOf(type);
+  }
 
- private static int bytesOf(String name) {
- return ByteBufUtil.utf8Bytes(name) == name.length() ? name.length() : 2 * name.length();
- }
+  private static int bytesOf(String name) {
+    return ByteBufUtil.utf8Bytes(name) == name.length() ? name.length() : 2 * name.length();
+  }
 
- @Override
+  @Override
   public int compareTo(TypeName other) {
     int byQueue = queue.compareTo(other.queue);
     return byQueue != 0 ? byQueue : type.compareTo(other.type);

@@ -4,7 +4,6 @@ import static io.tidewater.platform.Invariants.invariant;
 
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.LaneReads;
-import io.tidewater.log.store.NameBudget;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Limits;

@@ -1,6 +1,5 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.store.NameBudget;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Feed;
 import io.tidewater.protocol.message.RelayMessage.Listed;

@@ -1,7 +1,5 @@
 package io.tidewater.control;
 
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.DispatchType;
@@ -20,15 +18,19 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The stats of some nodes, with their types taken out and summed. */
 public record Figures(
     List<NodeStats> nodes, List<LogType> logTypes, List<DispatchType> dispatchTypes) {
- /** Of each list of types: about 50,000 with short names. It must fit a message, and a small node. */
- private static final long LIST_BYTES_MAX = 5 << 20;
+  /**
+   * Of each list of types: about 50,000 with short names. It must fit a message, and a small node.
+   */
+  private static final long LIST_BYTES_MAX = 5 << 20;
 
- private static final int BYTES_PER_ROW = 64;
+  private static final int BYTES_PER_ROW = 64;
 
   static Figures of(NodeStats stats) {
     return new Figures(
@@ -39,8 +41,18 @@ public record Figures(
   static Figures sum(List<Figures> parts) {
     return new Figures(
         inOrder(parts.stream().flatMap(part -> part.nodes.stream())),
-        withinBound(sumByName(parts.stream().flatMap(part -> part.logTypes.stream()), LogType::name, Figures::add)),
-        busiest(sumByName(parts.stream().flatMap(part -> part.dispatchTypes.stream()), DispatchType::name, Figures::add), DispatchType::name, type -> type.running() + type.buffered()));
+        withinBound(
+            sumByName(
+                parts.stream().flatMap(part -> part.logTypes.stream()),
+                LogType::name,
+                Figures::add)),
+        busiest(
+            sumByName(
+                parts.stream().flatMap(part -> part.dispatchTypes.stream()),
+                DispatchType::name,
+                Figures::add),
+            DispatchType::name,
+            type -> type.running() + type.buffered()));
   }
 
   /** Adds nodes that have no types. */
@@ -128,34 +140,35 @@ public record Figures(
   }
 
   /** The types that are left out are summed as {@link TypeName#OTHERS}. */
- private static List<LogType> withinBound(List<LogType> types) {
- List<LogType> kept = busiest(types, LogType::name, type -> type.unfinished() + type.dead());
- if (kept.size() == types.size()) {
- return types;
- }
- Set<TypeName> names = kept.stream().map(LogType::name).collect(Collectors.toSet());
- LogType others = new LogType(TypeName.OTHERS, 0, 0, 0, 0, 0, 0, 0, 0, 0);
- for (LogType type : types) {
- others = names.contains(type.name()) ? others : add(others, type);
- }
- return sumByName(Stream.concat(kept.stream(), Stream.of(others)), LogType::name, Figures::add);
- }
+  private static List<LogType> withinBound(List<LogType> types) {
+    List<LogType> kept = busiest(types, LogType::name, type -> type.unfinished() + type.dead());
+    if (kept.size() == types.size()) {
+      return types;
+    }
+    Set<TypeName> names = kept.stream().map(LogType::name).collect(Collectors.toSet());
+    LogType others = new LogType(TypeName.OTHERS, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    for (LogType type : types) {
+      others = names.contains(type.name()) ? others : add(others, type);
+    }
+    return sumByName(Stream.concat(kept.stream(), Stream.of(others)), LogType::name, Figures::add);
+  }
 
- /** Those with the most jobs, as many as fit. It keeps the order of their names. */
- private static <T> List<T> busiest(List<T> rows, Function<T, TypeName> name, ToLongFunction<T> jobs) {
- ToLongFunction<T> bytes = row -> BYTES_PER_ROW + (long) name.apply(row).sizeBytes();
- if (rows.stream().mapToLong(bytes).sum() <= LIST_BYTES_MAX) {
- return rows;
- }
- long[] left = {LIST_BYTES_MAX};
- return rows.stream()
- .sorted(Comparator.comparingLong(jobs).reversed())
- .takeWhile(row -> (left[0] -= bytes.applyAsLong(row)) >= 0)
- .sorted(Comparator.comparing(name))
- .toList();
- }
+  /** Those with the most jobs, as many as fit. It keeps the order of their names. */
+  private static <T> List<T> busiest(
+      List<T> rows, Function<T, TypeName> name, ToLongFunction<T> jobs) {
+    ToLongFunction<T> bytes = row -> BYTES_PER_ROW + (long) name.apply(row).sizeBytes();
+    if (rows.stream().mapToLong(bytes).sum() <= LIST_BYTES_MAX) {
+      return rows;
+    }
+    long[] left = {LIST_BYTES_MAX};
+    return rows.stream()
+        .sorted(Comparator.comparingLong(jobs).reversed())
+        .takeWhile(row -> (left[0] -= bytes.applyAsLong(row)) >= 0)
+        .sorted(Comparator.comparing(name))
+        .toList();
+  }
 
- private static LogType add(LogType a, LogType b) {
+  private static LogType add(LogType a, LogType b) {
     return new LogType(
         a.name(),
         a.unfinished() + b.unfinished(),

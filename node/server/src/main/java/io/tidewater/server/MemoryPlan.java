@@ -1,7 +1,9 @@
 package io.tidewater.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tidewater.platform.Linux;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,7 +18,7 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   private static final long DISPATCH_BYTES_MIN = 4 * MIB;
 
   /** Classes, compiled code, thread stacks and the collector's own tables. */
-  private static final long JVM_BYTES = 128 * MIB;
+  private static final long JVM_BYTES = 144 * MIB;
 
   /**
    * Zero leaves a size to its default.
@@ -86,7 +88,9 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
 
   /** The options for a JVM that is to run a node within this plan, on so many cores. */
   public List<String> jvmFlags(int cores) {
-    return Stream.concat(collectorFlags(cores).stream(), commonFlags(cores).stream()).toList();
+    return Stream.of(collectorFlags(cores), nativeFlags(cores), commonFlags(cores))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** G1 stops to copy buffered payloads. ZGC does not, but needs cores and heap to spare. */
@@ -107,6 +111,19 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
         "-XX:G1HeapRegionSize=4m");
   }
 
+  /** Keeps the JVM's own memory within its allowance, however many cores the machine has. */
+  private List<String> nativeFlags(int cores) {
+    List<String> flags = new ArrayList<>();
+    if (Linux.IS_HERE) {
+      // The C library keeps what RocksDB and the compiler have freed, and that counts as in use.
+      flags.add("-XX:TrimNativeHeapInterval=1000");
+    }
+    if (cores > 4 && totalBytes <= 1024 * MIB) {
+      flags.addAll(List.of("-XX:CICompilerCount=3", "-XX:ParallelGCThreads=4"));
+    }
+    return flags;
+  }
+
   private List<String> commonFlags(int cores) {
     return List.of(
         "-Xmx" + heapBytes / MIB + "m",
@@ -114,6 +131,7 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
         "-XX:ActiveProcessorCount=" + cores,
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
+
         // The statistics file is mapped from a disk, and a pause can wait for its write-back.
         "-XX:+PerfDisableSharedMem",
         "-Dio.netty.leakDetection.level=disabled",

@@ -35,6 +35,7 @@ public final class MemoryIndex implements Index {
   private Drive.@Nullable Crash diedWriting;
 
   private long bytes;
+  private long largestWriteBytes;
   private long formatOneIdBytes;
   private boolean damaged;
   private byte @Nullable [] keyWithDamagedEnd;
@@ -77,6 +78,10 @@ public final class MemoryIndex implements Index {
   public void dropFormatOneIds() {
     bytes -= formatOneIdBytes;
     formatOneIdBytes = 0;
+  }
+
+  public long largestWriteBytes() {
+    return largestWriteBytes;
   }
 
   /** Leaves out the rows of the {@link WriteChain}. */
@@ -137,6 +142,7 @@ public final class MemoryIndex implements Index {
             case Delete _, DeleteRange _ -> 16;
           };
     }
+    largestWriteBytes = Math.max(largestWriteBytes, neededBytes);
     drive.reserve(neededBytes, "the index");
     chain = chain != null ? chain : WriteChain.verify(this);
     chain.write(changes, this::writeLinked);

@@ -119,8 +119,17 @@ public final class Settlement {
             job.statusOrInitial().next(State.WAITING, attempt - 1, now, 0).withLosses(losses)));
   }
 
+  /** Memory holds an error until a checkpoint writes it. At quota, draining goes first. */
+  private boolean mustHoldErrors() {
+    return !waiting.element().outcome().error().isEmpty()
+        && (leader.store.isBehindOnErrors() || leader.group.majorityRoom() == Room.OVERRUN);
+  }
+
   void flush() {
-    while (!reading && !waiting.isEmpty() && proposals.roomForErrorChars() > 0) {
+    while (!reading
+        && !waiting.isEmpty()
+        && proposals.roomForErrorChars() > 0
+        && !mustHoldErrors()) {
       List<Waiting> batch = new ArrayList<>();
       long roomChars = proposals.roomForErrorChars();
       while (batch.size() < OUTCOMES_PER_READ && !waiting.isEmpty() && roomChars > 0) {

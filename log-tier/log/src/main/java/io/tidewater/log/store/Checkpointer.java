@@ -102,6 +102,7 @@ public final class Checkpointer {
     boolean routine =
         now >= nextRoutineMillis
             || store.cold.unflushed.size() >= UNFLUSHED_MAX
+            || store.cold.unflushedErrorBytes() >= store.errorBytesPerWrite()
             || trimmer.trailsDrain();
     boolean wanted =
         !spill.isEmpty() || toInstall != null || chooser.throughIndex() > releasedIndex;

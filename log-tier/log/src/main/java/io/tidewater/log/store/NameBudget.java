@@ -1,7 +1,5 @@
 package io.tidewater.log.store;
 
-import io.tidewater.protocol.TypeName;
-
 /** The memory in which a node describes queues and types. Its shards have equal shares. */
 public final class NameBudget {
   private final long bytes;
@@ -10,8 +8,6 @@ public final class NameBudget {
   public NameBudget(long bytes) {
     this.bytes = bytes;
   }
-
-  
 
   public void shareAmong(int shardCount) {
     shards = Math.max(1, shardCount);

@@ -284,6 +284,16 @@ public final class ShardStore {
         cold.lanes.diskBytes() + hot.lanes.diskBytes());
   }
 
+  /** The index holds a whole write in native memory, several times over. */
+  int errorBytesPerWrite() {
+    return storage.fileBytesMax() / 8;
+  }
+
+  /** Whether errors come faster than checkpoints write them, so that more should wait. */
+  public boolean isBehindOnErrors() {
+    return cold.unflushedErrorBytes() >= 2L * errorBytesPerWrite() && !storage.space().isFull();
+  }
+
   public SenderMarks marks() {
     return marks;
   }

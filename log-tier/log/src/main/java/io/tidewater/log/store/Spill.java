@@ -24,6 +24,7 @@ final class Spill extends AbstractList<HotJob> {
   private final IntArrayList lengths = new IntArrayList();
   private final List<@Nullable TypeName> namesByLane;
   private long bytes;
+  private long errorBytes;
 
   Spill(List<@Nullable TypeName> namesByLane) {
     this.namesByLane = namesByLane;
@@ -36,6 +37,11 @@ final class Spill extends AbstractList<HotJob> {
     statuses.add(status);
     lengths.addInt(length);
     bytes += length;
+    errorBytes += status == null ? 0 : Status.errorBytesOf(status.status());
+  }
+
+  long errorBytes() {
+    return errorBytes;
   }
 
   long bytes() {

@@ -76,6 +76,7 @@ final class SpillChooser {
           chosen.isEmpty()
               || (chosen.bytes() + length <= store.storage.fileBytesMax()
                   && chosen.size() < jobsMax
+                  && chosen.errorBytes() < store.errorBytesPerWrite()
                   && sequence - chosen.pages.getFirst().first < SpillFile.SPAN_MAX);
       return aged && fits;
     });

@@ -1,6 +1,5 @@
 package io.tidewater.gateway.json;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.tidewater.protocol.NodeStats.Cause;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** One type as both tiers see it. A tier that does not know the type contributes zeros. */
 public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
@@ -44,13 +44,17 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
     Set<TypeName> names = new TreeSet<>(logs.keySet());
     names.addAll(dispatches.keySet());
     names.addAll(more);
- // A dispatcher keeps no record of most queues that have no worker.
- Set<String> known = dispatches.keySet().stream().map(TypeName::queue).collect(Collectors.toSet());
- for (LogType type : stats.logTypes()) {
- if (type.unfinished() > type.delayed() && stats.silent().isEmpty() && !known.contains(type.name().queue()) && !type.name().equals(TypeName.OTHERS)) {
- dispatches.put(type.name(), new DispatchType(type.name(), 0, 0, 0, 0, Cause.NO_WORKERS));
- }
- }
+    // A dispatcher keeps no record of most queues that have no worker.
+    Set<String> known =
+        dispatches.keySet().stream().map(TypeName::queue).collect(Collectors.toSet());
+    for (LogType type : stats.logTypes()) {
+      if (type.unfinished() > type.delayed()
+          && stats.silent().isEmpty()
+          && !known.contains(type.name().queue())
+          && !type.name().equals(TypeName.OTHERS)) {
+        dispatches.put(type.name(), new DispatchType(type.name(), 0, 0, 0, 0, Cause.NO_WORKERS));
+      }
+    }
     return names.stream()
         .map(name ->
             new TypeSummary(
