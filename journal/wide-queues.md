@@ -13,6 +13,8 @@ wait at one dispatcher while a worker idles at another. Three cures were weighed
 In the model, brownout.json on three dispatchers waits no longer than on one (healthy p99 1 ms, worst type 4 ms against 8). A lone
 worker among five dispatchers gets every job within a second. The cost is that a type which nobody handles is named for ever.
 
+Since then one dispatcher decides for all, and the width follows other figures: see [placing-workers.md](placing-workers.md).
+
 ## A dispatcher that gave everything away
 
 That rule was wrong, and the model had hidden it by never changing a queue's width. In one run of brownout.json in three, healthy types

@@ -69,6 +69,10 @@ final class Channel implements Dialer.Listener {
     return promptCalls > 0;
   }
 
+  boolean hasStream() {
+    return calls.values().stream().anyMatch(call -> call.kind == Call.Kind.STREAM);
+  }
+
   boolean isIdle() {
     return calls.isEmpty();
   }

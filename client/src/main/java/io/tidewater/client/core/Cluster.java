@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** What the client knows of the cluster: its map, and its nodes as peers. */
 final class Cluster {
   private static final long SEED_PATIENCE_MILLIS = 100;
+  private static final int SEED_PATIENCE_DOUBLINGS_MAX = 3;
   private static final int RANKINGS_MAX = 4_096;
 
   private record Place(String queue, int spread) {}
@@ -42,6 +43,7 @@ final class Cluster {
   private long requestCount;
   private int turn;
   private int seeks;
+  private int unansweredSeeks;
   private boolean changed;
   private boolean closed;
 
@@ -121,7 +123,8 @@ final class Cluster {
   /** Asks some node for a later map. A change is announced soon, whether or not one comes. */
   void seekMap() {
     if (!nextSeed.isSet()) {
-      nextSeed.ringWithin(SEED_PATIENCE_MILLIS);
+      nextSeed.ringWithin(
+          SEED_PATIENCE_MILLIS << Math.min(unansweredSeeks++ / 2, SEED_PATIENCE_DOUBLINGS_MAX));
       Peer peer = helpers.pick(null, seeks++ & Integer.MAX_VALUE);
       peer = peer == null ? anotherPeer() : peer;
       if (peer != null) {
@@ -183,6 +186,7 @@ final class Cluster {
     if (!(reply instanceof ControlReply.MapUpdate update)) {
       return;
     }
+    unansweredSeeks = 0;
     ClusterMap map = update.applyTo(topology.map());
     if (map.version() > topology.map().version()) {
       topology = new Topology(map);

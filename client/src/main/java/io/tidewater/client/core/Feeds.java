@@ -1,6 +1,8 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.QueueLoad;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
@@ -12,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's subscriptions at dispatchers. Each may fill all its slots, since as a rule only one of
@@ -20,10 +23,13 @@ import java.util.Set;
 final class Feeds {
   private static final long RETRY_MILLIS = 200;
   private static final long RETRY_WHEN_FULL_MILLIS = 5_000;
+  private static final long LULL_MILLIS = 1_000;
   private static final long RATION_MILLIS = 1_000;
   private static final long RATION_REVIEW_MILLIS = 10;
-  private static final long IDLE_AFTER_MILLIS = 10_000;
-  private static final int SHARE_SLOTS_MIN = 16;
+
+  /** A node keeps a crowd waiting for a second, and may be as far behind with it. */
+  private static final long ANNOUNCEMENT_MILLIS_MAX = 2_000;
+
   private static final int SHARES_A_SPARE = 4;
   private static final String MEMORY_FULL = "dispatch_memory_full";
 
@@ -51,6 +57,7 @@ final class Feeds {
   private final int lot;
   private final Scheduler.Alarm retry;
   private final Scheduler.Alarm rationReview;
+  private final Scheduler.Alarm lull;
   private final List<Feed> feeds = new ArrayList<>();
 
   /**
@@ -65,8 +72,8 @@ final class Feeds {
   private boolean shrinking;
   private int referral;
   private int source;
-  private long busyUntilMillis = Long.MIN_VALUE;
-  private boolean lingering;
+  private long deliveredAtMillis;
+  private @Nullable Announcement announcement;
   private boolean stopping;
 
   Feeds(Cluster cluster, Demand demand, Owner owner) {
@@ -79,6 +86,7 @@ final class Feeds {
           refusing.clear();
           reconcile();
         });
+    lull = cluster.scheduler.alarm(this::checkLull);
     rationReview =
         cluster.scheduler.alarm(() -> {
           rationed.values().removeIf(until -> until <= cluster.scheduler.now());
@@ -88,6 +96,9 @@ final class Feeds {
 
   void reconcile() {
     int place = cluster.topology().placeOf(demand.queue(), lot);
+    if (!stopping && !isAnnounced(place)) {
+      return;
+    }
     List<Integer> present = cluster.dispatchersOf(demand.queue(), place);
     int width = cluster.topology().widthOf(demand.queue());
     // A dispatcher with an older map may have named a node from which nobody would call it back.
@@ -96,15 +107,13 @@ final class Feeds {
       ranking = present;
       referral = 0;
     }
-    boolean large = width > 1 && demand.count() >= SHARE_SLOTS_MIN * width;
-    List<Peer> kept = stopping || (large && shared) ? List.of() : keptWhileIdle(width, peers);
-    lingering = !kept.isEmpty();
-    boolean shares = large && !stopping && !lingering;
+    boolean shares =
+        !stopping && width > 1 && demand.count() >= QueueLoad.LARGE_WORKER_SLOTS * width;
     List<Peer> wanted;
-    if (shares) {
+    if (stopping) {
+      wanted = List.of();
+    } else if (shares) {
       wanted = cluster.fedDispatchersOf(demand.queue());
-    } else if (stopping || lingering) {
-      wanted = kept;
     } else {
       wanted = cluster.liveDispatchersOf(demand.queue(), place, referral);
     }
@@ -158,18 +167,34 @@ final class Feeds {
     return slots;
   }
 
-  /**
-   * An idle worker stays where it is when its queue widens, or thousands would connect at once for
-   * nothing. A dispatcher that has a job for it asks its peers to send it over.
-   */
-  private List<Peer> keptWhileIdle(int width, List<Integer> peers) {
-    if (width == 1 || referral != 0 || cluster.scheduler.now() < busyUntilMillis) {
-      return List.of();
+  /** The worker asks where it belongs first, or a crowd would all go to a new queue's one node. */
+  private boolean isAnnounced(int place) {
+    if (announcement == null) {
+      Peer likeliest =
+          cluster.dispatchersOf(demand.queue(), place).stream()
+              .findFirst()
+              .map(cluster::peer)
+              .orElse(null);
+      Peer peer = likeliest != null && likeliest.isUsable() ? likeliest : cluster.anyPeer();
+      announcement = new Announcement();
+      if (peer == null) {
+        announcement.end();
+      } else {
+        peer.start(announcement);
+      }
     }
-    List<Peer> present = feeds.stream().filter(f -> f.slots > 0).map(f -> f.peer).toList();
-    return present.stream().allMatch(p -> peers.contains(p.id) && p.isUsable())
-        ? present
-        : List.of();
+    return !announcement.deadline.isSet();
+  }
+
+  /** When jobs stop coming, one probe tells an empty queue from a way that has been cut. */
+  private void checkLull() {
+    if (cluster.scheduler.now() < deliveredAtMillis + LULL_MILLIS) {
+      lull.ringBy(deliveredAtMillis + LULL_MILLIS);
+    } else {
+      feeds.stream()
+          .filter(feed -> feed.peer.id == source)
+          .forEach(feed -> feed.peer.probeIfQuiet());
+    }
   }
 
   void ration(int dispatcher) {
@@ -185,6 +210,7 @@ final class Feeds {
   void stop() {
     stopping = true;
     retry.cancel();
+    lull.cancel();
     rationReview.cancel();
     reconcile();
     feeds.forEach(feed -> feed.peer.probe());
@@ -216,6 +242,38 @@ final class Feeds {
             super.answered(reply);
           }
         });
+  }
+
+  /** However it ends, the worker goes on by whatever map it has or can get. */
+  private final class Announcement extends Call {
+    private final Scheduler.Alarm deadline = cluster.scheduler.alarm(cluster::changed);
+
+    Announcement() {
+      super(Kind.PATIENT);
+      deadline.ringWithin(ANNOUNCEMENT_MILLIS_MAX);
+    }
+
+    @Override
+    Message request(long requestId) {
+      long version = cluster.topology().map().version();
+      return new ControlRequest.AnnounceWorker(requestId, version, demand.queue(), demand.count());
+    }
+
+    @Override
+    void answered(Reply reply) {
+      cluster.learn(reply);
+      end();
+    }
+
+    @Override
+    void lost(boolean mayHaveArrived) {
+      end();
+    }
+
+    void end() {
+      deadline.cancel();
+      cluster.changed();
+    }
   }
 
   private final class Feed extends Call {
@@ -259,14 +317,13 @@ final class Feeds {
         }
         lastReceived = List.of(got.jobs().get(got.jobs().size() - 1).lease());
         owner.delivered(got);
-        busyUntilMillis = cluster.scheduler.now() + IDLE_AFTER_MILLIS;
+        deliveredAtMillis = cluster.scheduler.now();
+        lull.ringWithin(LULL_MILLIS);
         boolean first = !hasDelivered;
         hasDelivered = true;
         if (first && shared) {
           // The others are only now asked for its slots.
           ration(peer.id);
-        }
-        if (lingering || (first && shared)) {
           reconcile();
         }
         return;
@@ -278,6 +335,7 @@ final class Feeds {
       }
       forget();
       feeds.remove(this);
+      cluster.changed();
       if (reply instanceof WorkerReply.Move move) {
         referral = move.node();
         reconcile();

@@ -7,6 +7,7 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,7 @@ final class MapWatch implements Part {
       abandon(failure.code(), failure.reason());
     }
     waiters.removeIf(waiter -> waiter.done);
-    if (fetch != null && fetch.peer.health() != Peer.Health.UP) {
+    if (fetch != null && (fetch.peer.health() != Peer.Health.UP || hasWorkerMoved(fetch.peer))) {
       fetch.forget();
       fetch = null;
     }
@@ -85,7 +86,7 @@ final class MapWatch implements Part {
     }
     waiters.clear();
     if (watching && fetch == null && !pause.isSet()) {
-      Peer peer = cluster.anyPeer();
+      Peer peer = subscribedPeer().orElseGet(cluster::anyPeer);
       if (peer != null) {
         fetch = new Fetch(peer);
         peer.start(fetch);
@@ -97,6 +98,17 @@ final class MapWatch implements Part {
   public void abandon(String code, String reason) {
     ledger.abandon(code, reason);
     waiters.clear();
+  }
+
+  /** A worker keeps no connection for the map alone. */
+  private boolean hasWorkerMoved(Peer from) {
+    return !from.hasSubscription() && subscribedPeer().isPresent();
+  }
+
+  private Optional<Peer> subscribedPeer() {
+    return cluster.peers().stream()
+        .filter(peer -> peer.health() == Peer.Health.UP && peer.hasSubscription())
+        .findFirst();
   }
 
   private final class Fetch extends Call {

@@ -118,6 +118,10 @@ final class Peer {
     return general.isOpen();
   }
 
+  boolean hasSubscription() {
+    return general.hasStream();
+  }
+
   /** Whether a call of this kind needs no new connection. */
   boolean hasChannelFor(Call.Kind kind) {
     return (kind == Call.Kind.BULK ? bulk : general).isDialled();
@@ -174,7 +178,8 @@ final class Peer {
 
   /** Has the jobs that a lost call may have been sent released, once the node is reached again. */
   void tellOfLoss(Call call, String queue, List<LeaseToken> lastReceived) {
-    lossNotices.add(WorkerRequest.Subscribe.lossOf(call.id(), queue, lastReceived));
+    long lastLeaseId = lastReceived.stream().mapToLong(LeaseToken::leaseId).max().orElse(0);
+    lossNotices.add(new WorkerRequest.Lost(call.id(), queue, lastLeaseId));
   }
 
   /** It has failed, as far as can be told. */

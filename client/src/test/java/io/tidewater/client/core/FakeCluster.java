@@ -220,6 +220,8 @@ final class FakeCluster implements Dialer, Clock {
       checks++;
       boolean failed = dead.contains(check.node()) || paused.contains(check.node());
       link.toClient.add(new Routing.NodeChecked(check.requestId(), !failed));
+    } else if (message instanceof ControlRequest.AnnounceWorker worker) {
+      read(link, new ControlRequest.FetchMap(worker.requestId(), 0, 0));
     } else if (!(message instanceof ControlRequest.FetchMap fetch)) {
       arrivals.add(new Arrival<>(link.node, message, link));
     } else if (fetch.waitMillis() == 0) {

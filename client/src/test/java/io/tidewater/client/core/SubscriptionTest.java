@@ -11,6 +11,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardRequest.Settle;
 import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.protocol.message.WorkerRequest.Report;
 import io.tidewater.protocol.message.WorkerRequest.Subscribe;
 import java.util.ArrayList;
@@ -235,14 +236,13 @@ final class SubscriptionTest implements Subscription.Listener {
     deliver(first, 2);
     feeds.get(first).link().breakOff();
     cluster.run(100);
-    assertThat(cluster.take(Subscribe.class))
-        .filteredOn(again -> again.node() == first && again.message().slots() == 0)
+    assertThat(cluster.take(WorkerRequest.Lost.class))
         .extracting(Arrival::message)
         .containsExactly(
-            Subscribe.lossOf(
+            new WorkerRequest.Lost(
                 feeds.get(first).message().subscription(),
                 FakeCluster.QUEUE,
-                List.of(started.get(1).delivery().lease())));
+                started.get(1).delivery().lease().leaseId()));
   }
 
   @Test
@@ -364,26 +364,18 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
-  void anIdleWorkerStaysWhereItIsWhenItsQueueWidensUntilItGetsAJob() {
+  void aWorkerOfAWideQueueIsLeftWithOneConnectionWhereverItWasBefore() {
     subscribe();
-    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
-    cluster.run(70_000);
-    assertThat(cluster.take(Subscribe.class)).isEmpty();
-    deliver(first, 1);
-    cluster.run(10);
-    assertThat(cluster.take(Subscribe.class)).anyMatch(ask -> ask.message().slots() == 0);
-  }
-
-  @Test
-  void anIdleLargeWorkerDividesItsSlotsOnlyOnceItGetsAJob() {
-    cluster.core.subscribe(new Demand(FakeCluster.QUEUE, List.of("t"), 60, 0), this);
-    cluster.run(10);
-    cluster.take(Subscribe.class).forEach(feed -> feeds.put(feed.node(), feed));
-    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
-    cluster.run(70_000);
-    assertThat(cluster.take(Subscribe.class)).isEmpty();
-    deliver(first, 1);
-    assertThat(slotsAsked()).containsEntry(standby, 20).containsEntry(third, 20);
+    cluster.grow(30);
+    cluster.publish(30, Map.of(FakeCluster.QUEUE, 30));
+    for (int second = 0; second < 130; second++) {
+      cluster.run(1_000);
+      cluster.take(Subscribe.class).stream()
+          .filter(ask -> ask.message().slots() == 0)
+          .forEach(end ->
+              end.answer(new WorkerReply.Deliveries(end.message().subscription(), List.of())));
+    }
+    assertThat(cluster.links).hasSize(1);
   }
 
   @Test

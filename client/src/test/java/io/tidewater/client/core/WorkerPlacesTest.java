@@ -27,6 +27,7 @@ final class WorkerPlacesTest {
   }
 
   private Topology withWidth(int width) {
+    cluster.grow(10);
     cluster.publish(1, Map.of(QUEUE, width));
     return cluster.topology();
   }

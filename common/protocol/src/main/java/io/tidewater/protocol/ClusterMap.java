@@ -181,6 +181,8 @@ public record ClusterMap(
    * A node. IDs start at 1; {@code address} is the native {@code host:port}.
    *
    * @param down it has stopped, or been silent for so long that others take over its work
+   * @param slow null unless it has lagged so far behind its peers that they lead and dispatch for
+   *     it
    */
   public record Member(
       int id,
@@ -190,13 +192,22 @@ public record ClusterMap(
       boolean log,
       boolean dispatch,
       Duty duty,
-      boolean down) {
+      boolean down,
+      @Extension(70) @Nullable Boolean slow) {
     public Member(int id, String address, String http, String zone, boolean log, boolean dispatch) {
-      this(id, address, http, zone, log, dispatch, Duty.ACTIVE, false);
+      this(id, address, http, zone, log, dispatch, Duty.ACTIVE, false, null);
     }
 
     public Member with(Duty newDuty, boolean isDown) {
-      return new Member(id, address, http, zone, log, dispatch, newDuty, isDown);
+      return new Member(id, address, http, zone, log, dispatch, newDuty, isDown, slow);
+    }
+
+    public Member withSlow(boolean isSlow) {
+      return new Member(id, address, http, zone, log, dispatch, duty, down, isSlow ? true : null);
+    }
+
+    public boolean isSlow() {
+      return slow != null;
     }
 
     public boolean takesWork() {

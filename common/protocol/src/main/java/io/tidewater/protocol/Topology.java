@@ -3,12 +3,18 @@ package io.tidewater.protocol;
 import com.dynatrace.hash4j.consistent.ConsistentHashing;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +27,16 @@ public final class Topology {
   private final Map<Integer, ClusterMap.Member> members = new HashMap<>();
   private final Map<Integer, ClusterMap.Shard> shardsById = new HashMap<>();
   private final TreeMap<Long, ClusterMap.Shard> shardsByHash = new TreeMap<>();
-  private final List<Integer> dispatchers;
+  private final List<Integer> ableToDispatch;
+  private final Set<Integer> dispatchers;
+  private final Map<String, Seats> wideQueues = new ConcurrentHashMap<>();
+
+  /**
+   * A queue has as many seats as it is wide. When a node gives one up, no other seat changes hands.
+   *
+   * @param holders 0 for a seat that no node is left to take
+   */
+  private record Seats(List<Integer> holders, List<Integer> standbys) {}
 
   public Topology(ClusterMap map) {
     this.map = map;
@@ -33,12 +48,16 @@ public final class Topology {
     map.forming().forEach(forming -> shardsById.put(forming.shard().id(), forming.shard()));
     List<ClusterMap.Member> able =
         map.members().stream().filter(ClusterMap.Member::dispatch).toList();
-    boolean anyWilling = able.stream().anyMatch(ClusterMap.Member::takesWork);
+    ableToDispatch = able.stream().map(ClusterMap.Member::id).toList();
+    List<ClusterMap.Member> willing = preferring(ClusterMap.Member::takesWork, able);
     dispatchers =
-        able.stream()
-            .filter(member -> member.takesWork() || !anyWilling)
+        preferring(member -> !member.isSlow(), willing).stream()
             .map(ClusterMap.Member::id)
-            .toList();
+            .collect(Collectors.toSet());
+  }
+
+  private static <T> List<T> preferring(Predicate<T> good, List<T> all) {
+    return all.stream().anyMatch(good) ? all.stream().filter(good).toList() : all;
   }
 
   public ClusterMap map() {
@@ -114,8 +133,17 @@ public final class Topology {
    * widens, only those workers move that the new dispatchers need.
    */
   public int placeOf(String queue, int lot) {
-    return ConsistentHashing.jumpBackHash(PseudoRandomGeneratorProvider.splitMix64_V1())
-        .getBucket(lot, widthOf(queue));
+    int width = widthOf(queue);
+    if (width == 1 || dispatchers.isEmpty()) {
+      return 0;
+    }
+    List<Integer> holders = seatsOf(queue).holders();
+    var buckets = ConsistentHashing.jumpBackHash(PseudoRandomGeneratorProvider.splitMix64_V1());
+    int place = buckets.getBucket(lot, width);
+    for (int draw = 1; holders.get(place) == 0; draw++) {
+      place = buckets.getBucket(Hashing.xxh3_64().hashLongLongToLong(lot, draw), width);
+    }
+    return place;
   }
 
   /**
@@ -131,7 +159,13 @@ public final class Topology {
    * active.
    */
   public List<Integer> dispatchersFedBy(String queue, int shard, int leader) {
-    List<Integer> ranked = dispatchersOf(queue, shard);
+    ClusterMap.Shard feeder = shard(shard);
+    // Each seat has an equal part of the hashes, whatever the sizes of the shards.
+    int seat =
+        feeder == null
+            ? shard
+            : (int) ((feeder.firstHash() / 0x1p64 + feeder.lastHash() / 0x1p64) * widthOf(queue));
+    List<Integer> ranked = dispatchersOf(queue, seat);
     if (widthOf(queue) >= ranked.size() && ranked.remove(/* element */ Integer.valueOf(leader))) {
       ranked.add(0, leader);
     }
@@ -142,22 +176,40 @@ public final class Topology {
    * The queue's dispatchers in the order in which a shard or worker should try them: its own among
    * the active ones, then the standbys. Callers cache this, as it sorts every dispatch node.
    *
-   * @param spread the shard's ID, or a worker's {@link #placeOf}
+   * @param spread a seat, such as a worker's {@link #placeOf}
    */
   public List<Integer> dispatchersOf(String queue, int spread) {
-    long queueHash = JobKey.hashOf(queue);
-    List<Integer> ranked =
-        dispatchers.stream()
-            .sorted(
-                Comparator.comparingLong(id -> Hashing.xxh3_64().hashLongLongToLong(queueHash, id)))
-            .collect(Collectors.toCollection(ArrayList::new));
-    int width = Math.min(widthOf(queue), ranked.size());
-    if (width > 1) {
-      List<Integer> active = new ArrayList<>(ranked.subList(0, width));
-      ranked.subList(0, width).clear();
-      ranked.add(0, active.remove(/* index */ Math.floorMod(spread, width)));
+    Seats seats = seatsOf(queue);
+    List<Integer> active = new ArrayList<>(seats.holders());
+    Collections.rotate(active, -Math.floorMod(spread, active.size()));
+    active.removeIf(node -> node == 0);
+    List<Integer> ranked = new ArrayList<>(seats.standbys());
+    if (!active.isEmpty()) {
+      ranked.add(0, active.remove(/* index */ 0));
       ranked.addAll(Math.min(2, ranked.size()), active);
     }
     return ranked;
+  }
+
+  private Seats seatsOf(String queue) {
+    return widthOf(queue) == 1 ? seat(queue) : wideQueues.computeIfAbsent(queue, this::seat);
+  }
+
+  private Seats seat(String queue) {
+    long queueHash = JobKey.hashOf(queue);
+    List<Integer> ranked =
+        ableToDispatch.stream()
+            .sorted(
+                Comparator.comparingLong(id -> Hashing.xxh3_64().hashLongLongToLong(queueHash, id)))
+            .toList();
+    int width = widthOf(queue);
+    ArrayDeque<Integer> standbys = new ArrayDeque<>();
+    ranked.stream().skip(width).filter(dispatchers::contains).forEach(standbys::add);
+    List<Integer> holders = new ArrayList<>();
+    for (int seat = 0; seat < width; seat++) {
+      boolean stays = seat < ranked.size() && dispatchers.contains(ranked.get(seat));
+      holders.add(stays ? ranked.get(seat) : Objects.requireNonNullElse(standbys.poll(), 0));
+    }
+    return new Seats(holders, List.copyOf(standbys));
   }
 }

@@ -1,11 +1,15 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.platform.Network;
-import io.tidewater.protocol.message.DispatchMessage.Hunger;
+import io.tidewater.protocol.message.DispatchMessage.Need;
+import io.tidewater.protocol.message.DispatchMessage.Shortage;
+import io.tidewater.protocol.message.DispatchMessage.Transfer;
+import io.tidewater.protocol.message.DispatchMessage.Transfers;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +18,21 @@ import java.util.stream.Stream;
 
 /**
  * Brings workers to jobs where a queue has several dispatchers. One whose jobs wait tells the
- * others. Nothing is said while all keep up.
+ * queue's {@link WorkerPlacer}, and the others send workers where that says. Nothing is said while
+ * all keep up.
  *
  * <p>Every shard has the same mix of jobs, so a dispatcher in need is owed as many workers for each
  * shard as the others have, however busy they are. Beyond that it gets those that are idle. For a
  * type with no worker at all it also gets one that has had its turn.
  */
 final class Balancer {
-  private static final long TELL_EVERY = 50 * Nanos.MILLI;
+  private static final long TELL_EVERY = WorkerPlacer.ROUND;
   private static final long HUNGRY_AFTER = 20 * Nanos.MILLI;
   private static final int TYPES_TOLD_MAX = 256;
+  private static final int SUPPLY_SHARDS = 1_000;
+
+  /** After so many shortages that go unanswered, the next peer is told as well. */
+  private static final int MISSES_A_PLACER = 3;
 
   /** A worker stays until the jobs that it came for are fetched, and every peer has been heard. */
   private static final long STAY_MIN = TELL_EVERY + 10 * Nanos.MILLI;
@@ -34,7 +43,7 @@ final class Balancer {
   /** Slots that were short this recently are not spare, though they may be free. */
   private static final long SATED_AFTER = Nanos.SECOND;
 
-  /** A peer's hunger, kept until it is told again. */
+  /** A peer's call for polls, kept until it is told again. */
   private record Want(int node, long until) {}
 
   private final int self;
@@ -42,7 +51,11 @@ final class Balancer {
   private final Catalog catalog;
   private final Takers takers;
   private final Map<Pool, Want> pollsWanted = new LinkedHashMap<>();
-  private final Map<Pool, Want> nextStops = new LinkedHashMap<>();
+  private final WorkerPlacer placer;
+
+  /** For the queues that are short. It rests at the first miss of the placer that answers. */
+  private final Map<JobQueue, Integer> misses = new HashMap<>();
+
   private long toldAt = Nanos.NEVER;
   private int timesTold;
 
@@ -51,15 +64,17 @@ final class Balancer {
     this.network = network;
     this.catalog = catalog;
     this.takers = takers;
+    placer = new WorkerPlacer(network, catalog::peersOf);
   }
 
   void tick(long now) {
     pollsWanted.values().removeIf(want -> want.until() < now);
-    nextStops.values().removeIf(want -> want.until() < now);
+    placer.tick(now);
     pollsWanted.forEach((pool, want) -> redirectPolls(pool, want.node(), now));
     if (now - toldAt >= TELL_EVERY) {
       toldAt = now;
       timesTold++;
+      misses.keySet().removeIf(queue -> now - queue.hungryAt > SATED_AFTER);
       for (JobQueue queue : catalog.queues()) {
         // In a narrow queue every worker already comes to the first.
         if (queue.peers.wide() || queue.peers.first() != self) {
@@ -69,21 +84,29 @@ final class Balancer {
     }
   }
 
-  void receive(int from, Hunger hunger, long now) {
-    JobQueue queue = catalog.find(hunger.queue());
+  void receive(int from, Shortage shortage, long now) {
+    placer.receive(from, shortage, now);
+  }
+
+  void receive(int from, Transfers order, long now) {
+    JobQueue queue = catalog.find(order.queue());
     if (queue == null || !queue.peers.nodes().contains(from)) {
       return;
     }
+    int placerRank = queue.peers.nodes().indexOf(from);
+    misses.computeIfPresent(queue, (_, count) -> Math.min(count, placerRank * MISSES_A_PLACER));
     for (Pool pool : queue.pools.values()) {
-      String type =
-          Stream.concat(hunger.stranded().stream(), hunger.types().stream())
-              .filter(pool::handles)
-              .findFirst()
-              .orElse(null);
-      if (type != null && pool.key.polled()) {
-        pollsWanted.put(pool, new Want(from, now + 2 * TELL_EVERY));
-      } else if (type != null && queue.peers.wide()) {
-        moveWorkers(pool, type, from, hunger, now);
+      for (Transfer transfer : order.transfers()) {
+        String type =
+            transfer.need().types().stream().filter(pool::handles).findFirst().orElse(null);
+        if (type != null && queue.peers.nodes().contains(transfer.node())) {
+          if (pool.key.polled()) {
+            pollsWanted.put(pool, new Want(transfer.node(), now + 2 * TELL_EVERY));
+          } else if (queue.peers.wide()) {
+            moveWorkers(pool, type, transfer, now);
+          }
+          break;
+        }
       }
     }
   }
@@ -103,30 +126,25 @@ final class Balancer {
         }
       }
     }
-    if (!stranded.isEmpty()) {
-      tellPeers(queue, Hunger.of(queue.name, List.of(), nextPartOf(stranded), 0));
+    if (stranded.isEmpty() && bySupply.isEmpty()) {
+      return;
     }
-    bySupply.forEach((supply, types) ->
-        tellPeers(queue, Hunger.of(queue.name, nextPartOf(types), List.of(), supply)));
+    List<Need> needs = new ArrayList<>();
+    bySupply.forEach((supply, types) -> needs.add(new Need(nextPartOf(types), supply)));
+    var shortage = new Shortage(queue.name, nextPartOf(stranded), needs);
+    int placers = Math.ceilDiv(misses.merge(queue, 1, Integer::sum), MISSES_A_PLACER);
+    queue.peers.nodes().stream().limit(placers).forEach(node -> network.send(node, shortage));
   }
 
   private List<String> nextPartOf(List<String> types) {
-    int from = timesTold % Math.ceilDiv(types.size(), TYPES_TOLD_MAX) * TYPES_TOLD_MAX;
+    int from = timesTold % Math.max(1, Math.ceilDiv(types.size(), TYPES_TOLD_MAX)) * TYPES_TOLD_MAX;
     return List.copyOf(types.subList(from, Math.min(from + TYPES_TOLD_MAX, types.size())));
-  }
-
-  private void tellPeers(JobQueue queue, Hunger hunger) {
-    for (int node : queue.peers.nodes()) {
-      if (node != self) {
-        network.send(node, hunger);
-      }
-    }
   }
 
   private static int supplyOf(Stream<Pool> pools, int shards) {
     long workers =
         pools.filter(pool -> !pool.key.polled()).mapToLong(pool -> pool.takers.size()).sum();
-    return (int) Math.min(Integer.MAX_VALUE, workers * Hunger.SHARDS / shards);
+    return (int) Math.min(Integer.MAX_VALUE, workers * SUPPLY_SHARDS / shards);
   }
 
   private static int shardsOf(JobQueue queue) {
@@ -153,16 +171,11 @@ final class Balancer {
     }
   }
 
-  private void moveWorkers(Pool pool, String type, int node, Hunger hunger, long now) {
-    boolean stranded = hunger.stranded().contains(type);
-    if (stranded
-        && pool.takers.size() < pool.queue.peers.nodes().size()
-        && !isNextStop(pool, node, now)) {
-      return;
-    }
-    List<Taker> movers = beyondShare(pool, type, hunger.supply());
+  private void moveWorkers(Pool pool, String type, Transfer transfer, long now) {
+    boolean stranded = transfer.stranded();
+    List<Taker> movers = beyondShare(pool, type, transfer);
     if (movers.isEmpty() && (stranded || now - pool.queue.hungryAt > SATED_AFTER)) {
-      movers = idleIn(pool, hunger.supply());
+      movers = idleIn(pool, transfer.need().supply());
     }
     long stayMin = STAY_MIN;
     if (movers.isEmpty() && stranded && !pool.takers.isEmpty()) {
@@ -171,34 +184,20 @@ final class Balancer {
     }
     for (Taker taker : movers) {
       if (now - taker.admittedAt >= stayMin) {
-        takers.dismiss(taker, new WorkerReply.Move(taker.id, node), now);
+        takers.dismiss(taker, new WorkerReply.Move(taker.id, transfer.node()), now);
       }
     }
   }
 
-  /** Too few workers for all go round in a ring, or the peers that ask first would get them all. */
-  private boolean isNextStop(Pool pool, int node, long now) {
-    Want next = nextStops.get(pool);
-    if (next != null && stepsTo(next.node(), pool.queue) < stepsTo(node, pool.queue)) {
-      return false;
-    }
-    nextStops.put(pool, new Want(node, now + 2 * TELL_EVERY));
-    return true;
-  }
-
-  private int stepsTo(int node, JobQueue queue) {
-    List<Integer> ring = queue.peers.nodes();
-    return Math.floorMod(ring.indexOf(node) - ring.indexOf(self), ring.size());
-  }
-
-  /** A step towards the peer's supply, small enough that all its peers can take it at once. */
-  private static List<Taker> beyondShare(Pool pool, String type, int theirs) {
+  /** A step towards the peer's supply, small enough that all its donors can take it at once. */
+  private static List<Taker> beyondShare(Pool pool, String type, Transfer transfer) {
+    int theirs = transfer.need().supply();
     int shards = shardsOf(pool.queue);
     long mine = supplyOf(pool.queue.pools.values().stream().filter(p -> p.handles(type)), shards);
-    if (mine <= theirs + theirs / 16L) {
+    if (!WorkerPlacer.isWellAbove(mine, theirs)) {
       return List.of();
     }
-    int steps = Math.max(3, pool.queue.peers.nodes().size());
+    int steps = Math.max(3, transfer.donors() + 1);
     long count = pool.takers.size() * (mine - theirs) / mine / steps;
     // Those with the fewest jobs to finish are of use soonest.
     return pool.takers.stream()
@@ -213,6 +212,6 @@ final class Balancer {
       return List.of();
     }
     List<Taker> idle = pool.freeTakers(Math.ceilDiv(pool.freeSlots - pool.running / 2, 4));
-    return idle.subList(0, Math.min(idle.size(), 1 + theirs / Hunger.SHARDS));
+    return idle.subList(0, Math.min(idle.size(), 1 + theirs / SUPPLY_SHARDS));
   }
 }

@@ -5,6 +5,7 @@ import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.DispatchMessage;
 import io.tidewater.protocol.message.LimitMessage;
@@ -85,7 +86,8 @@ public final class Dispatcher implements Component {
     switch (message) {
       case DispatchMessage.Strikes strikes -> gossip.receive(strikes, now());
       case DispatchMessage.Backoff backoff -> gossip.receive(from, backoff, now());
-      case DispatchMessage.Hunger hunger -> balancer.receive(from, hunger, now());
+      case DispatchMessage.Shortage shortage -> balancer.receive(from, shortage, now());
+      case DispatchMessage.Transfers transfers -> balancer.receive(from, transfers, now());
     }
   }
 
@@ -173,23 +175,19 @@ public final class Dispatcher implements Component {
     return stats;
   }
 
-  /**
-   * For each queue with a load here, {@link JobQueue#loadPerSecond}. A worker counts for at least a
-   * job a second, as its connection has to fit in some node however idle it is.
-   */
-  public Map<String, Long> jobsPerSecond() {
-    Map<String, Long> rates = new LinkedHashMap<>();
+  /** For each queue with a load here. Its rate is {@link JobQueue#loadPerSecond}. */
+  public Map<String, QueueLoad> queueLoads() {
+    Map<String, QueueLoad> loads = new LinkedHashMap<>();
     for (JobQueue queue : catalog.queues()) {
       // Without workers a queue has no such load, but a crowd of shards still sends heartbeats.
       long rate = Math.max(queue.loadPerSecond, queue.fedBy.cardinality() >= CROWD ? CROWD : 0);
-      if (queue.peers.isActive(self)) {
-        rate = Math.max(rate, queue.smallWorkers());
-      }
-      if (rate > 0) {
-        rates.put(queue.name, rate);
+      boolean active = queue.peers.isActive(self);
+      long slots = active ? queue.pools.values().stream().mapToLong(Pool::slots).sum() : 0;
+      if (rate + slots > 0) {
+        loads.put(queue.name, new QueueLoad(rate, active ? queue.smallWorkers() : 0, slots));
       }
     }
-    return rates;
+    return loads;
   }
 
   private void typeChanged(JobType type, long now) {

@@ -1,6 +1,5 @@
 package io.tidewater.dispatch;
 
-import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -23,11 +22,10 @@ final class LostDeliveries {
     this.takers = takers;
   }
 
-  void note(WorkerRequest.Subscribe notice) {
+  void note(WorkerRequest.Lost notice) {
     JobQueue queue = catalog.find(notice.queue());
     if (queue != null) {
-      long last = notice.busy().stream().mapToLong(LeaseToken::leaseId).max().orElse(0);
-      byTaker.put(-notice.subscription(), new Loss(queue, last));
+      byTaker.put(notice.number(), new Loss(queue, notice.lastLeaseId()));
     }
   }
 

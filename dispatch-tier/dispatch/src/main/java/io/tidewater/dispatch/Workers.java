@@ -39,6 +39,7 @@ final class Workers {
       case WorkerRequest.Report report -> report(link, worker, report, now);
       case WorkerRequest.Subscribe subscribe -> subscribe(link, worker, subscribe, now);
       case WorkerRequest.Poll poll -> poll(link, worker, poll, now);
+      case WorkerRequest.Lost notice -> lost.note(notice);
       case WorkerRequest.EndPoll(long id) -> {
         Taker poll = worker == null ? null : worker.takers.get(id);
         if (poll != null && poll.pool.key.polled()) {
@@ -97,8 +98,6 @@ final class Workers {
     if (request.slots() == 0) {
       if (taker != null) {
         takers.end(taker, now);
-      } else if (request.tellsOfLoss()) {
-        lost.note(request);
       }
       link.send(new WorkerReply.Deliveries(id, List.of()));
       return;

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.message.DispatchMessage.Hunger;
+import io.tidewater.protocol.QueueLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.NullUnmarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,25 +200,38 @@ class SharingTest {
     }
     rig.runMillis(500);
     slotMillis.clear();
-    rig.runMillis(2_000);
+    // The giver now and then tries whether fewer of its jobs at once would complete more.
+    List<Long> giversSlots = new ArrayList<>();
+    while (giversSlots.size() < 20) {
+      rig.runMillis(100);
+      giversSlots.add(Objects.requireNonNullElse(slotMillis.remove("100"), 0L) / 100);
+    }
     assertThat(slotMillis.get("101")).isGreaterThan(360 * 2_000L * 4 / 10);
-    assertThat(slotMillis.get("100")).isGreaterThan(360 * 2_000L * 4 / 10);
+    assertThat(giversSlots).filteredOn(slots -> slots > 360 * 4 / 10).hasSizeGreaterThan(8);
   }
 
-  /** The first release sends a count of its buffered jobs, and gives no busy worker back. */
   @Test
-  void aPeerThatHasYetToBeUpgradedGetsNoBusyWorker() {
-    start(2);
-    addWorkers(90);
-    enqueue("100", 50_000);
+  void dispatchersThatAreAllShortOfWorkersSendTwoMessagesEachARound() {
+    rig = new Rig(1, 64_000_000, 30, 30);
+    enqueue("1", 30);
+    rig.runMillis(500);
+    int[] messages = {0};
+    rig.carries = (_, _) -> ++messages[0] > 0;
     rig.runMillis(1_000);
-    rig.node(2).pauseMillis(10_000);
-    var hunger = new Hunger(Rig.QUEUE, List.of("100"), List.of(), 200);
-    rig.every(50 * Nanos.MILLI, () -> rig.node(1).handle(node -> node.receive(2, hunger)));
-    rig.runMillis(2_000);
-    slotMillis.clear();
-    rig.runMillis(2_000);
-    assertThat(slotMillis.get("100")).isGreaterThan(360 * 2_000L * 4 / 10);
+    assertThat(messages[0]).isBetween(30 * 20, 2 * 30 * 21);
+  }
+
+  @Test
+  void workersReachABacklogThoughTheFirstDispatcherIsCutOff() {
+    start(3);
+    int placer = rig.nodeFor(0).id;
+    rig.carries = (from, to) -> from != placer && to != placer;
+    addWorkers(90);
+    for (int i = 0; i < 20_000; i++) {
+      rig.shards.getFirst().enqueue("100", 100, 0);
+    }
+    rig.runMillis(1_500);
+    assertThat(running).as("more than any one dispatcher's workers run").isGreaterThan(180);
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -252,7 +266,8 @@ class SharingTest {
 
   private long loads() {
     return rig.nodes.stream()
-        .mapToLong(node -> node.dispatcher.jobsPerSecond().getOrDefault(Rig.QUEUE, 0L))
+        .mapToLong(
+            node -> node.dispatcher.queueLoads().getOrDefault(Rig.QUEUE, QueueLoad.NONE).workers())
         .sum();
   }
 

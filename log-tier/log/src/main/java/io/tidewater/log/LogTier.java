@@ -13,11 +13,13 @@ import io.tidewater.log.store.Scribe;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
+import io.tidewater.platform.Activity;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.LimitMessage;
@@ -57,7 +59,7 @@ public final class LogTier implements Component {
   private final List<Replica> leaving = new ArrayList<>();
 
   private Policies policies = new Policies(new Topology(ClusterMap.NONE));
-  private long intake;
+  private Activity activity = new Activity();
 
   /** The part of a quota that goes to the write-ahead log. */
   public static long walBytesFor(long quotaBytes) {
@@ -192,8 +194,13 @@ public final class LogTier implements Component {
     Replica replica = replicas.get(request.shard());
     if (replica != null
         && (request instanceof ShardRequest.Settle || !salvage.holdsUp(request.shard()))) {
-      if (request instanceof ShardRequest.Enqueue enqueue) {
-        enqueue.jobs().forEach(job -> intake += 1 + job.payload().length / BYTES_WORTH_A_JOB);
+      if (request instanceof ShardRequest.Enqueue enqueue && !enqueue.jobs().isEmpty()) {
+        // The first job's queue stands for the batch, which is right on average.
+        long count = 0;
+        for (NewJob job : enqueue.jobs()) {
+          count += 1 + job.payload().length / BYTES_WORTH_A_JOB;
+        }
+        activity.tookIn(enqueue.jobs().getFirst().queue(), count);
       }
       replica.receive(client, request);
     } else {
@@ -255,9 +262,16 @@ public final class LogTier implements Component {
     return replicas.values().stream().flatMap(replica -> replica.typeStats().stream()).toList();
   }
 
-  /** How many jobs have come for the shards here, a large one counting for several. */
-  public long intake() {
-    return intake;
+  /** The tallies since {@link #takeActivity}. A large job counts for several. */
+  public Activity activity() {
+    return activity;
+  }
+
+  public Activity takeActivity() {
+    Activity taken = activity;
+    activity = new Activity();
+    replicas.values().forEach(replica -> replica.takeCommitTime(taken.commits()));
+    return taken;
   }
 
   public long diskBytes() {

@@ -16,6 +16,7 @@ import io.tidewater.log.store.Checkpointer;
 import io.tidewater.log.store.EntryBuilder;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
+import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
@@ -274,5 +275,11 @@ final class Replica implements StateMachine {
 
   private Topology topology() {
     return context.policies().get().topology();
+  }
+
+  void takeCommitTime(Activity.Mean total) {
+    if (leader != null) {
+      leader.commitTime().drainInto(total);
+    }
   }
 }

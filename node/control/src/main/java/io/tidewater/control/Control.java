@@ -10,6 +10,7 @@ import io.tidewater.control.ControlMessage.Via;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
@@ -34,6 +35,7 @@ public final class Control implements Component {
   private final MapCache cache;
   private final Replicas replicas;
   private final Deputies deputies;
+  private final Arrivals arrivals;
   private final Heartbeats heartbeats;
   private final Reception reception;
   private final AddressClaims addressClaims;
@@ -61,7 +63,9 @@ public final class Control implements Component {
     cache = new MapCache(platform, book);
     replicas = new Replicas(platform, consensus, tiers, cache, boot);
     deputies = new Deputies(platform, book, cache, pacing.circles());
-    heartbeats = new Heartbeats(platform, book, cache, replicas, tiers, deputies, self, boot);
+    arrivals = new Arrivals(platform.clock(), cache);
+    heartbeats =
+        new Heartbeats(platform, book, cache, replicas, tiers, deputies, arrivals, self, boot);
     reception = new Reception(platform, book, cache, heartbeats, boot);
     addressClaims = new AddressClaims(platform, book, cache);
     founding = new Founding(platform, book, cache, replicas, self, reception::inviteLater);
@@ -177,6 +181,11 @@ public final class Control implements Component {
     }
     switch (request) {
       case ControlRequest.FetchMap fetch -> watchers.fetch(client, fetch);
+      case ControlRequest.AnnounceWorker(long id, long knownVersion, String queue, int slots) ->
+          arrivals.admit(
+              Limits.checkName("queue", queue) == null ? queue : "",
+              slots,
+              () -> watchers.fetch(client, new ControlRequest.FetchMap(id, knownVersion, 0)));
       case ControlRequest.Init init -> founding.start(client, init);
       case ControlRequest.GetStats stats -> inquiries.ask(client, stats);
       case ControlRequest.OkToStop okToStop -> inquiries.ask(client, okToStop);
@@ -212,6 +221,7 @@ public final class Control implements Component {
     }
     reception.tick(leading);
     heartbeats.tick();
+    arrivals.tick();
     forwarder.tick();
     watchers.tick();
     statsTree.tick();

@@ -3,7 +3,7 @@ package io.tidewater.control;
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.MapDelta;
-import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -24,8 +24,6 @@ public sealed interface ControlMessage extends Message {
    *
    * @param boot a random number for this life of the node
    * @param dispatching false once the node knows that it takes no work, and its dispatcher is empty
-   * @param queueRates jobs a second that this node's dispatcher starts, for the busy queues. Under
-   *     {@link #INTAKE}, those that its shards take in
    */
   @Tag(75)
   record Heartbeat(
@@ -41,11 +39,26 @@ public sealed interface ControlMessage extends Message {
       long diskQuotaBytes,
       List<Led> led,
       List<Integer> finishedSplits,
-      Map<String, Long> queueRates)
-      implements Beat {
-    /** No queue has this name. */
-    static final String INTAKE = TypeName.ANY;
-  }
+      Load load)
+      implements Beat {}
+
+  /**
+   * How much the sender has to do, and how it copes.
+   *
+   * @param intake jobs a second that its shards take in, a large one counting for several
+   * @param queueIntake the same for each busy queue
+   * @param dispatched what the busy queues ask of its dispatcher
+   * @param arriving by queue, the workers that have just asked it where to subscribe
+   * @param lagMicros how long a client's message waits for its threads, on average
+   * @param commitMicros how long the entries that it proposes take, on average; 0 with too few
+   */
+  record Load(
+      long intake,
+      Map<String, Long> queueIntake,
+      Map<String, QueueLoad> dispatched,
+      Map<String, QueueLoad> arriving,
+      long lagMicros,
+      long commitMicros) {}
 
   /** A group that the sender leads. */
   record Led(int group, long term, List<Integer> voters) {}

@@ -109,7 +109,7 @@ final class Controller {
     if (canPropose() && nowMillis - plannedAtMillis >= pauseMillis) {
       plannedAtMillis = nowMillis;
       Draft draft = new Draft(cache.map());
-      Planner.plan(draft, roster.survey(cache.map(), nowMillis));
+      Planner.plan(draft, roster.survey(cache.topology(), nowMillis));
       propose(draft);
     }
     if (nowMillis - announcedAtMillis

@@ -7,8 +7,6 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A node's tie to the control group: it finds the leader, reports to it, and gets the map back. */
@@ -17,7 +15,6 @@ final class Heartbeats {
   private static final int MISSES_MAX = 3;
   private static final int MISSES_BEFORE_ASKING_ANYONE = 12;
   private static final int SEEDS_ASKED_AT_START = 3;
-  static final long BUSY_QUEUE_JOBS_PER_SECOND = 100;
 
   private final Platform platform;
   private final AddressBook book;
@@ -25,7 +22,7 @@ final class Heartbeats {
   private final Replicas replicas;
   private final Tiers tiers;
   private final Deputies deputies;
-  private final IntakeMeter intake;
+  private final LoadMeter load;
   private final ClusterMap.Member self;
   private final long boot;
   private final List<Integer> seeds;
@@ -45,6 +42,7 @@ final class Heartbeats {
       Replicas replicas,
       Tiers tiers,
       Deputies deputies,
+      Arrivals arrivals,
       ClusterMap.Member self,
       long boot) {
     this.platform = platform;
@@ -53,7 +51,7 @@ final class Heartbeats {
     this.replicas = replicas;
     this.tiers = tiers;
     this.deputies = deputies;
-    intake = new IntakeMeter(platform.clock().monotonicMillis());
+    load = new LoadMeter(tiers, cache, arrivals, platform.clock().monotonicMillis());
     this.self = self;
     this.boot = boot;
     seeds = book.seeds();
@@ -116,7 +114,7 @@ final class Heartbeats {
     if (last == null) {
       seeds.stream().limit(SEEDS_ASKED_AT_START).forEach(this::sendTo);
     }
-    if (nowMillis >= dueAtMillis || hasNews()) {
+    if (nowMillis >= dueAtMillis || hasNews() || (unanswered == 0 && load.hasNews())) {
       if (unanswered >= MISSES_MAX) {
         leader = 0;
       }
@@ -129,18 +127,7 @@ final class Heartbeats {
 
   void sendTo(int node) {
     NodeStats stats = tiers.stats(false);
-    Map<String, Long> busyQueues = new TreeMap<>(tiers.queueRates());
-    // A wide queue may be busy though none of its parts is.
-    busyQueues
-        .entrySet()
-        .removeIf(queue ->
-            queue.getValue() < BUSY_QUEUE_JOBS_PER_SECOND
-                && cache.topology().widthOf(queue.getKey()) == 1);
     sentAtMillis = platform.clock().monotonicMillis();
-    long takenIn = intake.perSecond(tiers.intake(), sentAtMillis);
-    if (takenIn > 0 && cache.map().shards().size() < cache.map().members().size()) {
-      busyQueues.put(Heartbeat.INTAKE, takenIn);
-    }
     last =
         new Heartbeat(
             book.clusterId(),
@@ -155,7 +142,7 @@ final class Heartbeats {
             stats.diskQuotaBytes(),
             replicas.led(),
             tiers.finishedSplits(),
-            busyQueues);
+            load.read(sentAtMillis));
     deputies.send(node, last);
   }
 

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 /** Evens out the share of the hashes that each node leads. */
 final class LeaderPlan {
   /** A node with too much may have no lighter neighbour, but a neighbour that has one. */
-  private static final int CHAIN_MAX = 4;
+  private static final int CHAIN_MAX = 16;
 
   private record Handover(Shard shard, int to) {}
 
@@ -42,6 +42,7 @@ final class LeaderPlan {
     for (Shard shard : draft.shards()) {
       ClusterMap.Member leader = draft.member(shard.preferredLeader());
       if (leader.duty() != ClusterMap.Duty.ACTIVE
+          || leader.isSlow()
           || (leader.down() && survey.isLost(leader.id()))) {
         shard.target().stream()
             .filter(node ->
@@ -123,7 +124,9 @@ final class LeaderPlan {
   }
 
   private boolean canLead(int node) {
-    return draft.member(node).takesWork() && survey.isResponsive(node);
+    return draft.member(node).takesWork()
+        && !draft.member(node).isSlow()
+        && survey.isResponsive(node);
   }
 
   private double loadOf(int node) {

@@ -17,9 +17,16 @@ final class MemberPlan {
       if (listed == null) {
         draft.put(described, "node " + described.id() + " joins");
       } else {
+        Member updated = described.with(listed.duty(), node.stopping());
         draft.put(
-            described.with(listed.duty(), node.stopping()),
+            updated.withSlow(listed.isSlow()),
             "node " + described.id() + (node.stopping() ? " is stopping" : " is back"));
+        boolean slow = survey.slow().contains(listed.id()) && draft.base().hasFormat(3);
+        draft.put(
+            updated.withSlow(slow),
+            "node "
+                + listed.id()
+                + (slow ? " is slow, so others lead and dispatch for it" : " gets its work back"));
       }
     }
     // A leader that has lost touch with most nodes is more likely cut off than they are dead.

@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
 
 /**
@@ -12,9 +13,10 @@ import io.tidewater.protocol.Topology;
  * @param calmMillis how long to wait after a node joins or starts to drain, as more tend to follow
  * @param shardBytesMax the size at which a shard is split even though there are enough of them
  * @param splits whether shards are split at all
- * @param dispatcherRateMax the jobs a second that one dispatcher is asked to carry at most. It
- *     leaves room to drain a backlog, since workers are best moved before there is one
- * @param shardsMin how many shards a cluster with that many log nodes has even without load
+ * @param dispatcherLoad a queue gets a dispatcher for each so many jobs a second or workers, as far
+ *     as each then has so many slots. With fewer it cannot keep healthy types apart from slow ones
+ * @param shardsMin up to this many log nodes, each leads shards even without load
+ * @param shardsPerNode how many each leads, so that its load can be shared out in pieces
  * @param circles how many nodes speak to the control group for the others, in a cluster of more
  *     than twice as many
  */
@@ -24,9 +26,19 @@ public record Pacing(
     long calmMillis,
     long shardBytesMax,
     boolean splits,
-    double dispatcherRateMax,
+    QueueLoad dispatcherLoad,
     int shardsMin,
+    int shardsPerNode,
     int circles) {
   public static final Pacing DEFAULT =
-      new Pacing(30_000, 15 * 60_000, 2_000, 512L << 30, true, 30_000, 32, Topology.CIRCLES);
+      new Pacing(
+          30_000,
+          15 * 60_000,
+          2_000,
+          512L << 30,
+          true,
+          new QueueLoad(3_000, 200, 800),
+          32,
+          2,
+          Topology.CIRCLES);
 }

@@ -22,6 +22,9 @@ final class Planner {
         moves.balance();
       }
       LeaderPlan.plan(draft, survey);
+      if (survey.pacing().splits() && !draft.hasChanges()) {
+        shards.splitForEvenness();
+      }
       WidthPlan.plan(draft, survey);
     }
   }

@@ -7,7 +7,6 @@ import io.tidewater.protocol.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Roster {
   private static final long RESEND_MILLIS = 200;
   private static final int MISSES_MAX = 3;
-
-  private static final double RATE_RISE_MILLIS = 1_000;
-  private static final double RATE_FALL_MILLIS = 60_000;
 
   private static final class Entry {
     @Nullable Heartbeat last;
@@ -41,11 +37,11 @@ final class Roster {
 
   private final Map<Integer, Entry> entries = new TreeMap<>();
   private final Map<Integer, Change> changes = new HashMap<>();
-  private final Map<String, Double> queueRates = new TreeMap<>();
+  private final QueueWatch queues;
+  private final SlowNodes slowNodes;
   private final Pacing pacing;
   private final Change start;
   private long membersChangedAtMillis;
-  private long surveyedAtMillis;
   private long remindedVersion;
   private boolean news = true;
   private boolean urgent;
@@ -54,7 +50,8 @@ final class Roster {
     this.pacing = pacing;
     start = new Change(map.version(), nowMillis);
     membersChangedAtMillis = nowMillis;
-    surveyedAtMillis = nowMillis;
+    queues = new QueueWatch(nowMillis);
+    slowNodes = new SlowNodes(map, pacing, nowMillis);
     map.members().forEach(member -> entries.put(member.id(), new Entry(nowMillis)));
   }
 
@@ -101,6 +98,7 @@ final class Roster {
             || !before.led().equals(heartbeat.led())
             || before.dispatching() != heartbeat.dispatching();
     urgent |= heartbeat.stopping() || !heartbeat.finishedSplits().isEmpty();
+    urgent |= !heartbeat.load().arriving().isEmpty();
     entry.last = heartbeat;
     entry.heardAtMillis = nowMillis;
     entry.toldVersion = topology.map().version();
@@ -142,7 +140,8 @@ final class Roster {
     });
   }
 
-  Survey survey(ClusterMap map, long nowMillis) {
+  Survey survey(Topology topology, long nowMillis) {
+    ClusterMap map = topology.map();
     news = false;
     urgent = false;
     Set<Integer> members =
@@ -156,7 +155,7 @@ final class Roster {
     Map<Integer, Long> silentMillis = new TreeMap<>();
     Map<Integer, Report> reports = new HashMap<>();
     Set<Integer> finishedSplits = new TreeSet<>();
-    Map<String, Long> rates = new TreeMap<>();
+    Map<Integer, ControlMessage.Load> loads = new TreeMap<>();
     entries.forEach((node, entry) -> {
       Heartbeat last = entry.last;
       if (last == null || !isResponsive(node, map, nowMillis)) {
@@ -173,7 +172,7 @@ final class Roster {
               last.stopping(),
               last.dispatching()));
       finishedSplits.addAll(last.finishedSplits());
-      last.queueRates().forEach((queue, rate) -> rates.merge(queue, rate, Long::sum));
+      loads.put(node, last.load());
       for (Led led : last.led()) {
         reports.merge(
             led.group(),
@@ -202,18 +201,18 @@ final class Roster {
         overdue.add(group.id());
       }
     }
-    smoothRates(rates, nowMillis - surveyedAtMillis);
-    surveyedAtMillis = nowMillis;
-    Map<String, Double> busyQueues = new TreeMap<>(queueRates);
-    double intake = Objects.requireNonNullElse(busyQueues.remove(Heartbeat.INTAKE), 0.0);
+    queues.update(loads.values(), nowMillis);
+    Set<Integer> slow =
+        slowNodes.update(loads, load -> queues.relieve(load, topology, nowMillis), nowMillis);
     return new Survey(
         responsive,
         silentMillis,
         settled,
         overdue,
         finishedSplits,
-        busyQueues,
-        intake,
+        queues.queues(),
+        slow,
+        loads.values().stream().mapToLong(ControlMessage.Load::intake).sum(),
         nowMillis - membersChangedAtMillis,
         nowMillis - start.atMillis(),
         pacing);
@@ -236,19 +235,5 @@ final class Roster {
       }
     }
     return true;
-  }
-
-  /** A rate rises within seconds and falls over a minute, so that a queue's width does not flap. */
-  private void smoothRates(Map<String, Long> rates, long elapsedMillis) {
-    rates.keySet().forEach(queue -> queueRates.putIfAbsent(queue, 0.0));
-    queueRates.replaceAll((queue, old) -> {
-      long rate = rates.getOrDefault(queue, 0L);
-      return old
-          + (rate - old)
-              * Math.min(1, elapsedMillis / (rate > old ? RATE_RISE_MILLIS : RATE_FALL_MILLIS));
-    });
-    queueRates
-        .entrySet()
-        .removeIf(entry -> entry.getValue() < 100 && !rates.containsKey(entry.getKey()));
   }
 }

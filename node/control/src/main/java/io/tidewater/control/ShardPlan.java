@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,12 @@ final class ShardPlan {
 
   /** Early enough that the split is over long before the disk is full. */
   private static final double FILLING = 0.3;
+
+  /** A leader with so many times its share. */
+  private static final double UNEVEN = 1.15;
+
+  /** Among more, no one node is much of the traffic, and each shard costs every client a route. */
+  private static final int PIECES_MAX = 256;
 
   private final Draft draft;
   private final Survey survey;
@@ -57,7 +65,7 @@ final class ShardPlan {
     return parents;
   }
 
-  /** Each has a leader of its own. */
+  /** Their leaders take turns. */
   void foundFirstShards() {
     ClusterMap map = draft.base();
     if (!map.shards().isEmpty() || !map.forming().isEmpty()) {
@@ -68,12 +76,13 @@ final class ShardPlan {
         || (map.foundingNodes() == 0 && survey.calmMillis() < STRAGGLER_MILLIS)) {
       return;
     }
-    int count = Math.min(nodes, survey.pacing().shardsMin());
+    int count = shardsWithoutLoad(nodes);
     long width = Long.MAX_VALUE / count;
     double share = 1.0 / count;
     List<Integer> leaders = new ArrayList<>();
     while (leaders.size() < count) {
-      leaders.add(placement.pick(leaders, _ -> true));
+      int round = leaders.size() / nodes * nodes;
+      leaders.add(placement.pick(leaders.subList(round, leaders.size()), _ -> true));
       placement.addLoad(leaders.getLast(), share);
     }
     for (int i = 0; i < count; i++) {
@@ -122,7 +131,8 @@ final class ShardPlan {
    * wait, since each split places half a shard where it is needed anyway.
    */
   boolean startSplits() {
-    int wanted = placement.candidates().size() - draft.shards().size();
+    int nodes = placement.candidates().size();
+    int wanted = shardsUnderLoad(nodes) - draft.shards().size();
     if (!survey.isCalm()) {
       return false;
     }
@@ -135,8 +145,8 @@ final class ShardPlan {
       boolean forGrowth =
           missing > 0
               && Placement.shareOf(shard) > 0.75 * widest
-              && (draft.shards().size() + parents.size() < survey.pacing().shardsMin()
-                  || isLoaded(shard));
+              && (draft.shards().size() + parents.size() < shardsWithoutLoad(nodes)
+                  || isLoaded(shard, nodes));
       if ((forGrowth || placement.bytesOf(shard) > survey.pacing().shardBytesMax())
           && !parents.contains(shard.id())
           && MovePlan.isSteady(shard, draft, survey)
@@ -149,8 +159,51 @@ final class ShardPlan {
     return wanted > 0 && !parents.isEmpty();
   }
 
-  private boolean isLoaded(Shard shard) {
-    return Placement.shareOf(shard) * survey.intake() > JOBS_PER_SECOND_MAX
+  /**
+   * For when nothing else is left to do: halves a piece that is too large to be shared out evenly.
+   */
+  void splitForEvenness() {
+    int nodes = placement.candidates().size();
+    Map<Integer, Double> loads = new TreeMap<>();
+    draft
+        .shards()
+        .forEach(
+            shard -> loads.merge(shard.preferredLeader(), Placement.shareOf(shard), Double::sum));
+    boolean allLead =
+        loads.size() == draft.members().stream().filter(ClusterMap.Member::log).count();
+    int shards = draft.shards().size();
+    if (survey.isCalm()
+        && draft.forming().isEmpty()
+        && allLead
+        && survey.intake() > JOBS_PER_SECOND_MAX
+        && shards > nodes
+        && shards < 2 * shardsUnderLoad(nodes)
+        && draft.shards().stream().allMatch(shard -> MovePlan.isSteady(shard, draft, survey))) {
+      Set<Integer> relieved = new HashSet<>();
+      draft.shards().stream()
+          .filter(shard -> loads.getOrDefault(shard.preferredLeader(), 0.0) * nodes > UNEVEN)
+          .sorted(Comparator.comparingDouble(Placement::shareOf).reversed())
+          .filter(shard -> relieved.add(shard.preferredLeader()))
+          .forEachOrdered(this::split);
+    }
+  }
+
+  /** Where every node has every shard, one each is even, and more would only mean more entries. */
+  private int shardsUnderLoad(int nodes) {
+    return nodes <= draft.base().copies()
+        ? nodes
+        : Math.max(nodes, Math.min(nodes * survey.pacing().shardsPerNode(), PIECES_MAX));
+  }
+
+  private int shardsWithoutLoad(int nodes) {
+    return nodes <= survey.pacing().shardsMin()
+        ? shardsUnderLoad(nodes)
+        : survey.pacing().shardsMin();
+  }
+
+  private boolean isLoaded(Shard shard, int nodes) {
+    int parts = draft.shards().size() < nodes ? 1 : survey.pacing().shardsPerNode();
+    return Placement.shareOf(shard) * survey.intake() > JOBS_PER_SECOND_MAX / parts
         || shard.target().stream()
             .anyMatch(node -> survey.isResponsive(node) && placement.fullness(node, 0) > FILLING);
   }

@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.QueueLoad;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -13,8 +14,9 @@ import java.util.Set;
  * @param settled groups whose leader reports just the voters that the map wants
  * @param overdue groups that are unsettled long after they last changed
  * @param finishedSplits children that hold all of their range
- * @param queueRates jobs a second, for the busy queues
- * @param intake jobs a second that the shards take in, while there are nodes that lead none
+ * @param queues the busy ones
+ * @param slow the nodes that others should lead and dispatch for
+ * @param intake jobs a second that the shards take in
  * @param calmMillis since a member last joined or changed
  * @param watchedMillis since this leader took over
  */
@@ -24,7 +26,8 @@ record Survey(
     Set<Integer> settled,
     Set<Integer> overdue,
     Set<Integer> finishedSplits,
-    Map<String, Double> queueRates,
+    Map<String, Queue> queues,
+    Set<Integer> slow,
     double intake,
     long calmMillis,
     long watchedMillis,
@@ -38,6 +41,9 @@ record Survey(
       boolean stopping,
       boolean dispatching) {}
 
+  /** {@code widthMin} is what its dispatchers' lag has shown it to need. */
+  record Queue(QueueLoad load, int widthMin) {}
+
   /** This survey, just after a member has joined or changed. */
   Survey disturbed() {
     return new Survey(
@@ -46,7 +52,8 @@ record Survey(
         settled,
         overdue,
         finishedSplits,
-        queueRates,
+        queues,
+        slow,
         intake,
         0,
         watchedMillis,

@@ -1,7 +1,9 @@
 package io.tidewater.control;
 
 import io.tidewater.consensus.Group;
+import io.tidewater.platform.Activity;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +25,11 @@ public interface Tiers {
   /** The children, among the shards led here, that hold all of their range. */
   List<Integer> finishedSplits();
 
-  /** Jobs a second that this node's dispatcher starts, by queue. */
-  Map<String, Long> queueRates();
+  /** What each queue asks of this node's dispatcher. */
+  Map<String, QueueLoad> queueLoads();
 
-  /** How many jobs have come for the shards here, a large one counting for several. */
-  long intake();
+  /** What the shards here have done since the last call. */
+  Activity takeActivity();
 
   /** Whether this node's dispatcher has any job buffered or leased. */
   boolean holdsJobs();

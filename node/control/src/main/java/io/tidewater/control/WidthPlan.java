@@ -1,26 +1,17 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.ClusterMap;
-import java.util.List;
+import io.tidewater.protocol.QueueLoad;
 import java.util.Set;
 import java.util.TreeSet;
 
-/**
- * Gives each queue as few dispatchers as its load needs, so that each has a large pool of slots.
- */
+/** Gives each queue as many dispatchers as its jobs, its workers and their lag call for. */
 final class WidthPlan {
-
-  /**
-   * What makes another dispatcher worth while, in a cluster that has nodes to spare. With less,
-   * each has too few slots to keep healthy types apart from slow ones.
-   */
-  static final double JOBS_PER_SECOND_MIN = 3_000;
-
-  /** As on the smallest cluster, one dispatcher keeps up with the logs of three like nodes. */
-  private static final int NODES_PER_DISPATCHER = 3;
 
   /** A dispatcher keeps a connection to each shard that feeds it, and 20 heartbeats a second. */
   private static final int SHARDS_PER_DISPATCHER_MAX = 256;
+
+  /** With so many times its usual workers, a dispatcher is relieved however few slots they have. */
+  private static final int CROWDING_MAX = 10;
 
   private static final double NARROWING_HEADROOM = 1.5;
   private static final long WATCH_BEFORE_NARROWING_MILLIS = 30_000;
@@ -28,24 +19,20 @@ final class WidthPlan {
   private WidthPlan() {}
 
   static void plan(Draft draft, Survey survey) {
-    List<ClusterMap.Member> working =
-        draft.members().stream().filter(ClusterMap.Member::takesWork).toList();
+    long working =
+        draft.members().stream().filter(member -> member.takesWork() && member.dispatch()).count();
+    int shards = draft.shards().size();
     // A shard feeds one dispatcher for each queue, so any beyond the shards would idle.
-    long limit =
-        Math.min(
-            working.stream().filter(ClusterMap.Member::dispatch).count(), draft.shards().size());
-    Set<String> queues = new TreeSet<>(survey.queueRates().keySet());
+    int limit = Math.clamp(working, 1, shards);
+    QueueLoad each = survey.pacing().dispatcherLoad();
+    Set<String> queues = new TreeSet<>(survey.queues().keySet());
     queues.addAll(draft.base().queueWidths().keySet());
     for (String queue : queues) {
-      double rate = survey.queueRates().getOrDefault(queue, 0.0);
-      int least = widthFor(rate, working.size(), draft.shards().size(), limit, survey.pacing());
-      int most =
-          widthFor(
-              rate * NARROWING_HEADROOM,
-              working.size(),
-              draft.shards().size(),
-              limit,
-              survey.pacing());
+      Survey.Queue known = survey.queues().getOrDefault(queue, new Survey.Queue(QueueLoad.NONE, 1));
+      long needed = Math.max(known.widthMin(), widthFor(known.load(), each, shards));
+      int least = rounded(needed, limit);
+      QueueLoad ample = known.load().times(NARROWING_HEADROOM);
+      int most = rounded(Math.max(needed, widthFor(ample, each, shards)), limit);
       if (draft.widthOf(queue) < least) {
         draft.setWidth(queue, least);
       } else if (draft.widthOf(queue) > most
@@ -55,17 +42,27 @@ final class WidthPlan {
     }
   }
 
-  private static int widthFor(double rate, int nodes, int shards, long limit, Pacing pacing) {
-    // Shards cannot be shared, so the busiest dispatcher takes a whole number of them.
-    int shardsEach =
-        Math.max(1, (int) Math.min(shards, shards * pacing.dispatcherRateMax() / rate));
-    if (rate >= Heartbeats.BUSY_QUEUE_JOBS_PER_SECOND) {
-      shardsEach = Math.min(shardsEach, SHARDS_PER_DISPATCHER_MAX);
+  private static long widthFor(QueueLoad load, QueueLoad each, int shards) {
+    long useful =
+        Math.max(load.jobsPerSecond() / each.jobsPerSecond(), load.workers() / each.workers());
+    long affordable = Math.min(useful, load.slots() / each.slots());
+    long forWorkers = Math.ceilDiv(load.workers(), CROWDING_MAX * each.workers());
+    long forShards =
+        load.jobsPerSecond() < LoadMeter.BUSY_QUEUE_JOBS_PER_SECOND
+            ? 1
+            : Math.ceilDiv(shards, SHARDS_PER_DISPATCHER_MAX);
+    return Math.max(affordable, Math.max(forWorkers, forShards));
+  }
+
+  /**
+   * Up to the limit, or a half or a quarter of it and so on, since each change moves workers. At
+   * the limit each shard feeds its own node, which is even and saves a hop.
+   */
+  private static int rounded(long width, int limit) {
+    int step = limit;
+    while (step > 1 && step / 2 >= Math.max(width, 1)) {
+      step /= 2;
     }
-    long needed = Math.ceilDiv(shards, shardsEach);
-    long useful = Math.min((long) (rate / JOBS_PER_SECOND_MIN), nodes / NODES_PER_DISPATCHER);
-    long width = Math.max(needed, useful);
-    // Once every node dispatches, each shard feeds its own, which is even and saves a hop.
-    return Math.clamp(2 * width > limit && width > 1 ? limit : width, 1, (int) Math.max(1, limit));
+    return step;
   }
 }

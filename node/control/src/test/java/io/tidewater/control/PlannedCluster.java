@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.QueueLoad;
+import io.tidewater.protocol.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,8 @@ final class PlannedCluster {
   final Map<Integer, Long> silentMillis = new TreeMap<>();
   final Map<Integer, Long> boots = new TreeMap<>();
   final Map<Integer, Long> diskBytes = new TreeMap<>();
-  final Map<String, Double> queueRates = new TreeMap<>();
+  final Map<String, Survey.Queue> queues = new TreeMap<>();
+  final Set<Integer> slow = new TreeSet<>();
   ClusterMap map;
   boolean ordersComplete = true;
   double intake;
@@ -38,7 +41,7 @@ final class PlannedCluster {
         new ClusterMap(
             7,
             1,
-            1,
+            3,
             copies,
             List.of(running.get(1)),
             List.of(1),
@@ -60,12 +63,12 @@ final class PlannedCluster {
     return cluster;
   }
 
-  /** With so much load that each node leads a shard. */
+  /** With so much load that each node leads its shards. */
   static PlannedCluster loaded(int nodes, int zones) {
     PlannedCluster cluster = founded(nodes, zones);
     cluster.intake = 1e9;
     cluster.settle();
-    assertThat(cluster.map.shards()).hasSize(nodes);
+    assertThat(cluster.map.shards()).hasSizeGreaterThanOrEqualTo(nodes);
     cluster.moves = 0;
     cluster.copiesAtOneNodeMax = 0;
     return cluster;
@@ -75,6 +78,13 @@ final class PlannedCluster {
     for (int id = firstId; id <= lastId; id++) {
       running.put(id, new Member(id, "node" + id, "", zones.apply(id), true, true));
     }
+  }
+
+  /** The width that the planner comes to for a queue with this load. */
+  int widthAt(long jobsPerSecond, long workers, long slots) {
+    queues.put("busy", new Survey.Queue(new QueueLoad(jobsPerSecond, workers, slots), 1));
+    settle();
+    return new Topology(map).widthOf("busy");
   }
 
   void silence(int node, long millis) {
@@ -118,7 +128,8 @@ final class PlannedCluster {
             settled,
             Set.of(),
             finished,
-            queueRates,
+            queues,
+            slow,
             intake,
             60_000,
             60_000,

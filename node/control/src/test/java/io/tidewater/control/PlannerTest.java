@@ -9,7 +9,6 @@ import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,14 +16,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
+  private static final int EACH = Pacing.DEFAULT.shardsPerNode();
+
   @ParameterizedTest(name = "{0} nodes in {1} zones")
   @CsvSource({"3,1", "3,3", "5,1", "12,3", "30,3", "31,1", "32,4"})
-  void foundingGivesEachNodeOneShardToLeadAndAnEvenLoad(int nodes, int zones) {
+  void foundingGivesEachNodeItsShardsToLeadAndAnEvenLoad(int nodes, int zones) {
     PlannedCluster cluster = PlannedCluster.founded(nodes, zones);
 
     assertThat(cluster.map.coversAllHashes()).isTrue();
     assertThat(cluster.map.shards())
-        .hasSize(nodes)
+        .hasSize(nodes == 3 ? 3 : nodes * EACH)
         .allSatisfy(shard -> {
           assertThat(shard.replicas()).hasSize(3).doesNotHaveDuplicates();
           assertThat(cluster.zonesOf(shard)).isEqualTo(Math.min(3, zones));
@@ -112,7 +113,9 @@ class PlannerTest {
     PlannedCluster cluster = PlannedCluster.founded(3, zones);
     cluster.add(4, 12);
     cluster.settle();
-    assertThat(cluster.map.shards()).hasSize(12).allMatch(shard -> cluster.zonesOf(shard) == zones);
+    assertThat(cluster.map.shards())
+        .hasSize(12 * EACH)
+        .allMatch(shard -> cluster.zonesOf(shard) == zones);
     assertThat(cluster.map.coversAllHashes()).isTrue();
     assertEven(cluster.replicaLoads(), 0.01);
     assertEven(cluster.leaderLoads(), 0.01);
@@ -123,18 +126,6 @@ class PlannerTest {
     assertThat(cluster.map.controlNodes()).containsExactlyInAnyOrder(10, 11, 12);
     assertEven(cluster.leaderLoads(), 0.01);
     assertThat(cluster.copiesAtOneNodeMax).isLessThanOrEqualTo(MovePlan.REPAIRS_PER_NODE_MAX);
-  }
-
-  @Test
-  void growthByOneNodeAtATimeLeavesNoNodeFarAboveItsShare() {
-    PlannedCluster cluster = PlannedCluster.founded(3, 1);
-    cluster.intake = 1e9;
-    for (int node = 4; node <= 50; node++) {
-      cluster.add(node, node);
-      cluster.settle();
-      assertThat(Collections.max(cluster.replicaLoads())).as("%d nodes", node).isLessThan(1.55);
-      assertThat(Collections.max(cluster.leaderLoads())).as("%d nodes", node).isLessThan(2.01);
-    }
   }
 
   @Test
@@ -155,7 +146,7 @@ class PlannerTest {
           assertThat(group.replicas()).hasSize(3).doesNotContain(2);
           assertThat(cluster.zonesOf(group)).isEqualTo(3);
         });
-    assertThat(cluster.moves).isEqualTo(3);
+    assertThat(cluster.moves).isEqualTo(3 * EACH);
   }
 
   @Test
@@ -167,7 +158,7 @@ class PlannerTest {
 
     assertThat(cluster.map.shards())
         .filteredOn(shard -> shard.replicas().contains(4))
-        .hasSize(3)
+        .hasSize(3 * EACH)
         .anyMatch(shard -> shard.leaving().equals(List.of(4)));
     assertThat(cluster.map.removed()).isEmpty();
   }
@@ -262,36 +253,60 @@ class PlannerTest {
   @Test
   void aQueueWidensWithItsLoadAndNarrowsOnlyWellBelowIt() {
     PlannedCluster cluster = PlannedCluster.founded(3, 1);
-    List<Integer> widths = new ArrayList<>();
-    for (double share : new double[] {0.875, 1.125, 0.75, 0.5625}) {
-      cluster.queueRates.put("busy", share * Pacing.DEFAULT.dispatcherRateMax());
-      cluster.settle();
-      widths.add(new Topology(cluster.map).widthOf("busy"));
-    }
-    assertThat(widths).containsExactly(1, 3, 3, 1);
+    assertThat(
+            IntStream.of(5_500, 6_500, 4_500, 3_500).map(rate -> cluster.widthAt(rate, 0, 9_000)))
+        .containsExactly(1, 3, 3, 1);
   }
 
   @Test
-  void aQueueTakesUpToAThirdOfTheNodesLongBeforeItNeedsThem() {
+  void aQueueWidensInFewStepsAndOnlyAsFarAsItsSlotsAllow() {
     PlannedCluster cluster = PlannedCluster.founded(30, 3);
-    List<Integer> widths = new ArrayList<>();
-    for (double rate : new double[] {5_000, 10_000, 31_500, 100_000}) {
-      cluster.queueRates.put("busy", rate);
-      cluster.settle();
-      widths.add(new Topology(cluster.map).widthOf("busy"));
-    }
-    assertThat(widths).containsExactly(1, 3, 10, 10);
+    assertThat(cluster.widthAt(100_000, 100, 400)).isEqualTo(1);
+    assertThat(cluster.widthAt(100_000, 1_000, 4_000)).isEqualTo(7);
+    assertThat(cluster.widthAt(0, 10_000, 10_000)).isEqualTo(15);
+    assertThat(cluster.widthAt(0, 30_000, 30_000)).isEqualTo(30);
   }
 
   @Test
   void noDispatcherOfABusyQueueTalksToMoreThan256Shards() {
     PlannedCluster cluster = PlannedCluster.loaded(600, 3);
-    cluster.queueRates.put("busy", 200.0);
-    cluster.queueRates.put("quiet", 20.0);
+    assertThat(cluster.widthAt(20, 0, 0)).isEqualTo(1);
+    assertThat(cluster.widthAt(200, 0, 0)).isEqualTo(4);
+  }
 
+  @Test
+  void loadIsEvenAtEverySizeThatAClusterGrowsThrough() {
+    PlannedCluster cluster = PlannedCluster.founded(3, 1);
+    cluster.intake = 1e9;
+    for (int node = 4; node <= 50; node++) {
+      cluster.add(node, node);
+      cluster.settle();
+      assertThat(cluster.leaderLoads()).as("%d nodes", node).allMatch(load -> load < 1.16);
+      assertThat(cluster.replicaLoads()).as("%d nodes", node).allMatch(load -> load < 1.16);
+    }
+  }
+
+  @Test
+  void aSlowNodeKeepsItsReplicasWhileOnlyItsOwnShardsAndWorkersGoToOthers() {
+    PlannedCluster cluster = PlannedCluster.founded(30, 3);
+    cluster.widthAt(0, 30_000, 30_000);
+    Topology before = new Topology(cluster.map);
+    cluster.slow.add(7);
     cluster.settle();
 
-    assertThat(cluster.map.queueWidths()).containsOnly(Map.entry("busy", 3));
+    Topology after = new Topology(cluster.map);
+    assertThat(cluster.moves).isZero();
+    assertThat(cluster.map.shards()).noneMatch(shard -> shard.preferredLeader() == 7);
+    assertThat(Collections.max(cluster.leaderLoads())).isLessThan(1.01 + 1.0 / EACH);
+    for (int lot = 0; lot < 1_000; lot++) {
+      int was = before.dispatchersOf("busy", before.placeOf("busy", lot)).getFirst();
+      int is = after.dispatchersOf("busy", after.placeOf("busy", lot)).getFirst();
+      assertThat(is == was).isEqualTo(was != 7);
+    }
+
+    cluster.slow.clear();
+    cluster.settle();
+    assertEven(cluster.leaderLoads(), 0.01);
   }
 
   @Test

@@ -58,7 +58,16 @@ final class TestCluster {
   }
 
   static Pacing pacing(int shardsMin, int circles) {
-    return new Pacing(6_000, 60_000, 500, Long.MAX_VALUE, true, 80_000, shardsMin, circles);
+    return new Pacing(
+        6_000,
+        60_000,
+        500,
+        Long.MAX_VALUE,
+        true,
+        Pacing.DEFAULT.dispatcherLoad(),
+        shardsMin,
+        1,
+        circles);
   }
 
   static TestCluster founded(long seed, int nodes) {

@@ -8,10 +8,12 @@ import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
+import io.tidewater.platform.Activity;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
@@ -195,13 +197,16 @@ final class TestNode implements Program, Tiers {
   }
 
   @Override
-  public Map<String, Long> queueRates() {
+  public Map<String, QueueLoad> queueLoads() {
     return Map.of();
   }
 
   @Override
-  public long intake() {
-    return intake;
+  public Activity takeActivity() {
+    Activity activity = new Activity();
+    activity.tookIn("default", intake);
+    intake = 0;
+    return activity;
   }
 
   @Override

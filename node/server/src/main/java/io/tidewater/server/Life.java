@@ -16,6 +16,7 @@ import io.tidewater.server.net.NetLimits;
 import io.tidewater.server.net.Peers;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
+import io.tidewater.server.runtime.LagProbe;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.NodeLoop;
 import io.tidewater.server.runtime.Pools;
@@ -49,6 +50,7 @@ final class Life implements AutoCloseable {
   private final Clients clients;
   private final Node node;
   private final Chores chores;
+  private final LagProbe lagProbe;
   private volatile boolean ready;
 
   /** Binds the ports and recovers from the disk. */
@@ -91,6 +93,7 @@ final class Life implements AutoCloseable {
       var platform = new Platform(book.self(), clock, random, peers, pools, disk, index);
       node = new Node(platform, settings, book);
       chores = new Chores(platform, index, security, clients);
+      lagProbe = new LagProbe(front.group(), loops, node::lagged);
       doorman.startServing();
       LOG.info("Node {} listens on {} and {}", book.self(), config.advertise(), config.httpUrl());
     } catch (IOException | RuntimeException e) {
@@ -169,6 +172,9 @@ final class Life implements AutoCloseable {
       }
       chores.tick();
       clients.governDrain(node::unfinishedLed);
+      if (!isAtRest()) {
+        lagProbe.send();
+      }
     }
 
     @Override

@@ -224,6 +224,7 @@ public final class Host<P extends Program> {
     private @Nullable P program;
     private boolean paused;
     private boolean flushDue;
+    private long missedNanos;
 
     @Override
     public long wallMillis() {
@@ -278,7 +279,13 @@ public final class Host<P extends Program> {
     private void tick() {
       if (life == this) {
         world.afterMillis(Component.TICK_MILLIS, this::tick);
-        if (!paused) {
+        if (paused) {
+          missedNanos += Component.TICK_MILLIS * World.MILLI;
+        } else {
+          for (; missedNanos > 0; missedNanos -= Component.TICK_MILLIS * World.MILLI) {
+            guarded(() -> program().lagged(missedNanos));
+          }
+          guarded(() -> program().lagged(processor.lagNanos()));
           guarded(() -> program().tick());
           guarded(() -> program().flush());
         }

@@ -9,11 +9,13 @@ import java.util.function.LongSupplier;
  * real node: all that has come from peers and the disk, then as many of the clients', then a flush.
  */
 final class Processor {
+  private record Waiting(Runnable event, long sinceNanos) {}
+
   private final World world;
   private final LongSupplier costNanos;
   private final Consumer<Runnable> program;
   private final Runnable flush;
-  private final ArrayDeque<Runnable> ofClients = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> ofClients = new ArrayDeque<>();
   private final ArrayDeque<Runnable> others = new ArrayDeque<>();
   private final ArrayDeque<Runnable> round = new ArrayDeque<>();
   private boolean inRound;
@@ -29,12 +31,20 @@ final class Processor {
     return inRound;
   }
 
+  long lagNanos() {
+    return ofClients.isEmpty() ? 0 : world.nowNanos() - ofClients.element().sinceNanos();
+  }
+
   void submit(Runnable event, boolean isFromClient) {
     if (!inRound && costNanos.getAsLong() == 0) {
       program.accept(event);
       return;
     }
-    (isFromClient ? ofClients : others).add(event);
+    if (isFromClient) {
+      ofClients.add(new Waiting(event, world.nowNanos()));
+    } else {
+      others.add(event);
+    }
     if (!inRound) {
       startRound();
     }
@@ -45,7 +55,7 @@ final class Processor {
     round.addAll(others);
     others.clear();
     for (int i = 0; i < clientsShare; i++) {
-      round.add(ofClients.remove());
+      round.add(ofClients.remove().event());
     }
     inRound = !round.isEmpty();
     if (inRound) {

@@ -23,6 +23,9 @@ public interface Program extends Component {
 
   default void closed(Link client) {}
 
+  /** For each tick, those missed in a pause too: how long a client's event would have waited. */
+  default void lagged(long nanos) {}
+
   @Override
   default void tick() {}
 

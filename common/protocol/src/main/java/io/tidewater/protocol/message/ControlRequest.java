@@ -30,6 +30,14 @@ public sealed interface ControlRequest extends Request {
   record FetchMap(long requestId, long knownVersion, long waitMillis) implements ControlRequest {}
 
   /**
+   * A worker's first request, answered as {@link FetchMap} is. While workers come in a crowd the
+   * answer waits, for a second at most, so that the queue is wide enough before they subscribe.
+   */
+  @Tag(39)
+  record AnnounceWorker(long requestId, long knownVersion, String queue, int slots)
+      implements ControlRequest {}
+
+  /**
    * Founds a cluster, once, and is answered by {@link ControlReply.Done}. Jobs are taken a moment
    * after enough nodes have joined. Refused as {@code already_initialized} if this node or one of
    * its seeds knows a cluster, and as {@code seed_unreachable} if a seed does not answer.

@@ -9,26 +9,24 @@ public sealed interface DispatchMessage extends Message {
   String queue();
 
   /**
-   * The sender has jobs that wait for workers. Long lists are sent in parts.
+   * To the dispatcher that places the queue's workers: the sender has jobs that wait for some. Long
+   * lists are sent in parts.
    *
-   * @param types those that its own workers are too few for
-   * @param stranded those that none of its workers handles
-   * @param need counts down from the largest int, so that a small one takes only idle workers
+   * @param stranded the types that none of its workers handles
    */
   @Tag(180)
-  record Hunger(String queue, List<String> types, List<String> stranded, int need)
-      implements DispatchMessage {
-    public static final int SHARDS = 1_000;
+  record Shortage(String queue, List<String> stranded, List<Need> needs)
+      implements DispatchMessage {}
 
-    public static Hunger of(String queue, List<String> types, List<String> stranded, int supply) {
-      return new Hunger(queue, types, stranded, Integer.MAX_VALUE - supply);
-    }
+  /** Types that have too few workers: {@code supply} for every thousand shards that feed them. */
+  record Need(List<String> types, int supply) {}
 
-    /** The sender's workers for each of the types, per {@link #SHARDS} shards that feed it. */
-    public int supply() {
-      return Integer.MAX_VALUE - need;
-    }
-  }
+  /** Where the receiver's workers are wanted, most urgent first. It also answers a shortage. */
+  @Tag(181)
+  record Transfers(String queue, List<Transfer> transfers) implements DispatchMessage {}
+
+  /** {@code donors} is how many dispatchers are told of this need. */
+  record Transfer(int node, Need need, boolean stranded, int donors) {}
 
   /**
    * The sender holds the sluggish types of a pool to this share of its slots, and a dispatcher with

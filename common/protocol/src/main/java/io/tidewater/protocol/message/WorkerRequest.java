@@ -25,22 +25,16 @@ public sealed interface WorkerRequest extends Message {
       int slots,
       long leaseMillis,
       List<LeaseToken> busy)
-      implements WorkerRequest {
-    /**
-     * Says that a subscription or poll has gone with its connection, and that no job of it after
-     * {@code last} has arrived. An older node takes it for the end of a subscription that it does
-     * not have.
-     *
-     * @param number must be drawn from a range so wide that no other client has it too
-     */
-    public static Subscribe lossOf(long number, String queue, List<LeaseToken> last) {
-      return new Subscribe(-number, queue, List.of(), 0, 0, last);
-    }
+      implements WorkerRequest {}
 
-    public boolean tellsOfLoss() {
-      return subscription < 0 && slots == 0;
-    }
-  }
+  /**
+   * Says that a subscription or poll has gone with its connection, and that no job of it has
+   * arrived after the one with {@code lastLeaseId}, or none at all for 0. It has no reply.
+   *
+   * @param number must be drawn from a range so wide that no other client has it too
+   */
+  @Tag(38)
+  record Lost(long number, String queue, long lastLeaseId) implements WorkerRequest {}
 
   /**
    * Asks for one {@link WorkerReply.Deliveries}: when there is a job, or empty after the wait.

@@ -7,6 +7,7 @@ import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.SenderMarks;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Status;
+import io.tidewater.platform.Activity;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.TypeName;
@@ -40,10 +41,13 @@ public final class Proposals {
     final List<Runnable> afterCommit = new ArrayList<>();
     Changes.@Nullable Range range;
     long firstSequence;
+    long proposedAtNanos;
     int statusBytes;
     long index;
     byte @Nullable [] entry;
   }
+
+  final Activity.Mean commitTime = new Activity.Mean();
 
   private final Group group;
   private final Clock clock;
@@ -232,6 +236,7 @@ public final class Proposals {
       proposal.entry = null;
       inFlight.add(proposal);
       sentAtNanos = clock.monotonicNanos();
+      proposal.proposedAtNanos = sentAtNanos;
     }
   }
 
@@ -253,6 +258,7 @@ public final class Proposals {
     if (proposal.index != index) {
       throw new IllegalStateException("applied entry " + index + " in place of " + proposal.index);
     }
+    commitTime.add(clock.monotonicNanos() - proposal.proposedAtNanos);
     proposal.jobs.forEach(job -> addedById.remove(new Name(job.queue(), job.id()), job));
     for (JobRef job : proposal.statuses) {
       errorChars -= job.statusOrInitial().error().length();

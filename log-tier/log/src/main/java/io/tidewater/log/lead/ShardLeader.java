@@ -10,6 +10,7 @@ import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreListener;
 import io.tidewater.log.store.StoreReads;
+import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
@@ -218,6 +219,10 @@ public final class ShardLeader implements Issuer.Host {
   /** Several rows for a type, to be summed. */
   public List<LogType> typeStats() {
     return TypeStats.of(this);
+  }
+
+  public Activity.Mean commitTime() {
+    return proposals.commitTime;
   }
 
   @Override

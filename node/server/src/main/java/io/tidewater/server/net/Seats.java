@@ -32,7 +32,8 @@ final class Seats {
       return switch (message) {
         case ShardRequest.Enqueue _ -> PRODUCER;
         case WorkerRequest.Subscribe _, WorkerRequest.Poll _ -> WORKER;
-        case ControlRequest.FetchMap _, ShardRequest.Settle _ -> BYSTANDER;
+        case ControlRequest.FetchMap _, ControlRequest.AnnounceWorker _, ShardRequest.Settle _ ->
+            BYSTANDER;
         case ControlRequest _, ShardRequest _ -> OPERATOR;
         default -> BYSTANDER;
       };

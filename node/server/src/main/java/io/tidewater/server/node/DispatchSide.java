@@ -4,6 +4,7 @@ import io.tidewater.dispatch.Dispatcher;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.DispatchMessage;
 import io.tidewater.protocol.message.LimitMessage;
@@ -105,8 +106,8 @@ public final class DispatchSide implements Side {
     return dispatcher.typeStats();
   }
 
-  synchronized Map<String, Long> jobsPerSecond() {
-    return dispatcher.jobsPerSecond();
+  synchronized Map<String, QueueLoad> queueLoads() {
+    return dispatcher.queueLoads();
   }
 
   /** The worker's map is out of date, as this node has no dispatch role. */
@@ -121,7 +122,7 @@ public final class DispatchSide implements Side {
               new WorkerReply.Settled(
                   report.requestId(),
                   Collections.nCopies(report.outcomes().size(), Outcome.Status.ELSEWHERE)));
-      case WorkerRequest.EndPoll _ -> {}
+      case WorkerRequest.EndPoll _, WorkerRequest.Lost _ -> {}
     }
   }
 }

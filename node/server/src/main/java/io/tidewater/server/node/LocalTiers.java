@@ -3,7 +3,9 @@ package io.tidewater.server.node;
 import io.tidewater.consensus.Group;
 import io.tidewater.control.Tiers;
 import io.tidewater.log.LogTier;
+import io.tidewater.platform.Activity;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
 import io.tidewater.relay.RelayTier;
 import java.util.List;
@@ -48,13 +50,13 @@ record LocalTiers(
   }
 
   @Override
-  public Map<String, Long> queueRates() {
-    return dispatcher.jobsPerSecond();
+  public Map<String, QueueLoad> queueLoads() {
+    return dispatcher.queueLoads();
   }
 
   @Override
-  public long intake() {
-    return log.intake();
+  public Activity takeActivity() {
+    return log.takeActivity();
   }
 
   @Override

@@ -169,6 +169,11 @@ public final class Node implements Side {
     return logSide.isAtRest() && dispatcher.isAtRest();
   }
 
+  /** A sample of how long a client's message waits for this node's threads. For the log's side. */
+  public void lagged(long nanos) {
+    log.activity().lag().add(nanos);
+  }
+
   /** Caught up and serving. */
   public boolean ready() {
     return !stop.hasBegun() && control.ready();

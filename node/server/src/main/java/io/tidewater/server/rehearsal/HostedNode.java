@@ -28,8 +28,9 @@ public record HostedNode(Node node) implements Program {
             usual.calmMillis(),
             usual.shardBytesMax(),
             usual.splits(),
-            usual.dispatcherRateMax(),
+            usual.dispatcherLoad(),
             Integer.MAX_VALUE,
+            1,
             usual.circles());
     var settings =
         new NodeSettings(
@@ -85,6 +86,11 @@ public record HostedNode(Node node) implements Program {
   @Override
   public void closed(Link client) {
     node.closed(client);
+  }
+
+  @Override
+  public void lagged(long nanos) {
+    node.lagged(nanos);
   }
 
   @Override

@@ -25,6 +25,8 @@ final class Rules {
           Routing _ ->
           null;
       case WorkerRequest.Subscribe subscribe -> need(token, Right.WORK, subscribe.queue());
+      case ControlRequest.AnnounceWorker worker -> need(token, Right.WORK, worker.queue());
+      case WorkerRequest.Lost lost -> need(token, Right.WORK, lost.queue());
       case WorkerRequest.Poll poll -> need(token, Right.WORK, poll.queue());
       case ShardRequest.Lookup lookup ->
           token.queuesOf(Right.ADMIN).isEmpty()

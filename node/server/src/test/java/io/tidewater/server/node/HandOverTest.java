@@ -11,6 +11,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.protocol.message.WorkerRequest.Subscribe;
 import io.tidewater.world.Connection;
 import java.util.ArrayList;
@@ -120,10 +121,10 @@ class HandOverTest {
     deliveries.clear();
 
     Connection again = subscribe(dispatcher(0), 78);
-    again.send(Subscribe.lossOf(77, "another-queue", List.of()));
+    again.send(new WorkerRequest.Lost(77, "another-queue", 0));
     cluster.world.runFor(100);
     assertThat(deliveries).isEmpty();
-    again.send(Subscribe.lossOf(77, SmallCluster.QUEUE, sent.subList(0, 1)));
+    again.send(new WorkerRequest.Lost(77, SmallCluster.QUEUE, sent.getFirst().leaseId()));
     cluster.world.runFor(100);
 
     assertThat(deliveries)

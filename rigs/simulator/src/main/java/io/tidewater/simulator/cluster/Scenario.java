@@ -1,6 +1,7 @@
 package io.tidewater.simulator.cluster;
 
 import io.tidewater.control.Pacing;
+import io.tidewater.protocol.QueueLoad;
 import java.util.random.RandomGenerator;
 
 /**
@@ -98,9 +99,10 @@ public record Scenario(
         500,
         shardBytesMax,
         true,
-        wideQueues ? 20 : 80_000,
+        wideQueues ? new QueueLoad(20, 1_000, 1) : Pacing.DEFAULT.dispatcherLoad(),
         // Among so few nodes, the halves of a shard that fills a small disk would share that disk.
         asIfLarge && !smallFileSystem ? 2 : Pacing.DEFAULT.shardsMin(),
+        asIfLarge || smallFileSystem ? 1 : 2,
         asIfLarge ? 1 : Pacing.DEFAULT.circles());
   }
 

@@ -72,6 +72,11 @@ public final class WatchedNode implements Program {
   }
 
   @Override
+  public void lagged(long nanos) {
+    node.lagged(nanos);
+  }
+
+  @Override
   public void tick() {
     node.tick();
     if (++ticks % TICKS_PER_CHECK == 0) {

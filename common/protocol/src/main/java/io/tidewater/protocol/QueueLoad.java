@@ -1,0 +1,31 @@
+package io.tidewater.protocol;
+
+/**
+ * What a queue asks of its dispatchers, at one node or in all.
+ *
+ * @param workers those that a further dispatcher would take off the others
+ */
+public record QueueLoad(long jobsPerSecond, long workers, long slots) {
+  public static final QueueLoad NONE = new QueueLoad(0, 0, 0);
+
+  /** The least that the Java client gives each dispatcher when it divides a worker's slots. */
+  public static final int LARGE_WORKER_SLOTS = 16;
+
+  public QueueLoad plus(QueueLoad other) {
+    return new QueueLoad(
+        jobsPerSecond + other.jobsPerSecond, workers + other.workers, slots + other.slots);
+  }
+
+  /** The greater of each figure. */
+  public QueueLoad atLeast(QueueLoad other) {
+    return new QueueLoad(
+        Math.max(jobsPerSecond, other.jobsPerSecond),
+        Math.max(workers, other.workers),
+        Math.max(slots, other.slots));
+  }
+
+  public QueueLoad times(double factor) {
+    return new QueueLoad(
+        (long) (jobsPerSecond * factor), (long) (workers * factor), (long) (slots * factor));
+  }
+}

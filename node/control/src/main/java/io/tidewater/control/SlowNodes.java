@@ -1,0 +1,134 @@
+package io.tidewater.control;
+
+import io.tidewater.control.ControlMessage.Load;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.QueueLoad;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * Decides which nodes are so much slower than the rest that those should lead and dispatch for
+ * them. Only the comparison counts: where all are busy, nothing is gained by moving work.
+ *
+ * <p>A relieved node looks well whether it is or not. So it gets its work back on trial, and waits
+ * twice as long after each trial that it fails.
+ */
+final class SlowNodes {
+  /** Below these a node harms no one, however quick the others are. */
+  private static final long LAG_MICROS_MIN = 3_000;
+
+  private static final long COMMIT_MICROS_MIN = 10_000;
+  private static final int TIMES_THE_MEDIAN = 2;
+
+  /** A collection or a burst of compiling is over sooner. */
+  private static final long PATIENCE_MILLIS = 3_500;
+
+  private static final int RELIEVED_SHARE_MAX = 5;
+  private static final int DOUBLINGS_MAX = 5;
+
+  private static final class History {
+    /** It runs down half as fast while the node keeps up, as a neighbour's load comes in bursts. */
+    long behindMillis;
+
+    long keepsWorkUntilMillis = Long.MIN_VALUE;
+    long harmMicros = Long.MAX_VALUE;
+    long returnsAtMillis;
+    long relievedAtMillis;
+    int relapses = -1;
+  }
+
+  private final Map<Integer, History> histories = new TreeMap<>();
+  private final Set<Integer> slow = new TreeSet<>();
+  private final long restMillis;
+  private long updatedAtMillis;
+
+  /** Nodes that the map shows as slow start their rest afresh. */
+  SlowNodes(ClusterMap map, Pacing pacing, long nowMillis) {
+    updatedAtMillis = nowMillis;
+    restMillis = pacing.downMillis();
+    map.members().stream()
+        .filter(ClusterMap.Member::isSlow)
+        .forEach(member -> relieve(member.id(), nowMillis));
+  }
+
+  /**
+   * Returns the nodes to relieve.
+   *
+   * @param otherCure does what else would help a node that is behind, and says whether it did
+   */
+  Set<Integer> update(Map<Integer, Load> reports, Predicate<Load> otherCure, long nowMillis) {
+    histories.keySet().retainAll(reports.keySet());
+    slow.removeIf(node -> !histories.containsKey(node));
+    long elapsed = nowMillis - updatedAtMillis;
+    updatedAtMillis = nowMillis;
+    long usualLag = median(reports, Load::lagMicros);
+    long usualCommit = median(reports, Load::commitMicros);
+    reports.forEach((node, load) -> {
+      History history = historyOf(node);
+      // With no node at work there is nothing to compare with.
+      boolean behind =
+          usualLag + usualCommit > 0
+              && (load.lagMicros() > Math.max(LAG_MICROS_MIN, TIMES_THE_MEDIAN * usualLag)
+                  || (usualCommit > 0
+                      && load.commitMicros()
+                          > Math.max(COMMIT_MICROS_MIN, TIMES_THE_MEDIAN * usualCommit)));
+      history.behindMillis =
+          Math.clamp(history.behindMillis + (behind ? elapsed : -elapsed / 2), 0, PATIENCE_MILLIS);
+      if (slow.contains(node)) {
+        if (Math.max(usualLag, usualCommit) > history.harmMicros) {
+          // The others cannot bear its work, so the cure is worse than the ill.
+          history.keepsWorkUntilMillis = nowMillis + (restMillis << history.relapses);
+          slow.remove(node);
+        } else if (history.behindMillis == 0 && nowMillis >= history.returnsAtMillis) {
+          slow.remove(node);
+        }
+      } else if (history.behindMillis >= PATIENCE_MILLIS) {
+        if (otherCure.test(load)) {
+          history.behindMillis = 0;
+        } else if (isAtWork(load)
+            && nowMillis >= history.keepsWorkUntilMillis
+            && slow.size() < Math.max(1, reports.size() / RELIEVED_SHARE_MAX)) {
+          history.harmMicros = load.lagMicros() + Math.max(load.commitMicros(), usualCommit);
+          relieve(node, nowMillis);
+        }
+      }
+    });
+    return Set.copyOf(slow);
+  }
+
+  private void relieve(int node, long nowMillis) {
+    History history = historyOf(node);
+    boolean relapsed =
+        history.relapses >= 0
+            && nowMillis - history.relievedAtMillis < 2 * (restMillis << DOUBLINGS_MAX);
+    history.relapses = relapsed ? Math.min(history.relapses + 1, DOUBLINGS_MAX) : 0;
+    history.relievedAtMillis = nowMillis;
+    history.returnsAtMillis = nowMillis + (restMillis << history.relapses);
+    slow.add(node);
+  }
+
+  private static boolean isAtWork(Load load) {
+    long started = load.dispatched().values().stream().mapToLong(QueueLoad::jobsPerSecond).sum();
+    return load.intake() + started > 0;
+  }
+
+  private History historyOf(int node) {
+    return histories.computeIfAbsent(node, _ -> new History());
+  }
+
+  /** Among the nodes that take jobs in. An idle one would make any other look slow. */
+  private long median(Map<Integer, Load> reports, ToLongFunction<Load> figure) {
+    long[] figures =
+        reports.entrySet().stream()
+            .filter(report -> !slow.contains(report.getKey()) && report.getValue().intake() > 0)
+            .map(Map.Entry::getValue)
+            .mapToLong(figure)
+            .sorted()
+            .toArray();
+    return figures.length == 0 ? 0 : figures[figures.length / 2];
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidewater.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.ControlMessage.Load;
+import io.tidewater.protocol.ClusterMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SlowNodesTest {
+  private final SlowNodes slowNodes = new SlowNodes(ClusterMap.NONE, Pacing.DEFAULT, 0);
+  private final Map<Integer, Load> reports = new TreeMap<>();
+  private long seconds;
+
+  SlowNodesTest() {
+    IntStream.rangeClosed(1, 10).forEach(node -> report(node, 1, 4));
+  }
+
+  @Test
+  void aNodeIsRelievedForLastingLagOrSlowCommitsButNotForAHiccup() {
+    report(1, 30, 4);
+    report(2, 1, 40);
+    report(3, 200, 200);
+    assertThat(after(2)).isEmpty();
+    report(3, 1, 4);
+    assertThat(after(2)).containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
+  void nothingMovesWhereAllAreBusyAndNeverMoreThanAFifth() {
+    reports.keySet().forEach(node -> report(node, 20 + 3 * node, 50 + node));
+    assertThat(after(10)).isEmpty();
+    reports.keySet().forEach(node -> report(node, node <= 4 ? 50 : 1, 4));
+    assertThat(after(10)).hasSize(2);
+  }
+
+  @Test
+  void aNodeThatIsSlowOnlyAtWorkIsTriedHalfAsOftenEachTime() {
+    List<Long> rests = new ArrayList<>();
+    while (rests.size() < 4) {
+      report(1, 30, 40);
+      assertThat(after(4)).containsExactly(1);
+      report(1, 1, 0);
+      long since = seconds;
+      while (after(1).contains(1)) {
+        assertThat(seconds).isLessThan(1_000);
+      }
+      rests.add(seconds - since);
+    }
+    assertThat(rests).containsExactly(30L, 60L, 120L, 240L);
+  }
+
+  @Test
+  void aNodeComesBackEarlyIfTheOthersFallBehindAndNotAtAllWhileItLags() {
+    report(1, 30, 0);
+    assertThat(after(100)).containsExactly(1);
+    reports.keySet().forEach(node -> report(node, node == 1 ? 30 : 60, 4));
+    assertThat(after(1)).isEmpty();
+    reports.keySet().forEach(node -> report(node, node == 1 ? 30 : 1, 4));
+    assertThat(after(20)).isEmpty();
+  }
+
+  private void report(int node, long lagMillis, long commitMillis) {
+    reports.put(
+        node,
+        new Load(1_000, Map.of(), Map.of(), Map.of(), lagMillis * 1_000, commitMillis * 1_000));
+  }
+
+  private Set<Integer> after(int more) {
+    Set<Integer> slow = Set.of();
+    for (int i = 0; i < more; i++) {
+      slow = slowNodes.update(reports, _ -> false, ++seconds * 1_000);
+    }
+    return slow;
+  }
+}

@@ -1,0 +1,46 @@
+package io.tidewater.server.runtime;
+
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * Times an empty message on the way that a worker's takes: an I/O thread, the dispatcher's, and the
+ * main one. It counts from when the message was due, so that a frozen process shows too.
+ */
+public final class LagProbe {
+  /** At random within this, so as not to keep step with whatever rations the CPU. */
+  private static final long GAP_NANOS_MAX = 80_000_000;
+
+  private final EventLoopGroup sockets;
+  private final Loops loops;
+  private final LongConsumer lagged;
+  private boolean underWay;
+
+  /** {@code lagged} is given nanoseconds, on the main loop. */
+  public LagProbe(EventLoopGroup sockets, Loops loops, LongConsumer lagged) {
+    this.sockets = sockets;
+    this.loops = loops;
+    this.lagged = lagged;
+  }
+
+  /** Sends one off, unless the last has yet to arrive. For the main loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task only hands on.
+  public void send() {
+    if (!underWay) {
+      underWay = true;
+      long gapNanos = ThreadLocalRandom.current().nextLong(GAP_NANOS_MAX);
+      long dueNanos = System.nanoTime() + gapNanos;
+      Runnable arrive =
+          () -> {
+            underWay = false;
+            lagged.accept(System.nanoTime() - dueNanos);
+          };
+      sockets.schedule(
+          () -> loops.dispatch().execute(true, () -> loops.main().execute(arrive)),
+          gapNanos,
+          TimeUnit.NANOSECONDS);
+    }
+  }
+}
