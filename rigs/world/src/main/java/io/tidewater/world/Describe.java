@@ -3,6 +3,7 @@ package io.tidewater.world;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,10 @@ public final class Describe {
       case long[] numbers -> Arrays.toString(numbers);
       case List<?> list ->
           list.stream().map(Describe::value).collect(Collectors.joining(", ", "[", "]"));
+      case Map<?, ?> map ->
+          map.entrySet().stream()
+              .map(entry -> value(entry.getKey()) + "=" + value(entry.getValue()))
+              .collect(Collectors.joining(", ", "{", "}"));
       case Record record ->
           Arrays.stream(record.getClass().getRecordComponents())
               .map(part -> part.getName() + "=" + value(read(record, part)))
