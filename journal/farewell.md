@@ -52,4 +52,18 @@ With five copies a leader readmits it as before while one peer is down, and a fa
 
 ## The model
 
-See the table in [returning-replica.md](returning-replica.md#the-model).
+[The model](returning-replica.md#the-model) lets any follower say farewell to its leader, and rolls one node back at any time.
+
+| Voters | Terms | Entries | Faults | States | Result |
+|---|---|---|---|---|---|
+| 3 | 3 | 3 | 1 farewell, 1 loss | 80 million | Holds |
+| 3 | 2 | 3 | 2 farewells, 1 true copy restored, which may be of the stopped node | 98 million | Holds |
+| 3 | 2 | 2 | 1 farewell, 1 reboot, 2 losses | 60 million | Holds |
+| 2 to 3 | 2 | 4 | 1 farewell, 1 loss | 15 million | Holds |
+| 3 to 2 | 2 | 4 | 1 farewell, 1 loss | 129 million | Holds |
+| 3 to 4 | 2 | 3 | 1 farewell, 1 loss | | Not finished in 15 minutes |
+
+Four planted mistakes fail: the boot file, a farewell that is good twice, one that outlives its keeper's term, and one after which the follower carries on.
+That a change of voters voids a farewell is argued only. It takes five nodes to matter, which is beyond these searches.
+
+In the simulator, `boot-file-vouches` was caught at seed 37 and `farewell-used-twice` at seed 21, at 320d92b.

@@ -47,4 +47,8 @@ After an accepted loss such a leader commits its cached map whole.
 
 ## The model
 
-See the table in [returning-replica.md](returning-replica.md#the-model).
+With three voters, three terms, two entries and two emptied disks on any nodes, [the model](returning-replica.md#the-model) holds in 18 million states. Without the rule it fails, as it does if a replica counts as whole once it has settled.
+It has no `accept-risk` and no change of voters beside two losses. `LostMajorityTest` covers the first. In the simulator, `lost-majority-carries-on` was caught at seed 102, at 320d92b.
+
+The new fault failed once in its first 2,000 seeds, and the fault was wrong. One of the nodes had said [farewell](farewell.md) before its disk was swapped, so its leader rightly
+readmitted it. Putting two disks back was then a rollback of a majority, which nothing can detect. The fault now strikes only nodes that are well.

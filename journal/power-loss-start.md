@@ -1,0 +1,47 @@
+# Why service took so long to return after a power cut
+
+## The problem
+
+After every node lost power for 2 s, service took 14 s to return on separate machines, and then stalled for 7 s more. The aim is 5 s from the cut, which leaves 3 s to start.
+
+## Where the time goes
+
+Three nodes of 4 GB on one busy 32-core machine took 9,600 jobs/s of 5 KB until their write-ahead logs had reached 1 GB. All were killed, their files were dropped from the page cache, and they were started
+2 s later. That is not a true power cut, and other work kept the machine's load between 20 and 55, so the figures show proportions only.
+
+| Step | Time |
+|---|---|
+| The launcher's first JVM, which works out the flags | 0.5 s |
+| ZGC commits the initial heap of 2 GB | 1.0 to 1.5 s |
+| Loading classes, and opening the ports and the index | 1.4 s |
+| Reading the write-ahead log | 3 s for each GB, and a log may have 2 |
+| Peers answer, elections, clients return | 0.6 s |
+
+The guess was the wait for peers and the elections. They were among the least of it.
+
+## What was changed
+
+Recovery read every segment, though under a healthy load nearly all hold only checkpointed entries. Each segment opens with every group's last index and checkpoint, so a few small reads show how far back
+the log is needed. Recovery now starts there, less a sixteenth of the log for followers that are a little behind. The estimate is not trusted: if what was read is damaged, or does not reach some group's checkpoint, all of it is read.
+Skipping a segment is then the same as having reused it, which the log may do at any time.
+
+With each node held to four cores after its restart, in alternate runs:
+
+| Commit | First job saved, from the cut | Enqueues within 100 ms | Backlog gone | Longest later gap between saves |
+|---|---|---|---|---|
+| ff5f4c3 | 9.4 s, 10.0 s | 11.2 s, 12.6 s | 11.9 s, 13.8 s | 0.3 s |
+| aa9cc65 | 7.3 s, 6.8 s | 10.4 s, 9.4 s | 13.4 s, 12.4 s | 0.3 s |
+
+The gap is sampled every 250 ms, so 0.3 s means none. Without the limit of four cores, the first save came at 9.1 s and 8.1 s before this change, and at 6.3 s after it.
+
+## What is left
+
+**The aim is missed**, by the 3 s that a JVM takes before it reads anything. The second stall did not appear here at either commit, so nothing shows that it is gone. It was seen on separate machines, after one node had returned with an empty disk.
+Jobs that stay unfinished pin up to half of the log, and that part is still read.
+
+| Tried or weighed | Outcome |
+|---|---|
+| A class archive for the launcher's JVM | 0.1 s less. Not kept |
+| That archive for the node's JVM | No change, as it does not fit that JVM's flags |
+| No pre-touching of the heap | 0.25 s less. Not kept, since the node would pay it under load |
+| A smaller initial heap | Not tried, for the same reason |
