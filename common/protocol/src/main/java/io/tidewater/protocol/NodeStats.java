@@ -77,7 +77,15 @@ public record NodeStats(
       long enqueued,
       long completed,
       long failed,
-      long removed) {}
+      long removed) {
+    /** A list of types must fit a message, and a small node. This is some 50,000 short names. */
+    public static final long LIST_BYTES_MAX = 5 << 20;
+
+    /** What a row counts for in a list. */
+    public static long bytesOf(TypeName name) {
+      return 64L + name.sizeBytes();
+    }
+  }
 
   /**
    * A type as a dispatcher sees it.

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A node's shard replicas. */
@@ -260,6 +261,21 @@ public final class LogTier implements Component {
   /** Rows to be summed by type, from the shards that this node leads. */
   public List<NodeStats.LogType> typeStats() {
     return replicas.values().stream().flatMap(replica -> replica.typeStats().stream()).toList();
+  }
+
+  /** The rows that {@link #typeStats} lacks now, since only the disk has their types. */
+  public void readOtherTypeStats(Consumer<List<NodeStats.LogType>> done) {
+    List<NodeStats.LogType> rows = new ArrayList<>();
+    int[] awaited = {replicas.size() + 1};
+    Consumer<List<NodeStats.LogType>> part =
+        more -> {
+          rows.addAll(more);
+          if (--awaited[0] == 0) {
+            done.accept(rows);
+          }
+        };
+    replicas.values().forEach(replica -> replica.readOtherTypeStats(part));
+    part.accept(List.of());
   }
 
   /** The tallies since {@link #takeActivity}. A large job counts for several. */

@@ -26,6 +26,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -267,6 +268,11 @@ final class Replica implements StateMachine {
 
   Optional<ShardLeader> openLeader() {
     return Optional.ofNullable(leader).filter(ShardLeader::isOpen);
+  }
+
+  void readOtherTypeStats(Consumer<List<NodeStats.LogType>> done) {
+    openLeader()
+        .ifPresentOrElse(open -> open.readOtherTypeStats(done), () -> done.accept(List.of()));
   }
 
   List<NodeStats.LogType> typeStats() {

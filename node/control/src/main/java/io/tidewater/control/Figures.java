@@ -25,12 +25,6 @@ import java.util.stream.Stream;
 /** The stats of some nodes, with their types taken out and summed. */
 public record Figures(
     List<NodeStats> nodes, List<LogType> logTypes, List<DispatchType> dispatchTypes) {
-  /**
-   * Of each list of types: about 50,000 with short names. It must fit a message, and a small node.
-   */
-  private static final long LIST_BYTES_MAX = 5 << 20;
-
-  private static final int BYTES_PER_ROW = 64;
 
   static Figures of(NodeStats stats) {
     return new Figures(
@@ -156,11 +150,11 @@ public record Figures(
   /** Those with the most jobs, as many as fit. It keeps the order of their names. */
   private static <T> List<T> busiest(
       List<T> rows, Function<T, TypeName> name, ToLongFunction<T> jobs) {
-    ToLongFunction<T> bytes = row -> BYTES_PER_ROW + (long) name.apply(row).sizeBytes();
-    if (rows.stream().mapToLong(bytes).sum() <= LIST_BYTES_MAX) {
+    ToLongFunction<T> bytes = row -> LogType.bytesOf(name.apply(row));
+    if (rows.stream().mapToLong(bytes).sum() <= LogType.LIST_BYTES_MAX) {
       return rows;
     }
-    long[] left = {LIST_BYTES_MAX};
+    long[] left = {LogType.LIST_BYTES_MAX};
     return rows.stream()
         .sorted(Comparator.comparingLong(jobs).reversed())
         .takeWhile(row -> (left[0] -= bytes.applyAsLong(row)) >= 0)

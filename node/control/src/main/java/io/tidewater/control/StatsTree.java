@@ -180,6 +180,13 @@ final class StatsTree {
     if (withOwn) {
       sum.parts.add(Figures.of(tiers.stats(withTypes)));
     }
+    if (withOwn && withTypes) {
+      sum.branchesOpen++;
+      tiers.readOtherTypes(types -> {
+        sum.parts.add(new Figures(List.of(), types, List.of()));
+        closeBranch(sum);
+      });
+    }
     closeBranch(sum);
   }
 

@@ -8,6 +8,7 @@ import io.tidewater.protocol.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The rest of the node, as the control plane sees it. */
 public interface Tiers {
@@ -35,4 +36,9 @@ public interface Tiers {
   boolean holdsJobs();
 
   NodeStats stats(boolean withTypes);
+
+  /** The types that {@link #stats} lacks now, since only the disk has them. */
+  default void readOtherTypes(Consumer<List<NodeStats.LogType>> done) {
+    done.accept(List.of());
+  }
 }

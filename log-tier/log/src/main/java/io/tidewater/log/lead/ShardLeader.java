@@ -221,6 +221,11 @@ public final class ShardLeader implements Issuer.Host {
     return TypeStats.of(this);
   }
 
+  /** The rows that {@link #typeStats} lacks now, since only the disk has their types. */
+  public void readOtherTypeStats(Consumer<List<LogType>> done) {
+    TypeStats.readUncached(this, done);
+  }
+
   public Activity.Mean commitTime() {
     return proposals.commitTime;
   }

@@ -1,10 +1,12 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.Tally;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A leader's figures by type, a row from each source. Matching thousands of names would hold up its
@@ -20,6 +22,15 @@ final class TypeStats {
     leader.relay().forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));
     leader.counters.all().forEach((name, counts) -> rows.add(counted(name, counts)));
     return rows;
+  }
+
+  static void readUncached(ShardLeader leader, Consumer<List<LogType>> done) {
+    new LaneReads(leader.store)
+        .tallyUncached(tallies ->
+            done.accept(
+                tallies.entrySet().stream()
+                    .map(type -> stored(type.getKey(), type.getValue()))
+                    .toList()));
   }
 
   private static LogType stored(TypeName name, Tally tally) {

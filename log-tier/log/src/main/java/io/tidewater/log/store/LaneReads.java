@@ -1,17 +1,22 @@
 package io.tidewater.log.store;
 
 import io.tidewater.platform.Background.Pool;
+import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the types that have cold jobs due, from the index alone. An answer misses none that were
- * due at the call, and may name some whose jobs have since been taken.
+ * Reads of a shard's types from the index, for when memory lacks some. A list of due types misses
+ * none that were due at the call, and may name some whose jobs have since been taken.
  */
 public final class LaneReads {
   /** {@code lastType} is where to go on; null at the queue's end. */
@@ -89,6 +94,40 @@ public final class LaneReads {
           }
           done.accept(next < alarms.size() ? alarms.get(next).at() : Position.END);
         });
+  }
+
+  /**
+   * The cold types that {@link ShardStore#forEachTally} leaves out now. Those past what stats can
+   * list come summed, as {@link TypeName#OTHERS}.
+   */
+  public void tallyUncached(Consumer<Map<TypeName, Tally>> done) {
+    if (store.cold.lanes.isWhole()) {
+      done.accept(Map.of());
+      return;
+    }
+    List<Rows.Lane> cached = store.cold.lanes.cached();
+    Tally total = store.cold.total();
+    store.gate.run(Pool.PROMPT_READ, () -> tallyAllBut(cached, total), done);
+  }
+
+  private Map<TypeName, Tally> tallyAllBut(List<Rows.Lane> cached, Tally total) throws IOException {
+    IntHashSet known = new IntHashSet(cached.size());
+    cached.forEach(lane -> known.add(lane.number()));
+    Map<TypeName, Tally> found = new LinkedHashMap<>();
+    long[] bytes = {cached.stream().mapToLong(lane -> LogType.bytesOf(lane.name())).sum()};
+    rows.visitWhile(lane -> {
+      if (!known.contains(lane.number())) {
+        found.put(lane.name(), lane.tally());
+        bytes[0] += LogType.bytesOf(lane.name());
+      }
+      return bytes[0] <= LogType.LIST_BYTES_MAX;
+    });
+    if (bytes[0] > LogType.LIST_BYTES_MAX) {
+      Stream<Tally> listed =
+          Stream.concat(cached.stream().map(Rows.Lane::tally), found.values().stream());
+      found.put(TypeName.OTHERS, listed.reduce(total, Tally::minus));
+    }
+    return found;
   }
 
   private void addIfDue(Rows.@Nullable Lane lane, long nowMillis, List<TypeName> due)

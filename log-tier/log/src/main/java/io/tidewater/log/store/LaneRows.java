@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,13 +69,15 @@ final class LaneRows {
   }
 
   void forEach(Consumer<Rows.Lane> visitor) throws IOException {
+    visitWhile(lane -> {
+      visitor.accept(lane);
+      return true;
+    });
+  }
+
+  void visitWhile(Predicate<Rows.Lane> visitor) throws IOException {
     index.scan(
-        keys.of(Keys.LANE),
-        keys.after(Keys.LANE),
-        row -> {
-          visitor.accept(LANE.decode(row.value()));
-          return true;
-        });
+        keys.of(Keys.LANE), keys.after(Keys.LANE), row -> visitor.test(LANE.decode(row.value())));
   }
 
   /** A queue's next lanes in order of type, and the last type read if more may follow. */

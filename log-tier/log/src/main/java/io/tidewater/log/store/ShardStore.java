@@ -225,8 +225,8 @@ public final class ShardStore {
 
   /**
    * A type's cold and hot jobs come apart. Changes to cold jobs show here after the next
-   * checkpoint, about a second later. Cold types that memory lacks come summed, as {@link
-   * TypeName#OTHERS}.
+   * checkpoint, about a second later. {@link LaneReads#tallyUncached} has the cold types that
+   * memory lacks.
    */
   public void forEachTally(BiConsumer<TypeName, Tally> visitor) {
     forEachColdType(visitor);

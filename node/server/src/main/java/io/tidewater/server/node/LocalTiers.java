@@ -11,6 +11,7 @@ import io.tidewater.relay.RelayTier;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A node's tiers, as its control plane sees them. */
@@ -67,5 +68,10 @@ record LocalTiers(
   @Override
   public NodeStats stats(boolean withTypes) {
     return nodeStats.apply(withTypes);
+  }
+
+  @Override
+  public void readOtherTypes(Consumer<List<NodeStats.LogType>> done) {
+    log.readOtherTypeStats(done);
   }
 }
