@@ -176,7 +176,7 @@ public final class Node implements Side {
 
   /** Caught up and serving. */
   public boolean ready() {
-    return !stop.hasBegun() && control.ready();
+    return !stop.hasBegun() && control.ready() && !log.awaitsSalvage();
   }
 
   /** Has {@link ClusterMap#NONE} until the node has joined a cluster. */
