@@ -118,7 +118,7 @@ final class FailureDetector {
         lostTouchAtMillis.get(node) >= answeredAtMillis.get(node)
             && nowMillis() - lostTouchAtMillis.get(node) >= WAKING_MILLIS
             && nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
-    return Math.min(silentMillis, unansweredMillis)
-        >= (lostTouch ? DEAF_MILLIS : NODE_SILENCE_MILLIS);
+    // Having lost touch, it has been asked since, if not by this session then by an older one.
+ return lostTouch ? unansweredMillis >= DEAF_MILLIS : Math.min(silentMillis, unansweredMillis) >= NODE_SILENCE_MILLIS;
   }
 }

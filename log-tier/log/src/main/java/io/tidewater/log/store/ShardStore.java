@@ -231,11 +231,6 @@ public final class ShardStore {
   public void forEachTally(BiConsumer<TypeName, Tally> visitor) {
     forEachColdType(visitor);
     forEachHotType(visitor);
-    if (!listsAllColdTypes()) {
-      visitor.accept(
-          TypeName.OTHERS,
-          cold.lanes.cached().stream().map(Rows.Lane::tally).reduce(cold.total(), Tally::minus));
-    }
   }
 
   /** How many timed jobs have fallen due, in parts likewise. Only a leader counts the cold ones. */
