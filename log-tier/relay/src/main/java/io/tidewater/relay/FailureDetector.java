@@ -119,6 +119,8 @@ final class FailureDetector {
             && nowMillis() - lostTouchAtMillis.get(node) >= WAKING_MILLIS
             && nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
     // Having lost touch, it has been asked since, if not by this session then by an older one.
- return lostTouch ? unansweredMillis >= DEAF_MILLIS : Math.min(silentMillis, unansweredMillis) >= NODE_SILENCE_MILLIS;
+    return lostTouch
+        ? unansweredMillis >= DEAF_MILLIS
+        : Math.min(silentMillis, unansweredMillis) >= NODE_SILENCE_MILLIS;
   }
 }
