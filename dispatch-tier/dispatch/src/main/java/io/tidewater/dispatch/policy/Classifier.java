@@ -21,6 +21,7 @@ final class Classifier<D extends Demand> {
 
   private long shortSince = NEVER;
   private long shortAt = NEVER;
+  private long shortBefore = NEVER;
 
   Classifier(Slots slots, RunningJobs<D> running, Headroom<D> headroom, ConcurrencySearch search) {
     this.headroom = headroom;
@@ -33,7 +34,7 @@ final class Classifier<D extends Demand> {
     Conduct conduct = flow.conduct;
     long waited = flow.demand.waitedFor(now);
     boolean behind = waited > BEHIND;
-    conduct.forget(now - waited - MEMORY, shortSince(now));
+    conduct.forget(Math.max(now - waited - MEMORY, lastShortageEnd(now)), shortSince(now));
     if (flow.sluggish && (search.hasFoundOverload() || (search.isLimiting() && behind))) {
       return Tier.LIMITED;
     }
@@ -44,15 +45,16 @@ final class Classifier<D extends Demand> {
     }
     long onset = onset(now);
     boolean proven = conduct.onTimeAt() >= onset;
-    if (strikes > 0 && onset == NEVER) {
-      return Tier.TRIAL;
-    } else if (strikes > 0 && proven) {
+    if (strikes > 0
+        && (onset == NEVER ? shortSince(now) != NEVER && isVouchedFor(flow, now) : proven)) {
       // It has overtaken the jobs that clog the pool, so its late one is probably chance.
-      return conduct.running() == 0 ? Tier.PROMPT : Tier.UNTRIED;
+      return conduct.running() == 0 || !overdue ? Tier.PROMPT : Tier.UNTRIED;
     } else if (strikes > 0) {
       // Hundreds may be in its place. It can afford a short wait, which leaves room for first
       // tries.
-      return overdue && !behind && !isVouchedFor(flow, now) ? Tier.HUNG : Tier.TRIAL;
+      return onset != NEVER && overdue && !behind && !isVouchedFor(flow, now)
+          ? Tier.HUNG
+          : Tier.TRIAL;
     } else if (behind && (conduct.running() > 0 || conduct.startedAt() >= now - waited)) {
       return Tier.BACKLOG;
     }
@@ -94,7 +96,7 @@ final class Classifier<D extends Demand> {
     }
     conduct.finished(run.startedAt, onTime, flow.demand.canStart(now), now);
     if (!onTime && !behind) {
-      conduct.excuse(took);
+      conduct.excuse(took, shortSince(now) == NEVER);
     }
     return onTime;
   }
@@ -102,9 +104,16 @@ final class Classifier<D extends Demand> {
   /** A shortage lasts while the pool is clogged, or types are refused for their strikes. */
   void review(boolean struckTypesWait, long now) {
     if (struckTypesWait || onset(now) != NEVER) {
-      shortSince = shortSince(now) != NEVER ? shortSince : running.mostStartedAt(now);
+      if (shortSince(now) == NEVER) {
+        shortBefore = shortAt;
+        shortSince = running.mostStartedAt(now);
+      }
       shortAt = now;
     }
+  }
+
+  private long lastShortageEnd(long now) {
+    return shortSince(now) == NEVER ? shortAt : shortBefore;
   }
 
   private long shortSince(long now) {

@@ -76,7 +76,7 @@ final class ConcurrencySearch {
   private boolean lowering;
   private boolean follows;
   private boolean turned;
-  private int steps;
+  private double steps;
   private int streak;
   private Round round = new Round(NEVER);
   private Round last = round;
@@ -118,6 +118,7 @@ final class ConcurrencySearch {
     heldTime = heldTime(now);
     heldChangedAt = now;
     held += change;
+    boundAt = leads() && held >= limit ? now : boundAt;
     round.from = round.from == NOT_YET && held <= limit ? now : round.from;
   }
 
@@ -138,7 +139,7 @@ final class ConcurrencySearch {
       round.time += took / beside;
       round.timeSquares += took * took / (beside * beside);
       // Deciding at once keeps a whole batch from starting under the old limit.
-      if (now - boundAt <= SECOND && round.isComplete(now)) {
+      if ((isLimiting() || now - boundAt <= SECOND) && round.isComplete(now)) {
         decide(now);
       }
     }
@@ -150,11 +151,11 @@ final class ConcurrencySearch {
    *     to be sluggish, no limit could tell anything
    */
   void review(boolean wantsMore, int inDoubt, long now) {
-    boundAt =
-        !follows && wantsMore && (isLimiting() ? held >= limit / STEP : 2 * held >= inDoubt)
-            ? now
-            : boundAt;
-    if (now - boundAt > (follows ? Times.LONG_RUN : SECOND)) {
+    if (!isLimiting() && wantsMore && 2 * held >= inDoubt) {
+      boundAt = now;
+    }
+    // A limit that was hard to find outlasts a gap in the jobs, or their flood would undo it.
+    if (now - boundAt > (follows ? Times.LONG_RUN : overloaded ? Times.MEMORY / 4 : SECOND)) {
       lift();
     }
   }
@@ -164,6 +165,8 @@ final class ConcurrencySearch {
     // It takes more to believe in an overload than to keep track of one.
     double noise = Math.sqrt(round.variance() + last.variance()) * (overloaded ? 1 : 2);
     double margin = Math.max(noise, steps * StrictMath.log(STEP) / 3);
+    // Half steps stay closer to the best, but only where their gain stands out from the noise.
+    double stepsMin = noise < StrictMath.log(STEP) / 6 ? 0.5 : 1;
     if (round.mostlyTimedOut() && limit > 1) {
       overloaded = true;
       lowering = true;
@@ -178,17 +181,21 @@ final class ConcurrencySearch {
       lowering = true;
       steps = 1;
       streak = 0;
+    } else if (!lowering && round.heldSum / round.jobs < limit / (STEP * STEP)) {
+      // Something else holds them back now.
+      lift();
+      return;
     } else if (lowering ? gain > margin : gain > -margin) {
       overloaded |= ++streak > 1;
       boolean farToGo = gain > steps * StrictMath.log(STEP) * 3 / 4;
       steps =
           farToGo && (streak >= STREAK || !turned)
               ? Math.min(2 * steps, STEPS_MAX)
-              : Math.max(1, steps / 2);
+              : Math.max(stepsMin, steps / 2);
     } else if (overloaded) {
       lowering = !lowering;
       turned = true;
-      steps = Math.max(1, steps / 2);
+      steps = Math.max(stepsMin, steps / 2);
       streak = 0;
     } else {
       restsUntil = now + REST_FACTOR * (now - movedAt);

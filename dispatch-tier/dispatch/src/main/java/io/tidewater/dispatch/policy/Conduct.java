@@ -181,8 +181,8 @@ final class Conduct {
    * Call after a late job has finished. A single one that was not very long may be chance, so the
    * type is as if untried.
    */
-  void excuse(long run) {
-    if (running == 0 && extraStarts == 0 && run < Times.SECOND) {
+  void excuse(long run, boolean harmless) {
+    if (running == 0 && (harmless || (extraStarts == 0 && run < Times.SECOND))) {
       // The later it was, the less its last good job counts for.
       onTimeAt -= OVERDUE_FACTOR * (long) (run - overdueAfter());
       acquit();

@@ -151,7 +151,7 @@ final class Headroom<D extends Demand> {
 
   /**
    * If the other slots are about to hang, a type that has completed a job since then needs the last
-   * one. It goes to an untried type only once that has shown itself not to be one of a crowd.
+   * one. An untried type gets it after a wait, unless by then more types want slots than there are.
    */
   private boolean mayTakeLastSlot(Flow<D> flow, long now) {
     Run<D> median = running.median(now);
@@ -160,7 +160,8 @@ final class Headroom<D extends Demand> {
         || !median.flow.conduct.hasHabit()
         || median.flow.conduct.overdueAfter() > SECOND
         || (flow.demand.waitedFor(now) > BEHIND
-            && (waiting.countIn(Tier.UNTRIED) <= 1 || now - onTimeAt > MEMORY));
+            && (running.flows() + waiting.countIn(Tier.UNTRIED) <= slots.size()
+                || onTimeAt < Math.max(running.mostStartedAt(now), now - MEMORY)));
   }
 
   private boolean hasWaited(Tier tier, long now) {
