@@ -27,6 +27,9 @@ final class Puller {
   /** Jobs that have waited less are retries, delays or the remains of a pause, not a backlog. */
   private static final long PROMPT_WAIT_MILLIS_MAX = 2_000;
 
+  /** Jobs that have waited less count as fresh deliveries, which never yield to enqueues. */
+  private static final long METERED_WAIT_MILLIS_MIN = 500;
+
   /**
    * One of a lane's four ordered lists of jobs. {@code cutShort}: more follow that were not read.
    */
@@ -70,6 +73,7 @@ final class Puller {
   private final Runnable done;
   private int nextBytes;
   private boolean more;
+  private final boolean metered;
 
   private Puller(Relay relay, Lane lane, Pull pull, @Nullable Session session, Runnable done) {
     this.relay = relay;
@@ -83,6 +87,7 @@ final class Puller {
     long now = clock.wallMillis();
     long oldest = lane.oldestDueAtMillis(now);
     boolean prompt = session == null || now - oldest < PROMPT_WAIT_MILLIS_MAX;
+    metered = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN;
     reads = prompt ? relay.leader().reads().promptly() : relay.leader().reads();
   }
 
@@ -100,8 +105,23 @@ final class Puller {
   }
 
   private void enter() {
-    lane.awaitTurn(
-        () -> read(Math.clamp(pull.jobsMax() + 1L, JOBS_PER_READ_MIN, JOBS_PER_READ_MAX)));
+    lane.awaitTurn(() -> {
+      if (metered) {
+        relay.drainMeter().admit(jobsMax(), this::startReading);
+      } else {
+        startReading();
+      }
+    });
+  }
+
+  private int jobsMax() {
+    return Math.min(pull.jobsMax(), JOBS_PER_READ_MAX);
+  }
+
+  private void startReading() {
+    if (!relay.isStopped()) {
+      read(Math.clamp(pull.jobsMax() + 1L, JOBS_PER_READ_MIN, JOBS_PER_READ_MAX));
+    }
   }
 
   private void read(int count) {
@@ -207,6 +227,9 @@ final class Puller {
   }
 
   private void finish() {
+    if (metered) {
+      relay.drainMeter().took(chosen.size(), jobsMax());
+    }
     if (session != null) {
       boolean wanted = isWanted();
       more = wanted && lane.nextDueAtMillis() <= clock.wallMillis();

@@ -34,6 +34,7 @@ final class Relay implements ShardLeader.Listener {
   record Context(
       Platform platform,
       FailureDetector detector,
+      DrainMeter drainMeter,
       Supplier<Topology> topology,
       LongSupplier laneBytes) {}
 
@@ -43,6 +44,7 @@ final class Relay implements ShardLeader.Listener {
   private final Sessions sessions;
   private final Peeks peeks;
   private final Lanes lanes;
+  private final DrainMeter drainMeter;
   private final InFlight inFlight;
   private final Lister lister;
   private long scanAtMillis;
@@ -52,6 +54,7 @@ final class Relay implements ShardLeader.Listener {
     this.leader = leader;
     this.detach = detach;
     platform = context.platform();
+    drainMeter = context.drainMeter();
     sessions =
         new Sessions(
             leader,
@@ -246,6 +249,10 @@ final class Relay implements ShardLeader.Listener {
 
   Lanes lanes() {
     return lanes;
+  }
+
+  DrainMeter drainMeter() {
+    return drainMeter;
   }
 
   InFlight inFlight() {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 public final class RelayTier implements Component {
   private final Platform platform;
   private final FailureDetector detector;
+  private final DrainMeter drainMeter;
   private final Relay.Context context;
   private final Map<Integer, Relay> relays = new TreeMap<>();
   private Topology topology = new Topology(ClusterMap.NONE);
@@ -25,15 +26,24 @@ public final class RelayTier implements Component {
   public RelayTier(Platform platform, long laneBytes) {
     this.platform = platform;
     detector = new FailureDetector(platform);
+    drainMeter = new DrainMeter(platform.clock());
     context =
         new Relay.Context(
-            platform, detector, () -> topology, () -> laneBytes / Math.max(1, relays.size()));
+            platform,
+            detector,
+            drainMeter,
+            () -> topology,
+            () -> laneBytes / Math.max(1, relays.size()));
   }
 
   public ShardLeader.Listener attach(ShardLeader leader) {
     Relay relay = new Relay(leader, context, () -> relays.remove(leader.shard()));
     relays.put(leader.shard(), relay);
     return relay;
+  }
+
+  public DrainMeter drainMeter() {
+    return drainMeter;
   }
 
   public void topologyChanged(Topology newTopology) {
@@ -95,6 +105,7 @@ public final class RelayTier implements Component {
 
   @Override
   public void flush() {
+    drainMeter.serve();
     for (Relay relay : relays.values()) {
       relay.flush();
     }

@@ -171,7 +171,7 @@ final class Life implements AutoCloseable {
         loop.stop();
       }
       chores.tick();
-      clients.governDrain(node::unfinishedLed);
+      clients.governDrain(node.drainMeter(), node::unfinishedLed);
       if (!isAtRest()) {
         lagProbe.send();
       }

@@ -2,6 +2,7 @@ package io.tidewater.server.net;
 
 import io.tidewater.platform.Component;
 import io.tidewater.protocol.access.Tokens;
+import io.tidewater.relay.DrainMeter;
 import io.tidewater.server.runtime.DrainGovernor;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
@@ -68,13 +69,19 @@ public final class Clients {
   }
 
   /** Call it at each tick. {@code unfinished} counts the jobs of the shards that are led here. */
-  public void governDrain(LongSupplier unfinished) {
-    if (++ticks % DrainGovernor.TICKS_PER_REVIEW != 0) {
-      return;
+  public void governDrain(DrainMeter meter, LongSupplier unfinished) {
+    if (++ticks % DrainGovernor.TICKS_PER_REVIEW == 0) {
+      EnqueueTurns.Saved saved = logDesk.turns.takeSaved();
+      meter.limit(
+          governor.review(
+              new DrainGovernor.Reading(
+                  System.nanoTime(),
+                  saved.jobs(),
+                  saved.queuedNanos(),
+                  meter.pulledJobs(),
+                  unfinished.getAsLong())));
+      logDesk.turns.setDrainAhead(governor.hasSurplus());
     }
-    EnqueueTurns.Saved saved = logDesk.turns.takeSaved();
-    long pauseNanos = governor.review(saved.jobs(), saved.queuedNanos(), unfinished.getAsLong());
-    logDesk.strand.loop().pauseBetweenBacklogTurns(pauseNanos);
   }
 
   /** Whether no client's patience is being counted in ticks. */

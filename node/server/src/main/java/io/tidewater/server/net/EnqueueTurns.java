@@ -2,17 +2,21 @@ package io.tidewater.server.net;
 
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Lets senders' enqueues into the log tier in turns, within an {@link EnqueueWindow}. A sender that
- * has little unanswered goes straight in, so a flood delays only itself. For the log's thread.
+ * Lets senders' enqueues into the log tier in turns, within an {@link EnqueueWindow}. Each sender
+ * may also have a little unanswered outside it, so a flood delays only itself. For the log's
+ * thread.
  */
 final class EnqueueTurns {
   private static final long LIGHT_BYTES_MAX = 64 << 10;
+  private static final long HEAVY_FOR_NANOS = 10_000_000_000L;
   private static final long TURN_BYTES = 256 << 10;
 
   /** With more than this waiting for its turn, a sender's socket is not read. */
@@ -22,9 +26,11 @@ final class EnqueueTurns {
     final ShardRequest.Enqueue request;
     final long bytes;
     boolean inWindow;
+    final long arrivedAtNanos;
     long startedAtNanos;
 
-    Ticket(ShardRequest.Enqueue request, long bytes) {
+    Ticket(ShardRequest.Enqueue request, long bytes, long nowNanos) {
+      arrivedAtNanos = nowNanos;
       this.request = request;
       this.bytes = bytes;
     }
@@ -35,7 +41,8 @@ final class EnqueueTurns {
 
   private final LongSupplier nanoTime;
   private final EnqueueWindow window;
-  private final ArrayDeque<Sender> line = new ArrayDeque<>();
+  private final SequencedSet<Sender> line = new LinkedHashSet<>();
+  private final ArrayDeque<Sender> relieved = new ArrayDeque<>();
   private long savedJobs;
   private long queuedNanos;
 
@@ -47,22 +54,29 @@ final class EnqueueTurns {
   /** Starts what the window has room for, and returns whether there was any. */
   boolean serve() {
     boolean any = false;
+    while (!relieved.isEmpty()) {
+      any |= relieved.remove().startLight();
+    }
     while (!line.isEmpty() && window.hasRoom()) {
       any = true;
-      Sender sender = line.element();
+      Sender sender = line.getFirst();
       if (sender.turnBytes < TURN_BYTES) {
-        sender.turnBytes += sender.startNext();
+        sender.turnBytes += sender.startNext(true);
       } else {
         // A request that overran its turn is paid for in the next ones.
         sender.turnBytes -= TURN_BYTES;
-        line.add(line.remove());
+        line.addLast(sender);
       }
       if (sender.waiting.isEmpty()) {
         sender.turnBytes = 0;
-        line.remove();
+        line.remove(sender);
       }
     }
     return any;
+  }
+
+  void setDrainAhead(boolean ahead) {
+    window.setDrainAhead(ahead);
   }
 
   Saved takeSaved() {
@@ -81,6 +95,7 @@ final class EnqueueTurns {
     private long startedBytes;
     private long waitingBytes;
     private long turnBytes;
+    private long heavyUntilNanos = nanoTime.getAsLong();
 
     Sender(Consumer<ShardRequest.Enqueue> start, Runnable moved) {
       this.start = start;
@@ -88,16 +103,25 @@ final class EnqueueTurns {
     }
 
     void add(ShardRequest.Enqueue request, long bytes) {
-      Ticket ticket = new Ticket(request, bytes);
-      if (waitingBytes == 0 && startedBytes + bytes <= LIGHT_BYTES_MAX) {
-        start(ticket);
+      long now = nanoTime.getAsLong();
+      Ticket ticket = new Ticket(request, bytes, now);
+      if (waitingBytes == 0 && isLight(ticket)) {
+        if (now - heavyUntilNanos >= 0) {
+          window.servedLightSender(now);
+        }
+        start(ticket, now);
         return;
       }
+      heavyUntilNanos = now + HEAVY_FOR_NANOS;
       if (waitingBytes == 0) {
         line.add(this);
       }
       waiting.add(ticket);
       waitingBytes += bytes;
+    }
+
+    private boolean isLight(Ticket ticket) {
+      return startedBytes + ticket.bytes <= LIGHT_BYTES_MAX;
     }
 
     /** Only the time of a request that went through the log says how long that takes. */
@@ -109,11 +133,15 @@ final class EnqueueTurns {
       startedBytes -= ticket.bytes;
       long windowBytes = ticket.inWindow ? ticket.bytes : 0;
       window.release(windowBytes);
+      if (waitingBytes > 0) {
+        relieved.add(this);
+      }
       if (throughLog) {
         long now = nanoTime.getAsLong();
         long tookNanos = now - ticket.startedAtNanos;
         int jobs = ticket.request.jobs().size();
         savedJobs += jobs;
+        queuedNanos += jobs * (ticket.startedAtNanos - ticket.arrivedAtNanos);
         queuedNanos +=
             jobs
                 * window.learn(
@@ -140,19 +168,32 @@ final class EnqueueTurns {
       return dropped;
     }
 
+    /** A crowd of ordinary senders that a stall has put in line must not share one small window. */
+    private boolean startLight() {
+      boolean any = false;
+      while (!waiting.isEmpty() && isLight(waiting.element())) {
+        startNext(false);
+        any = true;
+      }
+      if (any && waiting.isEmpty()) {
+        line.remove(this);
+      }
+      return any;
+    }
+
     /** Returns the bytes that it has started. */
-    private long startNext() {
+    private long startNext(boolean inWindow) {
       Ticket ticket = waiting.remove();
       waitingBytes -= ticket.bytes;
-      ticket.inWindow = true;
-      window.take(ticket.bytes);
-      start(ticket);
+      ticket.inWindow = inWindow;
+      window.take(inWindow ? ticket.bytes : 0);
+      start(ticket, nanoTime.getAsLong());
       moved.run();
       return ticket.bytes;
     }
 
-    private void start(Ticket ticket) {
-      ticket.startedAtNanos = nanoTime.getAsLong();
+    private void start(Ticket ticket, long nowNanos) {
+      ticket.startedAtNanos = nowNanos;
       startedBytes += ticket.bytes;
       started.put(ticket.request.requestId(), ticket);
       start.accept(ticket.request);

@@ -9,8 +9,13 @@ import java.util.Arrays;
 final class EnqueueWindow {
   private static final long BYTES_MIN = 256 << 10;
 
-  /** The delay that is allowed beyond twice the unloaded time, to ride out a slow sync. */
-  private static final long QUEUEING_NANOS = 25_000_000;
+  /** The delay that is allowed beyond twice the unloaded time, while light senders share it. */
+  private static final long SHARED_QUEUEING_NANOS = 20_000_000;
+
+  /** Among heavy senders alone it matters more that a slow sync costs no throughput. */
+  private static final long QUEUEING_NANOS = 250_000_000;
+
+  private static final long SHARED_FOR_NANOS = 10_000_000_000L;
 
   private static final long EPOCH_NANOS = 5_000_000_000L;
 
@@ -25,11 +30,23 @@ final class EnqueueWindow {
   private long limitBytes = BYTES_MIN;
   private long usedBytes;
   private long cutNotBeforeNanos;
+  private long sharedUntilNanos;
   private boolean probing;
+  private boolean drainIsAhead;
 
   EnqueueWindow(long nowNanos) {
     epochStartNanos = nowNanos;
     cutNotBeforeNanos = nowNanos;
+    sharedUntilNanos = nowNanos;
+  }
+
+  void servedLightSender(long nowNanos) {
+    sharedUntilNanos = nowNanos + SHARED_FOR_NANOS;
+  }
+
+  /** While the drain has a surplus, delay is for the drain to cure, and not for the senders. */
+  void setDrainAhead(boolean ahead) {
+    drainIsAhead = ahead;
   }
 
   /** Once an epoch it lets the window run empty, or a standing queue would pass for unloaded. */
@@ -61,13 +78,17 @@ final class EnqueueWindow {
     int place = Math.floorMod(shard, SHARD_PLACES);
     quickestNanos[place] = Math.min(quickestNanos[place], tookNanos);
     long unloadedNanos = Math.min(quickestNanos[place], quickestBeforeNanos[place]);
-    long targetNanos = 2 * unloadedNanos + QUEUEING_NANOS;
-    if (tookNanos <= targetNanos) {
+    boolean shared = nowNanos - sharedUntilNanos < 0;
+    long targetNanos = 2 * unloadedNanos + (shared ? SHARED_QUEUEING_NANOS : QUEUEING_NANOS);
+    if (drainIsAhead) {
+      limitBytes += heldBytes;
+    } else if (tookNanos <= targetNanos) {
       // The nearer to the target, the slower it grows.
       limitBytes += (long) (heldBytes * (1 - (double) tookNanos / targetNanos));
     } else if (nowNanos - cutNotBeforeNanos >= 0) {
       double kept = Math.max(0.5, (double) targetNanos / tookNanos);
-      limitBytes = Math.max(BYTES_MIN, (long) (limitBytes * kept));
+      long inUse = Math.min(limitBytes, 2 * usedBytes + BYTES_MIN);
+      limitBytes = Math.max(BYTES_MIN, (long) (inUse * kept));
       cutNotBeforeNanos = nowNanos + tookNanos;
     }
     return Math.max(0, tookNanos - 2 * unloadedNanos);

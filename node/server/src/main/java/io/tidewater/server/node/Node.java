@@ -1,5 +1,6 @@
 package io.tidewater.server.node;
 
+import io.tidewater.relay.DrainMeter;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.control.AddressBook;
@@ -187,6 +188,10 @@ public final class Node implements Side {
   /** Cluster time, in milliseconds since 1970. */
   public long timeMillis() {
     return clock.wallMillis();
+  }
+
+  public DrainMeter drainMeter() {
+    return relays.drainMeter();
   }
 
   /** The unfinished jobs of the shards that this node leads. */

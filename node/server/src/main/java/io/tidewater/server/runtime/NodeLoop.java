@@ -21,12 +21,9 @@ public final class NodeLoop implements Executor {
   private final Pace pace;
   private final MpscUnboundedArrayQueue<Runnable> inbox = new MpscUnboundedArrayQueue<>(4_096);
   private final MpscUnboundedArrayQueue<Runnable> draining = new MpscUnboundedArrayQueue<>(4_096);
-  private final MpscUnboundedArrayQueue<Runnable> backlog = new MpscUnboundedArrayQueue<>(256);
   private final AtomicBoolean asleep = new AtomicBoolean();
   private volatile @Nullable Thread thread;
   private volatile boolean stopped;
-  private long backlogPauseNanos;
-  private long backlogTurnAtNanos = System.nanoTime();
 
   public NodeLoop(Pace pace) {
     this.pace = pace;
@@ -48,23 +45,13 @@ public final class NodeLoop implements Executor {
   }
 
   /**
-   * {@code isDraining} marks a worker's message. A backlog drains as fast as this thread can go, so
-   * these take turns with enqueues and consensus instead of standing in line ahead of them.
+   * {@code isDraining} marks a worker's message or a read of the backlog. A backlog drains as fast
+   * as this thread can go, so these take turns with enqueues and consensus instead of standing in
+   * line ahead of them.
    */
   public void execute(boolean isDraining, Runnable event) {
     (isDraining ? draining : inbox).offer(event);
     wake();
-  }
-
-  /** For a read of the backlog, or upkeep. These take turns too, and can be made to pause. */
-  void executeForBacklog(Runnable event) {
-    backlog.offer(event);
-    wake();
-  }
-
-  /** Only on the loop. */
-  public void pauseBetweenBacklogTurns(long nanos) {
-    backlogPauseNanos = nanos;
   }
 
   /** Ends {@link #run} after its present round. */
@@ -84,11 +71,7 @@ public final class NodeLoop implements Executor {
       // Events go first, so that after a pause timeouts see what arrived meanwhile.
       int events = inbox.drain(Runnable::run, EVENTS_PER_ROUND_MAX);
       long turnStartNanos = System.nanoTime();
-      events += takeTurn(draining, turnNanos);
-      if (!backlog.isEmpty() && nanosUntilBacklogTurn() <= 0) {
-        events += takeTurn(backlog, backlogPauseNanos > 0 ? DRAINING_NANOS_MIN : turnNanos);
-        backlogTurnAtNanos = System.nanoTime();
-      }
+      events += takeDrainingTurn(turnStartNanos + turnNanos);
       long turnTookNanos = System.nanoTime() - turnStartNanos;
       pace.count(events, startNanos);
       if (startNanos - nextTickNanos >= 0) {
@@ -125,26 +108,18 @@ public final class NodeLoop implements Executor {
     };
   }
 
-  private long nanosUntilBacklogTurn() {
-    return backlogTurnAtNanos + backlogPauseNanos - System.nanoTime();
-  }
-
-  private static int takeTurn(MpscUnboundedArrayQueue<Runnable> queue, long nanos) {
-    long endNanos = System.nanoTime() + nanos;
+  private int takeDrainingTurn(long endNanos) {
     int events = 0;
-    int taken;
-    do {
-      taken = queue.drain(Runnable::run, 4);
-      events += taken;
-    } while (taken > 0 && System.nanoTime() - endNanos < 0);
+    for (int taken = 1; taken > 0 && System.nanoTime() - endNanos < 0; events += taken) {
+      taken = draining.drain(Runnable::run, 4);
+    }
     return events;
   }
 
   private void sleepUntil(long deadlineNanos) {
     asleep.set(true);
     if (inbox.isEmpty() && draining.isEmpty() && !stopped) {
-      long nanos = deadlineNanos - System.nanoTime();
-      LockSupport.parkNanos(backlog.isEmpty() ? nanos : Math.min(nanos, nanosUntilBacklogTurn()));
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
     asleep.set(false);
   }

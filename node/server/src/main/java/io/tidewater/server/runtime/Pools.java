@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -44,14 +43,13 @@ public final class Pools implements Background, AutoCloseable {
 
   @Override
   public <T> void run(Pool pool, Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
-    Executor back = pool == Pool.READ ? loop::executeForBacklog : loop;
     Objects.requireNonNull(executors.get(pool))
-        .execute(() -> back.execute(attempt(task, done, failed)));
+        .execute(() -> loop.execute(pool == Pool.READ, attempt(task, done, failed)));
   }
 
   @Override
   public void later(Runnable action) {
-    loop.executeForBacklog(action);
+    loop.execute(true, action);
   }
 
   /** Runs the task, and returns what the state-machine thread should do about it. */

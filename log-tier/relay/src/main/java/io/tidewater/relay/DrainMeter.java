@@ -1,0 +1,61 @@
+package io.tidewater.relay;
+
+import io.tidewater.protocol.Clock;
+import java.util.ArrayDeque;
+
+/** Keeps the jobs that a node pulls out of its backlog to a rate, while it has been given one. */
+public final class DrainMeter {
+  public static final long UNLIMITED = Long.MAX_VALUE;
+
+  private static final double BURST_SECONDS = 0.02;
+
+  private record Waiting(int jobsMax, Runnable pull) {}
+
+  private final Clock clock;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private long jobsPerSecond = UNLIMITED;
+  private double allowance;
+  private long filledAtNanos;
+  private long pulledJobs;
+
+  DrainMeter(Clock clock) {
+    this.clock = clock;
+    filledAtNanos = clock.monotonicNanos();
+  }
+
+  public void limit(long newJobsPerSecond) {
+    allowance = jobsPerSecond == UNLIMITED ? 0 : allowance;
+    jobsPerSecond = newJobsPerSecond;
+  }
+
+  /** Since the node started. */
+  public long pulledJobs() {
+    return pulledJobs;
+  }
+
+  /** Runs the pull in its turn. It is charged for all that it may take, until {@link #took}. */
+  void admit(int jobsMax, Runnable pull) {
+    waiting.add(new Waiting(jobsMax, pull));
+    serve();
+  }
+
+  void took(int jobs, int jobsMax) {
+    pulledJobs += jobs;
+    allowance += jobsMax - jobs;
+  }
+
+  void serve() {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    long now = clock.monotonicNanos();
+    double earned = jobsPerSecond * ((now - filledAtNanos) / 1e9);
+    allowance = Math.min(allowance + earned, jobsPerSecond * BURST_SECONDS);
+    filledAtNanos = now;
+    while (!waiting.isEmpty() && (allowance > 0 || jobsPerSecond == UNLIMITED)) {
+      Waiting next = waiting.remove();
+      allowance -= next.jobsMax();
+      next.pull().run();
+    }
+  }
+}
