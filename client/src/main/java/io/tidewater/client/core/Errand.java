@@ -1,10 +1,16 @@
 package io.tidewater.client.core;
 
+import org.jspecify.annotations.Nullable;
+
 /** Something that a caller wants carried out, from the call until its result. */
 abstract class Errand {
   /** Its place among those of its {@link Ledger}, from 1. */
   long serial;
 
+  /** Its neighbours among its ledger's open errands. A set would cost two more cache misses. */
+  @Nullable Errand older;
+
+  @Nullable Errand newer;
   long deadlineMillis;
   boolean done;
 

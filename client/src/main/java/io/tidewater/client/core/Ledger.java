@@ -1,9 +1,6 @@
 package io.tidewater.client.core;
 
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +11,9 @@ final class Ledger<T extends Errand> {
   private final Cluster cluster;
   private final long timeoutMillis;
   private final Scheduler.Alarm expiry;
-  private final Set<T> open = new LinkedHashSet<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private @Nullable Errand oldest;
+  private @Nullable Errand newest;
   private long lastSerial;
 
   /** A timeout of {@link Scheduler#NEVER} is none. */
@@ -27,7 +25,13 @@ final class Ledger<T extends Errand> {
 
   void add(T errand) {
     errand.serial = ++lastSerial;
-    open.add(errand);
+    errand.older = newest;
+    if (newest == null) {
+      oldest = errand;
+    } else {
+      newest.newer = errand;
+    }
+    newest = errand;
     if (timeoutMillis != Scheduler.NEVER) {
       errand.deadlineMillis = cluster.scheduler.now() + timeoutMillis;
       expiry.ringBy(errand.deadlineMillis);
@@ -35,12 +39,12 @@ final class Ledger<T extends Errand> {
   }
 
   /** Returns whether it was still open, in which case the caller must give its result. */
-  boolean finish(T errand) {
+  boolean finish(Errand errand) {
     if (errand.done) {
       return false;
     }
     errand.done = true;
-    open.remove(errand);
+    unlink(errand);
     while (!waiters.isEmpty() && waiters.element().serial < floor()) {
       CompletableFuture<@Nullable Void> future = waiters.remove().future;
       cluster.scheduler.defer(() -> future.complete(null));
@@ -48,25 +52,27 @@ final class Ledger<T extends Errand> {
     return true;
   }
 
-  void fail(T errand, String code, String reason) {
+  void fail(Errand errand, String code, String reason) {
     if (finish(errand)) {
       errand.failed(new Failure(code, reason, errand.mayHaveLanded));
     }
   }
 
   void abandon(String code, String reason) {
-    List.copyOf(open).forEach(errand -> fail(errand, code, reason));
+    for (long last = lastSerial; oldest != null && oldest.serial <= last; ) {
+      fail(oldest, code, reason);
+    }
   }
 
   /** The lowest serial that has no result. */
   long floor() {
-    return open.isEmpty() ? lastSerial + 1 : open.iterator().next().serial;
+    return oldest == null ? lastSerial + 1 : oldest.serial;
   }
 
   /** Completes once every errand added so far has its result. */
   CompletableFuture<@Nullable Void> drained() {
     CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
-    if (open.isEmpty()) {
+    if (oldest == null) {
       future.complete(null);
     } else {
       waiters.add(new Waiter(lastSerial, future));
@@ -74,10 +80,24 @@ final class Ledger<T extends Errand> {
     return future;
   }
 
+  private void unlink(Errand errand) {
+    if (errand.older == null) {
+      oldest = errand.newer;
+    } else {
+      errand.older.newer = errand.newer;
+    }
+    if (errand.newer == null) {
+      newest = errand.older;
+    } else {
+      errand.newer.older = errand.older;
+    }
+    errand.older = null;
+    errand.newer = null;
+  }
+
   private void expire() {
     String reason = null;
-    while (!open.isEmpty()) {
-      T oldest = open.iterator().next();
+    while (oldest != null) {
       if (oldest.deadlineMillis > cluster.scheduler.now()) {
         expiry.ringBy(oldest.deadlineMillis);
         return;

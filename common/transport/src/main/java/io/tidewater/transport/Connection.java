@@ -3,6 +3,7 @@ package io.tidewater.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.tidewater.protocol.message.Link;
@@ -149,8 +150,8 @@ public final class Connection implements Link {
     Unfinished unfinished = new Unfinished();
     if (settings.tls() == null) {
       readSizes.readInto(unfinished);
-      if (attached instanceof UnixChannel unix) {
-        outbound.writeStraightTo(unix.fd());
+      if (attached instanceof UnixChannel unix && unix.fd() instanceof Socket socket) {
+        outbound.writeStraightTo(socket);
       }
     }
     attached.pipeline().addLast(new Inbound(this, settings.codec(), pulse, unfinished));

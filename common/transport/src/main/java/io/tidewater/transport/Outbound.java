@@ -2,7 +2,7 @@ package io.tidewater.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
@@ -42,7 +42,7 @@ final class Outbound {
   private volatile @Nullable Queued newest;
 
   private @Nullable Queued oldest;
-  private @Nullable FileDescriptor socket;
+  private @Nullable Socket socket;
 
   /** Only the I/O thread changes it. */
   private volatile long unsentBytes;
@@ -52,7 +52,7 @@ final class Outbound {
   }
 
   /** Only for a socket that carries frames as they are, without TLS. */
-  void writeStraightTo(FileDescriptor plain) {
+  void writeStraightTo(Socket plain) {
     socket = plain;
   }
 
@@ -114,8 +114,8 @@ final class Outbound {
     if (socket != null && unsentBytes == 0 && socket.isOpen()) {
       out.skipBytes(
           out.hasMemoryAddress()
-              ? socket.writeAddress(out.memoryAddress(), 0, out.writerIndex())
-              : socket.write(out.nioBuffer(), 0, out.writerIndex()));
+              ? socket.sendAddress(out.memoryAddress(), 0, out.writerIndex())
+              : socket.send(out.nioBuffer(), 0, out.writerIndex()));
     }
     oldest = rest;
     if (out.isReadable()) {

@@ -1,6 +1,5 @@
 package io.tidewater.server.node;
 
-import io.tidewater.relay.DrainMeter;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.control.AddressBook;
@@ -26,6 +25,7 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.relay.DrainMeter;
 import io.tidewater.relay.RelayTier;
 import java.io.IOException;
 import java.util.ArrayDeque;
