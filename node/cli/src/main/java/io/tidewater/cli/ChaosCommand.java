@@ -55,6 +55,12 @@ final class ChaosCommand implements Callable<Integer> {
       description = "Nodes, each with a copy of every job: 3 (the default) or 5.")
   int nodes = 3;
 
+  @Option(
+      names = "--port",
+      paramLabel = "N",
+      description = "The nodes take free ports from this one up (default: random, below 16000).")
+  int port = ThreadLocalRandom.current().nextInt(10_000, 16_000);
+
   @Option(names = "--rate", paramLabel = "N", description = "Sends a second (default: 1000).")
   int rate = 1_000;
 
@@ -109,6 +115,7 @@ final class ChaosCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     require(nodes == 3 || nodes == 5, "--nodes must be 3 or 5");
+    require(port >= 1 && port <= 65_000, "--port must be from 1 to 65000");
     require(rate >= 1 && rate <= 100_000, "--rate must be from 1 to 100000");
     require(
         payloadBytes >= 1 && payloadBytes <= 256 << 10, "--payload must be from 1 byte to 256KB");
@@ -132,7 +139,7 @@ final class ChaosCommand implements Callable<Integer> {
             System.err::println);
     return show(
         servers.isEmpty()
-            ? chaos.withFaults(program(), nodes, kinds)
+            ? chaos.withFaults(program(), nodes, port, kinds)
             : chaos.against(
                 servers,
                 urls.isEmpty() ? servers.stream().map(ChaosCommand::urlBeside).toList() : urls));

@@ -28,11 +28,11 @@ public record Chaos(
   }
 
   /** Starts a cluster with {@code program}, and keeps its data only if a promise is broken. */
-  public Verdict withFaults(List<String> program, int nodes, List<FaultKind> faults)
+  public Verdict withFaults(List<String> program, int nodes, int firstPort, List<FaultKind> faults)
       throws IOException, InterruptedException {
     Cluster cluster;
     try (Recorder history = new Recorder(historyFile())) {
-      cluster = new Cluster(directory, history);
+      cluster = new Cluster(directory, firstPort, history);
       try (cluster) {
         cluster.found(program, nodes);
         try (Load load =

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Nodes on loopback that reach one another only through a {@link Network}. */
 public final class Cluster implements AutoCloseable {
@@ -40,9 +39,10 @@ public final class Cluster implements AutoCloseable {
   private final Thread starvation;
   private final Path directory;
   private final Recorder history;
-  private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 16_000);
+  private int nextPort;
 
-  public Cluster(Path directory, Recorder history) {
+  public Cluster(Path directory, int firstPort, Recorder history) {
+    nextPort = firstPort;
     this.directory = directory;
     this.history = history;
     Runtime.getRuntime().addShutdownHook(reaper);
