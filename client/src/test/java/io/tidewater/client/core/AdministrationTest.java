@@ -86,7 +86,6 @@ final class AdministrationTest {
 
   @Test
   void aCancelThatAnotherNodeTurnsBackMayHaveWorkedAndSparesALaterJob() {
-    cluster.format = 2;
     cluster.publish(3, Map.of());
     cluster.core.limitLeaders(1);
     CompletableFuture<Optional<JobView>> cancel = cluster.core.cancel(null, "a");

@@ -242,7 +242,6 @@ final class EnqueuesTest {
 
   @Test
   void aRefusalIsNotFinalForAJobThatAnotherNodeMayStillBePassingOn() {
-    cluster.format = 2;
     cluster.publish(3, Map.of());
     cluster.core.limitLeaders(1);
     enqueue("astray", 10);

@@ -84,7 +84,6 @@ final class FakeCluster implements Dialer, Clock {
 
   final Map<Integer, Integer> leaders = new TreeMap<>();
   @Nullable String denial;
-  int format = 1;
   int probes;
   int checks;
   int dials;
@@ -118,9 +117,7 @@ final class FakeCluster implements Dialer, Clock {
         IntStream.rangeClosed(1, nodes)
             .mapToObj(id -> new ClusterMap.Member(id, "n:" + id, "", "", true, true))
             .toList();
-    map =
-        new ClusterMap(
-            9, map.version() + 1, format, 3, members, List.of(1), shards, Map.of(), widths);
+    map = new ClusterMap(9, map.version() + 1, 3, 3, members, List.of(1), shards, Map.of(), widths);
   }
 
   Topology topology() {

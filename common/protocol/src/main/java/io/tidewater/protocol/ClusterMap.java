@@ -132,11 +132,6 @@ public record ClusterMap(
     return definitions == null ? Definitions.NONE : definitions;
   }
 
-  /** Whether every node knows how to pass messages on for clients and for other nodes. */
-  public boolean passesMessagesOn() {
-    return formatVersion >= 2;
-  }
-
   /** Whether nodes may store what only cluster format {@code version} and later can read. */
   public boolean hasFormat(int version) {
     return formatVersion >= version;

@@ -1,14 +1,12 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.protocol.QueueLoad;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** What this dispatcher knows of one queue: its types and its pools of workers. */
 final class JobQueue {
-  /** The least that the Java client gives each dispatcher when it divides a worker's slots. */
-  private static final int LARGE_WORKER_SLOTS = 16;
-
   static final int BYTES = 768;
 
   final String name;
@@ -54,7 +52,7 @@ final class JobQueue {
   long smallWorkers() {
     return pools.values().stream()
         .flatMap(pool -> pool.takers.stream())
-        .filter(taker -> taker.slots < LARGE_WORKER_SLOTS)
+        .filter(taker -> taker.slots < QueueLoad.LARGE_WORKER_SLOTS)
         .count();
   }
 

@@ -3,18 +3,13 @@ package io.tidewater.dispatch;
 import io.tidewater.protocol.Topology;
 import java.util.List;
 
-/**
- * A queue's {@link Topology#peersOf peers}, as its dispatchers see them.
- *
- * @param mayBeOld whether some may run 0.1.0
- */
-record Peers(List<Integer> nodes, int width, boolean mayBeOld) {
-  static final Peers UNKNOWN = new Peers(List.of(), 0, false);
+/** A queue's {@link Topology#peersOf peers}, as its dispatchers see them. */
+record Peers(List<Integer> nodes, int width) {
+  static final Peers UNKNOWN = new Peers(List.of(), 0);
 
   static Peers of(Topology topology, String queue) {
     List<Integer> nodes = topology.peersOf(queue);
-    return new Peers(
-        nodes, Math.min(topology.widthOf(queue), nodes.size()), topology.map().formatVersion() < 2);
+    return new Peers(nodes, Math.min(topology.widthOf(queue), nodes.size()));
   }
 
   boolean wide() {

@@ -86,7 +86,10 @@ final class NodeCommands {
       if (!node.responsive()) {
         return node.member().down() ? "down" : "silent";
       }
-      return node.ready() ? "ready" : "starting";
+      if (!node.ready()) {
+        return "starting";
+      }
+      return node.member().isSlow() ? "slow" : "ready";
     }
   }
 

@@ -77,7 +77,7 @@ final class Deputies {
   }
 
   private boolean areInUse() {
-    return cache.map().passesMessagesOn() && cache.map().members().size() > 2 * circles;
+    return cache.map().members().size() > 2 * circles;
   }
 
   private boolean areNeededFor(int node) {
