@@ -34,6 +34,9 @@ public interface Background {
   /** Runs the action on the state-machine thread, after the events that are waiting for it. */
   void later(Runnable action);
 
+  /** Asks for another flush sooner than the next tick. It may still come only with that tick. */
+  default void flushWithin(long nanos) {}
+
   /** For work whose failure stops the node. */
   default <T> void run(Pool pool, Task<T> task, Consumer<T> done) {
     run(

@@ -38,6 +38,8 @@ public final class Connection implements Link {
   private final ReadSizes readSizes = new ReadSizes();
   private volatile @Nullable Receiver receiver;
   private volatile @Nullable Channel channel;
+  private volatile IoThreads.@Nullable Place place;
+  private boolean moveIsDue;
   private volatile boolean writeScheduled;
   private volatile boolean open;
   private volatile boolean ended;
@@ -171,16 +173,31 @@ public final class Connection implements Link {
     onLoop(() -> end(cause));
   }
 
-  void moveTo(EventLoop loop) {
-    onLoop(() -> moveOnceWritten(loop));
+  void moveTo(IoThreads.Place newPlace) {
+    place = newPlace;
+    if (open) {
+      onLoop(this::moveIfMisplaced);
+    }
+  }
+
+  private void moveIfMisplaced() {
+    IoThreads.Place belongs = place;
+    if (belongs != null && !moveIsDue && !home.is(belongs.loop())) {
+      moveIsDue = true;
+      onLoop(this::moveOnceWritten);
+    }
   }
 
   /** Netty forgets a write that waits for room when its channel changes threads. */
-  private void moveOnceWritten(EventLoop loop) {
+  private void moveOnceWritten() {
     if (open && outbound.unsentBytes() > 0) {
-      home.schedule(() -> moveOnceWritten(loop), MOVE_RETRY_NANOS);
+      home.schedule(this::moveOnceWritten, MOVE_RETRY_NANOS);
     } else if (open) {
-      home.move(Objects.requireNonNull(channel), loop, cause -> end(TransportException.of(cause)));
+      moveIsDue = false;
+      home.move(
+          Objects.requireNonNull(channel),
+          Objects.requireNonNull(place).loop(),
+          cause -> end(TransportException.of(cause)));
     }
   }
 
@@ -217,6 +234,7 @@ public final class Connection implements Link {
 
   void deliver(List<Message> messages, int bytes) {
     Objects.requireNonNull(receiver).received(this, messages, bytes);
+    moveIfMisplaced();
   }
 
   void incomplete(int frameBytes, long tag) {
@@ -302,6 +320,7 @@ public final class Connection implements Link {
         outbound.discard();
       } else if (open && outbound.writeTo(Objects.requireNonNull(channel))) {
         pulse.wrote();
+        moveIfMisplaced();
       }
     } catch (IOException e) {
       end(TransportException.of(e));

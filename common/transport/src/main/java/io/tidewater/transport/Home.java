@@ -15,6 +15,10 @@ final class Home {
     this.loop = loop;
   }
 
+  boolean is(EventLoop thread) {
+    return loop.equals(thread);
+  }
+
   boolean isCurrent() {
     return loop.inEventLoop() && !moving;
   }

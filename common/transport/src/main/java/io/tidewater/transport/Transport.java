@@ -13,7 +13,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
@@ -28,7 +27,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.transport.TransportException.Kind;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -60,6 +58,7 @@ public final class Transport implements AutoCloseable {
     }
   }
 
+  private final IoThreads threads;
   private final EventLoopGroup group;
   private final Resolver resolver;
 
@@ -79,11 +78,12 @@ public final class Transport implements AutoCloseable {
     this.resolver = resolver;
     Pace kept = pace != null ? pace : new Pace(Pace.CLIENT_ROUND_NANOS);
     IoHandlerFactory plain = EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory(threadName, true),
-            executor -> new PacedIo(plain.newHandler(executor), kept, pace == null));
+    this.threads = new IoThreads(threadName, threads, plain, kept, pace == null);
+    group = this.threads.group();
+  }
+
+  public IoThreads threads() {
+    return threads;
   }
 
   /** For other servers, such as HTTP, that share these threads. */
@@ -99,7 +99,10 @@ public final class Transport implements AutoCloseable {
   /** Returns at once. A failure to connect reaches {@link Receiver#closed}. */
   public Connection connect(
       String address, Handshake.Hello hello, Settings settings, Receiver receiver) {
-    return connect(group.next(), address, hello, settings, receiver);
+    IoThreads.Place place = threads.nextPlace();
+    Connection connection = connect(place.loop(), address, hello, settings, receiver);
+    connection.moveTo(place);
+    return connection;
   }
 
   /** Connects on one of {@link #group}'s threads. The receiver hears nothing within the call. */
@@ -170,7 +173,7 @@ public final class Transport implements AutoCloseable {
 
   /** Moves an open connection to one of this transport's threads. */
   public void adopt(Connection connection) {
-    connection.moveTo(group.next());
+    connection.moveTo(threads.nextPlace());
   }
 
   /** Blocks until the socket is bound. Port 0 picks a free one. */
@@ -211,12 +214,13 @@ public final class Transport implements AutoCloseable {
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static void accept(Channel channel, Settings settings, Acceptor acceptor, int sockets) {
+  private void accept(Channel channel, Settings settings, Acceptor acceptor, int sockets) {
     tune(channel);
     SslContext tls = settings.tls();
     Connection connection =
         new Connection(channel.eventLoop(), settings, new Opening.Accepting(acceptor), null);
     connection.attach(channel);
+    connection.moveTo(threads.placeOn(channel.eventLoop()));
     int socketsMax = acceptor.connectionsMax();
     if (sockets > socketsMax) {
       TransportException busy =

@@ -66,7 +66,7 @@ final class Life implements AutoCloseable {
     Settings wire = Settings.of(Node.codec()).withFrameMillisMax(20_000);
     Tls tls = security.tls();
     try {
-      // Few I/O threads find more to do at each wake-up, and wake-ups are most of their cost.
+      // Only as many of these are used as the load needs.
       int ioThreads = Math.clamp(cores / 3, 1, 4);
       Transport transport = open(new Transport("log-io", ioThreads, loop.pace()));
       // A drain, or a crowd that connects at once, must not hold up enqueues or consensus. So every
@@ -75,6 +75,10 @@ final class Life implements AutoCloseable {
           loops.areApart()
               ? open(new Transport("front-io", ioThreads, loops.dispatch().pace()))
               : transport;
+      loop.share(transport.threads(), cores);
+      if (loops.areApart()) {
+        loops.dispatch().share(front.threads(), cores);
+      }
       Strand log = new Strand(loop, () -> node().logSide());
       Strand dispatch = new Strand(loops.dispatch(), () -> node().dispatchSide());
       Settings dialling = wire.withTls(tls == null ? null : tls.dialling());

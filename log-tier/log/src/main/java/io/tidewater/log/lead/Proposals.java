@@ -8,6 +8,8 @@ import io.tidewater.log.store.SenderMarks;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Status;
 import io.tidewater.platform.Activity;
+import io.tidewater.platform.Background;
+import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.TypeName;
@@ -30,6 +32,9 @@ public final class Proposals {
   /** While an entry is in flight the next one gathers, but for no longer than this. */
   private static final long GATHER_NANOS_MAX = 2_000_000;
 
+  /** An entry costs each replica a sync and several wake-ups, so a crowd's come this far apart. */
+  private static final long CROWD_GATHER_NANOS = 4_000_000;
+
   private record Name(String queue, String id) {}
 
   private static final class Proposal {
@@ -51,6 +56,8 @@ public final class Proposals {
 
   private final Group group;
   private final Clock clock;
+  private final Background background;
+  private final Crowd crowd;
   private final int entryBytes;
   private final EntryBuilder builder = new EntryBuilder();
   private final ArrayDeque<Proposal> unsent = new ArrayDeque<>();
@@ -67,9 +74,11 @@ public final class Proposals {
   private long errorChars;
   private boolean stopped;
 
-  Proposals(Group group, ShardStore store, Clock clock, int entryBytes) {
+  Proposals(Group group, ShardStore store, Platform platform, int entryBytes) {
     this.group = group;
-    this.clock = clock;
+    clock = platform.clock();
+    background = platform.background();
+    crowd = new Crowd(clock.monotonicNanos());
     this.entryBytes = entryBytes;
     nextSequence = store.nextSequence();
     successorsBelow = nextSequence;
@@ -148,6 +157,7 @@ public final class Proposals {
 
   void mark(Changes.Mark mark) {
     open().marks.add(mark);
+    crowd.heard(mark.sender());
     marks.apply(mark, clock.monotonicMillis());
   }
 
@@ -224,10 +234,7 @@ public final class Proposals {
   }
 
   void flush() {
-    if (open != null
-        && (inFlight.isEmpty()
-            || isFull()
-            || clock.monotonicNanos() - sentAtNanos >= GATHER_NANOS_MAX)) {
+    if (open != null && (isFull() || hasGathered(open))) {
       seal();
     }
     while (!stopped && !unsent.isEmpty() && group.canPropose()) {
@@ -238,6 +245,16 @@ public final class Proposals {
       sentAtNanos = clock.monotonicNanos();
       proposal.proposedAtNanos = sentAtNanos;
     }
+  }
+
+  private boolean hasGathered(Proposal proposal) {
+    long now = clock.monotonicNanos();
+    long leftNanos = sentAtNanos + CROWD_GATHER_NANOS - now;
+    if (crowd.outnumbers(proposal.marks.size(), now) && leftNanos > 0) {
+      background.flushWithin(leftNanos);
+      return false;
+    }
+    return inFlight.isEmpty() || now - sentAtNanos >= GATHER_NANOS_MAX;
   }
 
   /** A job of the entry that is being applied, which spares the relay a read. */

@@ -117,7 +117,7 @@ public final class ShardLeader implements Issuer.Host {
     clock = platform.clock();
     random = platform.random();
     reads = new StoreReads(store);
-    proposals = new Proposals(group, store, clock, entryBytes);
+    proposals = new Proposals(group, store, platform, entryBytes);
     calls =
         new Calls(
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));

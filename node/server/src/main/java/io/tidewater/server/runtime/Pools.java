@@ -52,6 +52,11 @@ public final class Pools implements Background, AutoCloseable {
     loop.execute(true, action);
   }
 
+  @Override
+  public void flushWithin(long nanos) {
+    loop.flushWithin(nanos);
+  }
+
   /** Runs the task, and returns what the state-machine thread should do about it. */
   private static <T> Runnable attempt(
       Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
