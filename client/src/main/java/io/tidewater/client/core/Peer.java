@@ -195,7 +195,7 @@ final class Peer {
   /** Tries to reach it through that node, or directly for null, unless such a try is under way. */
   void tryThrough(@Nullable Peer other) {
     boolean underWay = trial != null && !trial.hasEnded() && Objects.equals(trial.proxy, other);
-    if (!underWay && !Objects.equals(proxy, other) && denial() == null) {
+    if (!underWay && (other == null || !other.equals(proxy)) && denial() == null) {
       endTrial();
       trial = new Channel(this, other, cluster);
       trial.start(new MapFetch(cluster));

@@ -116,10 +116,12 @@ final class Suspicion {
     void answered(Reply reply) {
       check = null;
       if (reply instanceof Routing.NodeChecked checked && checked.answers()) {
-        // The first good word may be of a node that has only just come back.
         boolean hasWaited = cluster.scheduler.now() - sinceMillis >= PROXY_AFTER_MILLIS;
         if (vouchedFor && (hasWaited || !suspect.isConnected())) {
           suspect.tryThrough(witness);
+        } else if (!suspect.isConnected()) {
+          // It may have only just come back, while an earlier try to connect still hangs.
+          suspect.tryThrough(null);
         }
         vouchedFor = true;
       } else {
