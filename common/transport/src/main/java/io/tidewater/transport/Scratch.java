@@ -14,7 +14,7 @@ final class Scratch extends FastThreadLocal<ByteBuf> {
   static final Scratch WRITES = new Scratch();
 
   /** A large message makes it grow, and that room is not kept. */
-  private static final int KEPT_BYTES_MAX = 4 * BYTES;
+  private static final int KEPT_BYTES_MAX = 2 << 20;
 
   private Scratch() {}
 

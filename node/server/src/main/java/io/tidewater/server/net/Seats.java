@@ -1,5 +1,6 @@
 package io.tidewater.server.net;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
@@ -18,6 +19,8 @@ import java.util.function.LongSupplier;
 final class Seats {
   /** A newcomer has this long to show what it is. */
   private static final long BYSTANDER_MILLIS_MIN = 250;
+
+  private static final long SILENT_MILLIS_MIN = 5_000;
 
   enum Role {
     /** It has sent nothing. */
@@ -42,6 +45,7 @@ final class Seats {
 
   private final int seatsMax;
   private final LongSupplier millis;
+  private final SequencedSet<Seat> silent = new LinkedHashSet<>();
   private final SequencedSet<Seat> bystanders = new LinkedHashSet<>();
   private int taken;
   private int workers;
@@ -56,20 +60,28 @@ final class Seats {
     return taken;
   }
 
-  /** In a full node it takes the oldest bystander's. {@code evict} must not block. */
+  /** In a full node it takes a silent client's or a bystander's. {@code evict} must not block. */
   synchronized Seat take(Consumer<TransportException> evict) throws TransportException {
     if (taken >= seatsMax) {
       TransportException full = busy("its limit of " + seatsMax + " client connections");
-      if (bystanders.isEmpty()
-          || millis.getAsLong() - bystanders.getFirst().sinceMillis < BYSTANDER_MILLIS_MIN) {
+      Seat oldest = olderThan(SILENT_MILLIS_MIN, silent);
+      oldest = oldest != null ? oldest : olderThan(BYSTANDER_MILLIS_MIN, bystanders);
+      if (oldest == null) {
         throw full;
       }
-      Seat oldest = bystanders.getFirst();
       oldest.leave();
       oldest.evict.accept(full);
     }
     taken++;
-    return new Seat(evict);
+    Seat seat = new Seat(evict);
+    seat.count(1);
+    return seat;
+  }
+
+  private @Nullable Seat olderThan(long millisMin, SequencedSet<Seat> seats) {
+    return seats.isEmpty() || millis.getAsLong() - seats.getFirst().sinceMillis < millisMin
+        ? null
+        : seats.getFirst();
   }
 
   private static TransportException busy(String limit) {
@@ -79,7 +91,7 @@ final class Seats {
   final class Seat {
     private final Consumer<TransportException> evict;
     private volatile Role role = Role.UNKNOWN;
-    private long sinceMillis;
+    private long sinceMillis = millis.getAsLong();
     private boolean left;
 
     private Seat(Consumer<TransportException> evict) {
@@ -133,14 +145,15 @@ final class Seats {
       switch (role) {
         case WORKER -> workers += change;
         case PRODUCER -> producers += change;
-        case BYSTANDER -> {
+        case UNKNOWN, BYSTANDER -> {
+          SequencedSet<Seat> alike = role == Role.UNKNOWN ? silent : bystanders;
           if (change > 0) {
-            bystanders.add(this);
+            alike.add(this);
           } else {
-            bystanders.remove(this);
+            alike.remove(this);
           }
         }
-        case UNKNOWN, OPERATOR -> {}
+        case OPERATOR -> {}
       }
     }
   }

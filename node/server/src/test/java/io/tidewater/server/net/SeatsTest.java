@@ -59,6 +59,16 @@ class SeatsTest {
   }
 
   @Test
+  void thoseThatSayNothingMakeWayAfterSomeSeconds() throws TransportException {
+    for (int i = 0; i < 80; i++) {
+      seats.take(_ -> evicted++);
+    }
+    assertThat(crowd(ENQUEUE)).isEmpty();
+    nowMillis += 5_000;
+    assertThat(crowd(ENQUEUE)).hasSize(70);
+  }
+
+  @Test
   void thoseThatOnlyFollowTheMapMakeWayOnceTheyHaveHadTimeToAsk() {
     List<Seats.Seat> watchers = crowd(MAP);
     assertThatThrownBy(() -> seats.take(_ -> {})).hasMessageContaining("limit of 80");
