@@ -1,6 +1,5 @@
 package io.tidewater.server.net;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
@@ -10,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a node's client connections, so that no crowd of one kind keeps the others out. Workers

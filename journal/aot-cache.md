@@ -1,0 +1,23 @@
+# The JDK's ahead-of-time cache cannot replace the rehearsal
+
+A node rehearses a simulated cluster as it starts, so that it does not first meet the code of admission, relay and dispatch while it takes over a busy shard ([failover.md](failover.md)).
+That keeps the simulator's in-memory platform on a server's class path. JDK 25's cache (`-XX:AOTCacheOutput`, `-XX:AOTCache`) promised the same with no such code.
+
+## The measurement
+
+What matters is the extra work that cold code costs the one thread that runs it. So we ran the rehearsal itself three times in one JVM, with the server's flags, and took that thread's CPU time.
+The first run stands for a cold node, and the second for a node that has rehearsed. The cache was trained on these very runs, which is its best case. Each cell has one figure for each JVM, in ms, on a busy 32-core machine.
+
+| | First run | Second run | Third run |
+|---|---|---|---|
+| ZGC | 4,502, 4,758 | 1,306, 1,287 | 924, 946 |
+| ZGC with the cache | 4,320, 4,300 | 1,026, 1,145 | 872, 847 |
+| G1 | 4,374, 4,201, 4,707 | 1,119, 903, 1,095 | 1,016, 1,017, 989 |
+| G1 with the cache | 3,194, 3,460, 2,882 | 742, 1,037, 706 | 828, 1,012, 899 |
+
+Cold code costs about 3.6 s. The rehearsal removes nine tenths of that. The cache removes a third under G1, and under a tenth with ZGC, which every node that is large enough to rehearse uses.
+It holds no compiled code, and with ZGC no heap objects, so we suppose that lambdas and the codec's method handles are still linked at first use. We did not time a real takeover with it.
+
+## The choice
+
+The rehearsal stays. The cache would also need a training run of 15 s and 25 MB for each build, JDK and collector. It is worth another try on a JDK that caches objects for ZGC, or compiled code.
