@@ -1,0 +1,94 @@
+package io.tidewater.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Which dispatcher a shard's jobs go to, and what that costs at rest. */
+class SessionsTest {
+  private static final TypeName MAIL = new TypeName(RelayRig.QUEUE, "mail");
+
+  private final RelayRig rig = new RelayRig();
+  private final StubDispatcher first = rig.first.program();
+  private final StubDispatcher standby = rig.standby.program();
+
+  @Test
+  void aFreshJobGoesOutAgainstCreditAndWithoutItWaitsToBePulled() {
+    first.creditBytes = 1_000;
+    enqueue(0, 10);
+    rig.world.runFor(100);
+    assertThat(first.waiting).containsExactly(MAIL);
+    assertThat(first.jobIds).hasSizeBetween(1, 9);
+
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+
+    assertThat(first.jobIds).hasSize(10).doesNotHaveDuplicates();
+    assertThat(standby.messages).isEmpty();
+  }
+
+  @Test
+  void aThousandWaitingQueuesCostOneHeartbeatForEachPairOfNodes() {
+    IntStream.range(0, 1_000).forEach(i -> rig.enqueue(new TypeName("queue" + i, "mail"), 0));
+    rig.world.runFor(15_000);
+    first.messages.clear();
+
+    rig.world.runFor(10_000);
+
+    assertThat(first.messages)
+        .hasSizeBetween(90, 101)
+        .allSatisfy(message -> assertThat(((RelayMessage.RelayHeartbeat) message).beats()).hasSize(2));
+  }
+
+  @Test
+  void aSessionIsClosedOnceNoJobWaitsForIt() {
+    rig.enqueue(MAIL, 0);
+    rig.world.runFor(30_000);
+    assertThat(first.hasOpenRound()).isTrue();
+
+    rig.cancel(MAIL);
+    rig.world.runFor(100);
+    assertThat(first.waiting).isEmpty();
+    rig.world.runFor(11_000);
+
+    assertThat(first.hasOpenRound()).isFalse();
+  }
+
+  @Test
+  void aSilentDispatchersJobsGoToTheStandbyAndComeBackAfterIt() {
+    enqueue(0, 10);
+    rig.world.runFor(100);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    rig.first.crash();
+    rig.world.runFor(1_300);
+    rig.ask(rig.standby, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    assertThat(standby.jobIds).containsExactlyInAnyOrderElementsOf(first.jobIds).hasSize(10);
+
+    rig.first.start();
+    rig.world.runFor(6_000);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+
+    assertThat(rig.first.program().jobIds).hasSize(10);
+    assertThat(standby.hasOpenRound()).isFalse();
+  }
+
+  @Test
+  void aNewLeaderRelaysNoJobThatADispatcherStillHolds() {
+    enqueue(0, 10);
+    rig.world.runFor(100);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    enqueue(10, 20);
+
+    rig.restartNode();
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+
+    assertThat(first.jobIds).hasSize(20).doesNotHaveDuplicates();
+  }
+
+  private void enqueue(int from, int to) {
+    IntStream.range(from, to).forEach(i -> rig.enqueue("job" + i, MAIL, 0));
+  }
+}

@@ -1,0 +1,121 @@
+package io.tidewater.relay;
+
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.RelayMessage.Demand;
+import io.tidewater.protocol.message.RelayMessage.Feed;
+import io.tidewater.protocol.message.RelayMessage.Held;
+import io.tidewater.protocol.message.RelayMessage.ListCursor;
+import io.tidewater.protocol.message.RelayMessage.ListTypes;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import io.tidewater.world.Program;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Keeps its rounds open and holds whatever it is sent. It asks only for what a test tells it to. */
+final class StubDispatcher implements Program {
+  private static final class Round {
+    final long number;
+    final int shard;
+    long demands;
+
+    Round(int shard, long number) {
+      this.shard = shard;
+      this.number = number;
+    }
+  }
+
+  final List<Message> messages = new ArrayList<>();
+  final Set<TypeName> waiting = new LinkedHashSet<>();
+  final Set<TypeName> listed = new LinkedHashSet<>();
+  final List<String> jobIds = new ArrayList<>();
+  long creditBytes;
+  boolean toldToRelist;
+
+  private final Platform platform;
+  private final Map<Integer, Round> rounds = new TreeMap<>();
+  private final Map<Integer, List<Held>> held = new TreeMap<>();
+  private final Map<Long, ListTypes> lists = new LinkedHashMap<>();
+  private long lastListId;
+
+  StubDispatcher(Platform platform) {
+    this.platform = platform;
+  }
+
+  boolean hasOpenRound() {
+    return !rounds.isEmpty();
+  }
+
+  void pull(List<TypeName> names) {
+    List<Pull> pulls = names.stream().map(name -> new Pull(name, 100, 1 << 20, false)).toList();
+    rounds.values().forEach(round -> demand(round, 0, pulls, List.of()));
+  }
+
+  /** It asks for page after page, into {@link #listed}. */
+  void list(String queue, List<String> types) {
+    rounds.values().forEach(round -> list(round, new ListTypes(++lastListId, queue, types, ListCursor.START, 64)));
+  }
+
+  private void list(Round round, ListTypes request) {
+    lists.put(request.id(), request);
+    demand(round, 0, List.of(), List.of(request));
+  }
+
+  @Override
+  public void receive(int from, Message message) {
+    messages.add(message);
+    switch (message) {
+      case RelayMessage.Open open -> {
+        Round round = new Round(open.shard(), open.round());
+        rounds.put(open.shard(), round);
+        platform.network().send(from, new RelayMessage.Opened(open.shard(), open.round(), List.copyOf(heldOf(round))));
+        demand(round, creditBytes, List.of(), List.of());
+      }
+      case RelayMessage.Close close -> rounds.remove(close.shard());
+      case RelayMessage.RelayHeartbeat _ -> rounds.values().forEach(round -> demand(round, 0, List.of(), List.of()));
+      case Feed feed when rounds.containsKey(feed.shard()) -> take(rounds.get(feed.shard()), feed);
+      default -> {}
+    }
+  }
+
+  private void take(Round round, Feed feed) {
+    toldToRelist |= feed.relist();
+    feed.emptied().forEach(waiting::remove);
+    feed.waiting().forEach(type -> waiting.add(type.name()));
+    feed.fresh().forEach(job -> hold(round, job));
+    feed.pulled().forEach(pulled -> pulled.jobs().forEach(job -> hold(round, job)));
+    if (feed.recall()) {
+      heldOf(round).clear();
+    }
+    for (RelayMessage.Listed page : feed.listed()) {
+      page.waiting().forEach(type -> listed.add(type.name()));
+      ListTypes asked = lists.remove(page.id());
+      if (asked != null && page.next() != null) {
+        list(round, new ListTypes(++lastListId, asked.queue(), List.of(), page.next(), asked.count()));
+      }
+    }
+    demand(round, 0, List.of(), List.of());
+  }
+
+  private void hold(Round round, Relayed job) {
+    jobIds.add(job.job().id());
+    heldOf(round).add(new Held(job.key().sequence(), new TypeName(job.job().queue(), job.job().type())));
+  }
+
+  private List<Held> heldOf(Round round) {
+    return held.computeIfAbsent(round.shard, _ -> new ArrayList<>());
+  }
+
+  private void demand(Round round, long credit, List<Pull> pulls, List<ListTypes> asks) {
+    platform.network().send(RelayRig.LOG_NODE,
+        new Demand(round.shard, round.number, ++round.demands, credit, List.of(), new long[0], List.of(), pulls, asks));
+  }
+}
