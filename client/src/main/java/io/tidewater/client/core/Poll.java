@@ -22,10 +22,17 @@ public final class Poll {
   /** How long past its wait a poll goes on if no dispatcher has answered at all. */
   private static final long OUTAGE_MILLIS = 5_000;
 
+  private static final int LISTS_REFUSED_MAX = 3;
+
   private final Polls polls;
   private final Cluster cluster;
   private final Demand demand;
   private final int lot;
+
+  /** 0 if the list is always sent. */
+  private long typesDigest;
+
+  private int listsRefused;
   private final CompletableFuture<List<WorkerReply.Delivery>> result = new CompletableFuture<>();
   private final List<Leg> legs = new ArrayList<>(2);
   private final Scheduler.Alarm alarm;
@@ -40,6 +47,10 @@ public final class Poll {
     this.polls = polls;
     this.cluster = cluster;
     this.demand = demand;
+    typesDigest =
+        demand.types().size() < SentLists.TYPES_MIN
+            ? 0
+            : WorkerRequest.Poll.digestOf(demand.types());
     lot = cluster.random.nextInt();
     endMillis = cluster.scheduler.now() + waitMillis;
     alarm = cluster.scheduler.alarm(this::ring);
@@ -165,20 +176,31 @@ public final class Poll {
 
     @Override
     Message request(long requestId) {
+      boolean whole =
+          typesDigest == 0
+              || polls.sentLists.claim(peer.id, demand.queue(), typesDigest, requestId);
       return new WorkerRequest.Poll(
           requestId,
           demand.queue(),
-          demand.types(),
+          whole ? demand.types() : List.of(),
           demand.count(),
           remainingMillis(),
           demand.leaseMillis(),
-          demand.chargesEachExpiry());
+          demand.chargesEachExpiry(),
+          whole ? 0 : typesDigest);
     }
 
     @Override
     void answered(Reply reply) {
       open = false;
-      if (reply instanceof Refusal.Rejected rejected) {
+      if (reply instanceof Refusal.Rejected rejected
+          && rejected.code().equals(WorkerRequest.Poll.UNKNOWN_TYPES)) {
+        polls.sentLists.refused(peer.id, demand.queue(), typesDigest, id());
+        // The poll that carries the list may itself be refused, and then each must hear why.
+        typesDigest = ++listsRefused > LISTS_REFUSED_MAX ? 0 : typesDigest;
+        legs.remove(this);
+        advance();
+      } else if (reply instanceof Refusal.Rejected rejected) {
         fail(new Failure(rejected.code(), rejected.message(), false));
       } else if (reply instanceof WorkerReply.Deliveries got && !got.jobs().isEmpty()) {
         polls.favour(got.jobs());

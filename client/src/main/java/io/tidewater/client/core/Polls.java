@@ -21,6 +21,8 @@ final class Polls implements Part {
     private long askBothAtMillis;
   }
 
+  final SentLists sentLists = new SentLists();
+
   private final Cluster cluster;
   private final Settlements settlements;
   private final Set<Poll> open = new LinkedHashSet<>();

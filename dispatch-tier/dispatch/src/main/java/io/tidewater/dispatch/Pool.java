@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.policy.SlotController;
+import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -24,6 +25,7 @@ final class Pool {
 
   final JobQueue queue;
   final Key key;
+  final long typesDigest;
   final PoolSlots slots = new PoolSlots(this);
   final SlotController<Claim> controller = new SlotController<>(slots);
 
@@ -48,6 +50,7 @@ final class Pool {
   Pool(JobQueue queue, Key key) {
     this.queue = queue;
     this.key = key;
+    typesDigest = WorkerRequest.Poll.digestOf(key.types());
     this.types = new HashSet<>(key.types());
   }
 

@@ -3,6 +3,7 @@ package io.tidewater.dispatch;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
@@ -17,6 +18,7 @@ final class Workers {
   private static final long POLL_WAIT_FOR_PULLS = 500 * Nanos.MILLI;
 
   private final Takers takers;
+  private final Catalog catalog;
   private final Agenda agenda;
   private final Leases leases;
   private final Strays strays;
@@ -24,6 +26,7 @@ final class Workers {
 
   Workers(Takers takers, Catalog catalog, Agenda agenda, Leases leases, Strays strays) {
     this.takers = takers;
+    this.catalog = catalog;
     this.agenda = agenda;
     this.leases = leases;
     this.strays = strays;
@@ -124,7 +127,14 @@ final class Workers {
         link, id, taken ? "another request has this number" : RequestChecks.check(request))) {
       return;
     }
-    Taker poll = takers.open(link, id, request.queue(), new Pool.Key(request.types(), true), now);
+    Pool.Key key = keyOf(request);
+    if (key == null) {
+      link.send(
+          new Refusal.Rejected(
+              id, WorkerRequest.Poll.UNKNOWN_TYPES, "send the list of types again"));
+      return;
+    }
+    Taker poll = takers.open(link, id, request.queue(), key, now);
     if (poll != null) {
       poll.slots = request.max();
       poll.leaseMillis = request.leaseMillis();
@@ -134,5 +144,20 @@ final class Workers {
       takers.awaitDeadline(poll);
       agenda.refresh(poll);
     }
+  }
+
+  /** Null if it names by digest a list that no pool has. */
+  private Pool.@Nullable Key keyOf(WorkerRequest.Poll request) {
+    if (request.typesDigest() == 0) {
+      return new Pool.Key(request.types(), true);
+    }
+    JobQueue queue = catalog.find(request.queue());
+    return queue == null
+        ? null
+        : queue.pools.values().stream()
+            .filter(pool -> pool.key.polled() && pool.typesDigest == request.typesDigest())
+            .map(pool -> pool.key)
+            .findAny()
+            .orElse(null);
   }
 }

@@ -32,7 +32,8 @@ class OverflowTest {
     rig.ask(rig.first, dispatcher -> dispatcher.pull(TYPES));
     rig.ask(rig.first, dispatcher -> dispatcher.pull(TYPES));
 
-    assertThat(first.jobIds).containsExactlyInAnyOrderElementsOf(TYPES.stream().map(RelayRig::idOf).toList());
+    assertThat(first.jobIds)
+        .containsExactlyInAnyOrderElementsOf(TYPES.stream().map(RelayRig::idOf).toList());
   }
 
   @Test
@@ -64,14 +65,14 @@ class OverflowTest {
     long dueAtMillis = rig.world.nowMillis() + 60_000;
     TYPES.forEach(name -> rig.enqueue(name, dueAtMillis - rig.world.nowMillis()));
     if (restarts) {
- rig.restartNode();
- // A new leader names the types that it has yet to read, and learns better from the pulls.
- rig.ask(rig.first, dispatcher -> dispatcher.pull(List.copyOf(first.waiting)));
- assertThat(first.jobIds).isEmpty();
- first.waiting.clear();
- }
- rig.world.runFor(dueAtMillis - 100 - rig.world.nowMillis());
- assertThat(first.waiting).isEmpty();
+      rig.restartNode();
+      // A new leader names the types that it has yet to read, and learns better from the pulls.
+      rig.ask(rig.first, dispatcher -> dispatcher.pull(List.copyOf(first.waiting)));
+      assertThat(first.jobIds).isEmpty();
+      first.waiting.clear();
+    }
+    rig.world.runFor(dueAtMillis - 100 - rig.world.nowMillis());
+    assertThat(first.waiting).isEmpty();
 
     rig.world.runFor(1_000);
 

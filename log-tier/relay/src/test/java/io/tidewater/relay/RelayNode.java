@@ -41,7 +41,8 @@ final class RelayNode implements Program {
     log.topologyChanged(topology);
     relays.topologyChanged(topology);
     for (ClusterMap.Shard shard : topology.map().shards()) {
-      Group group = log.shardsOnDisk().contains(shard.id()) ? log.open(shard.id()) : log.found(shard.id());
+      Group group =
+          log.shardsOnDisk().contains(shard.id()) ? log.open(shard.id()) : log.found(shard.id());
       group.aimFor(shard.replicas(), platform.self());
       group.placedOn(shard.replicas());
       groups.add(group);

@@ -30,6 +30,7 @@ final class RelayRig {
 
   /** The first choice of {@link #QUEUE}, and its second. */
   final Host<StubDispatcher> first;
+
   final Host<StubDispatcher> standby;
 
   private final Topology topology;
@@ -40,10 +41,15 @@ final class RelayRig {
     topology =
         new Topology(
             new ClusterMap(
-                1, 1, 3, 1,
+                1,
+                1,
+                3,
+                1,
                 List.of(dispatcher(2), dispatcher(3)),
                 copies,
-                List.of(new ClusterMap.Shard(1, 0, MIDDLE, copies, LOG_NODE), new ClusterMap.Shard(2, MIDDLE + 1, Long.MAX_VALUE, copies, LOG_NODE)),
+                List.of(
+                    new ClusterMap.Shard(1, 0, MIDDLE, copies, LOG_NODE),
+                    new ClusterMap.Shard(2, MIDDLE + 1, Long.MAX_VALUE, copies, LOG_NODE)),
                 Map.of(),
                 Map.of()));
     List<Integer> ranked = topology.dispatchersOf(QUEUE, 0);
@@ -84,7 +90,10 @@ final class RelayRig {
   void enqueue(String id, TypeName name, long delayMillis) {
     var job = new NewJob(id, name.queue(), name.type(), delayMillis, 0, Map.of(), new byte[10]);
     long serial = ++serials;
-    Message reply = call(new ShardRequest.Enqueue(serial, shardOf(id), 7, serial, new long[] {serial}, List.of(job)));
+    Message reply =
+        call(
+            new ShardRequest.Enqueue(
+                serial, shardOf(id), 7, serial, new long[] {serial}, List.of(job)));
     assertThat(((ShardReply.Enqueued) reply).results()).containsExactly(EnqueueResult.SAVED);
   }
 

@@ -40,7 +40,8 @@ class SessionsTest {
 
     assertThat(first.messages)
         .hasSizeBetween(90, 101)
-        .allSatisfy(message -> assertThat(((RelayMessage.RelayHeartbeat) message).beats()).hasSize(2));
+        .allSatisfy(
+            message -> assertThat(((RelayMessage.RelayHeartbeat) message).beats()).hasSize(2));
   }
 
   @Test

@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Keeps its rounds open and holds whatever it is sent. It asks only for what a test tells it to. */
+/**
+ * Keeps its rounds open and holds whatever it is sent. It asks only for what a test tells it to.
+ */
 final class StubDispatcher implements Program {
   private static final class Round {
     final long number;
@@ -61,7 +63,10 @@ final class StubDispatcher implements Program {
 
   /** It asks for page after page, into {@link #listed}. */
   void list(String queue, List<String> types) {
-    rounds.values().forEach(round -> list(round, new ListTypes(++lastListId, queue, types, ListCursor.START, 64)));
+    rounds
+        .values()
+        .forEach(
+            round -> list(round, new ListTypes(++lastListId, queue, types, ListCursor.START, 64)));
   }
 
   private void list(Round round, ListTypes request) {
@@ -76,11 +81,16 @@ final class StubDispatcher implements Program {
       case RelayMessage.Open open -> {
         Round round = new Round(open.shard(), open.round());
         rounds.put(open.shard(), round);
-        platform.network().send(from, new RelayMessage.Opened(open.shard(), open.round(), List.copyOf(heldOf(round))));
+        platform
+            .network()
+            .send(
+                from,
+                new RelayMessage.Opened(open.shard(), open.round(), List.copyOf(heldOf(round))));
         demand(round, creditBytes, List.of(), List.of());
       }
       case RelayMessage.Close close -> rounds.remove(close.shard());
-      case RelayMessage.RelayHeartbeat _ -> rounds.values().forEach(round -> demand(round, 0, List.of(), List.of()));
+      case RelayMessage.RelayHeartbeat _ ->
+          rounds.values().forEach(round -> demand(round, 0, List.of(), List.of()));
       case Feed feed when rounds.containsKey(feed.shard()) -> take(rounds.get(feed.shard()), feed);
       default -> {}
     }
@@ -99,7 +109,9 @@ final class StubDispatcher implements Program {
       page.waiting().forEach(type -> listed.add(type.name()));
       ListTypes asked = lists.remove(page.id());
       if (asked != null && page.next() != null) {
-        list(round, new ListTypes(++lastListId, asked.queue(), List.of(), page.next(), asked.count()));
+        list(
+            round,
+            new ListTypes(++lastListId, asked.queue(), List.of(), page.next(), asked.count()));
       }
     }
     demand(round, 0, List.of(), List.of());
@@ -107,7 +119,8 @@ final class StubDispatcher implements Program {
 
   private void hold(Round round, Relayed job) {
     jobIds.add(job.job().id());
-    heldOf(round).add(new Held(job.key().sequence(), new TypeName(job.job().queue(), job.job().type())));
+    heldOf(round)
+        .add(new Held(job.key().sequence(), new TypeName(job.job().queue(), job.job().type())));
   }
 
   private List<Held> heldOf(Round round) {
@@ -115,7 +128,19 @@ final class StubDispatcher implements Program {
   }
 
   private void demand(Round round, long credit, List<Pull> pulls, List<ListTypes> asks) {
-    platform.network().send(RelayRig.LOG_NODE,
-        new Demand(round.shard, round.number, ++round.demands, credit, List.of(), new long[0], List.of(), pulls, asks));
+    platform
+        .network()
+        .send(
+            RelayRig.LOG_NODE,
+            new Demand(
+                round.shard,
+                round.number,
+                ++round.demands,
+                credit,
+                List.of(),
+                new long[0],
+                List.of(),
+                pulls,
+                asks));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidewater.protocol.message;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.wire.Tag;
@@ -41,6 +43,9 @@ public sealed interface WorkerRequest extends Message {
    *
    * @param chargesEachExpiry an expired lease costs an attempt even if the whole batch was lost,
    *     and each lease {@link LeaseToken#isVisibilityTimeout}
+   * @param typesDigest if not 0, it stands for a list that an earlier poll of the queue gave, and
+   *     {@code types} is ignored. A dispatcher that no longer has the list answers {@link
+   *     #UNKNOWN_TYPES}
    */
   @Tag(31)
   record Poll(
@@ -50,8 +55,29 @@ public sealed interface WorkerRequest extends Message {
       int max,
       long waitMillis,
       long leaseMillis,
-      boolean chargesEachExpiry)
+      boolean chargesEachExpiry,
+      long typesDigest)
       implements WorkerRequest, Request {
+    public static final String UNKNOWN_TYPES = "unknown_types";
+
+    public Poll(
+        long requestId,
+        String queue,
+        List<String> types,
+        int max,
+        long waitMillis,
+        long leaseMillis,
+        boolean chargesEachExpiry) {
+      this(requestId, queue, types, max, waitMillis, leaseMillis, chargesEachExpiry, 0);
+    }
+
+    /** Never 0. */
+    public static long digestOf(List<String> types) {
+      HashStream64 digest = Hashing.xxh3_64().hashStream();
+      types.forEach(digest::putString);
+      return digest.getAsLong() | 1;
+    }
+
     public Poll(
         long requestId,
         String queue,
