@@ -14,7 +14,7 @@ import java.util.Map;
  */
 final class Gossip {
   private static final int TYPES_TOLD_MAX = 8_192;
-  private static final long TELL_EVERY = 20 * Nanos.MILLI;
+  private static final long TELL_EVERY = 10 * Nanos.MILLI;
 
   /** By then a newcomer has the map too, and its first workers. */
   private static final long BRIEFS_AFTER = 100 * Nanos.MILLI;
@@ -81,6 +81,10 @@ final class Gossip {
           if (type != null) {
             type.claims.forEach(claim -> claim.pool.controller.hear(claim.flow, strikes, now));
             agenda.offer(type);
+            if (queue.peers.first() == self) {
+              agenda.strikes.merge(
+                  type, strikes, (own, heard) -> heard == 0 ? 0 : Math.max(own, heard));
+            }
           }
         });
   }
@@ -95,7 +99,15 @@ final class Gossip {
           .put(next.getKey().name, next.getValue());
       news.remove();
     }
-    byQueue.forEach((queue, types) -> tell(queue, new Strikes(queue.name, types)));
+    // The first dispatcher passes on what the others say, so messages grow only with the width.
+    byQueue.forEach((queue, types) -> {
+      var strikes = new Strikes(queue.name, types);
+      if (queue.peers.first() == self) {
+        tell(queue, strikes);
+      } else if (queue.peers.wide()) {
+        network.send(queue.peers.first(), strikes);
+      }
+    });
   }
 
   private void tell(JobQueue queue, DispatchMessage message) {
@@ -114,10 +126,7 @@ final class Gossip {
     if (speaks && !queue.peers.equals(queue.briefed)) {
       for (JobType type : queue.types.values()) {
         for (Claim claim : type.claims) {
-          int strikes = claim.flow.strikes(now);
-          if (strikes > 0) {
-            type.tellPeers(strikes);
-          }
+          claim.pool.controller.tellAgain(claim.flow, now);
         }
       }
     }

@@ -51,6 +51,11 @@ final class PoolSlots implements Slots {
   }
 
   @Override
+  public boolean hasPeers() {
+    return pool.queue.peers.wide();
+  }
+
+  @Override
   public boolean isExact() {
     return !pool.key.polled();
   }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.NullUnmarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,14 +199,9 @@ class SharingTest {
     }
     rig.runMillis(500);
     slotMillis.clear();
-    // The giver now and then tries whether fewer of its jobs at once would complete more.
-    List<Long> giversSlots = new ArrayList<>();
-    while (giversSlots.size() < 20) {
-      rig.runMillis(100);
-      giversSlots.add(Objects.requireNonNullElse(slotMillis.remove("100"), 0L) / 100);
-    }
+    rig.runMillis(2_000);
     assertThat(slotMillis.get("101")).isGreaterThan(360 * 2_000L * 4 / 10);
-    assertThat(giversSlots).filteredOn(slots -> slots > 360 * 4 / 10).hasSizeGreaterThan(8);
+    assertThat(slotMillis.get("100")).isGreaterThan(360 * 2_000L * 4 / 10);
   }
 
   @Test

@@ -29,8 +29,8 @@ public sealed interface DispatchMessage extends Message {
   record Transfer(int node, Need need, boolean stranded, int donors) {}
 
   /**
-   * The sender holds the sluggish types of a pool to this share of its slots, and a dispatcher with
-   * a higher ID is to do the same.
+   * The sender holds the sluggish types of a pool to this share of its slots (or, while it only
+   * tries, of those that they held), and a dispatcher with a higher ID is to do the same.
    *
    * @param pool a hash of the types that the pool's workers list, and of whether they poll
    * @param overloaded whether that has been found to complete more, as opposed to being tried

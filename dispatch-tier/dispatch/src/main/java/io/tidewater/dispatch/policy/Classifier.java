@@ -94,6 +94,11 @@ final class Classifier<D extends Demand> {
     if (completed && (!behind || !conduct.hasHabit()) && (onTime || shortSince(now) == NEVER)) {
       conduct.learn(took, now);
     }
+    if (completed && !conduct.hasHabit() && search.hasFoundNoQueue(now)) {
+      // Its jobs are simply this long.
+      conduct.learn(took, now);
+      setSluggish(flow, false, now);
+    }
     conduct.finished(run.startedAt, onTime, flow.demand.canStart(now), now);
     if (!onTime && !behind) {
       conduct.excuse(took, shortSince(now) == NEVER);

@@ -4,6 +4,8 @@ import static io.tidewater.dispatch.policy.Conduct.JOBS_AVERAGED;
 import static io.tidewater.dispatch.policy.Times.NEVER;
 import static io.tidewater.dispatch.policy.Times.SECOND;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the concurrency at which a pool's sluggish types complete the most. It tries a little less
  * now and then. If more gets done, the downstream is being overloaded, and the limit keeps moving
@@ -67,13 +69,17 @@ final class ConcurrencySearch {
     }
   }
 
+  private final Slots slots;
+
   private int held;
+  private int heldBefore;
   private double heldTime;
   private long heldChangedAt;
 
   private int limit = NO_LIMIT;
   private boolean overloaded;
   private boolean lowering;
+  private boolean scales;
   private boolean follows;
   private boolean turned;
   private double steps;
@@ -84,6 +90,10 @@ final class ConcurrencySearch {
   private long restsUntil = NEVER;
   private long boundAt = NEVER;
 
+  ConcurrencySearch(Slots slots) {
+    this.slots = slots;
+  }
+
   boolean isLimiting() {
     return limit != NO_LIMIT;
   }
@@ -93,20 +103,29 @@ final class ConcurrencySearch {
     return overloaded;
   }
 
-  int limit() {
-    return limit;
-  }
-
-  boolean leads() {
-    return isLimiting() && !follows;
+  /** Its own limit, if it has set one, for its peers to follow. */
+  @Nullable Backoff backoff() {
+    int whole = Math.max(1, overloaded ? slots.size() : heldBefore);
+    return leads() ? new Backoff((double) limit / whole, overloaded) : null;
   }
 
   /** Takes a peer's limit in place of its own. */
-  void follow(int peersLimit, boolean peerIsOverloaded, long now) {
-    limit = peersLimit;
-    overloaded = peerIsOverloaded;
+  void follow(Backoff backoff, long now) {
+    heldBefore = follows ? heldBefore : held;
+    overloaded = backoff.overloaded();
+    limit =
+        (int) Math.max(1, Math.round(backoff.share() * (overloaded ? slots.size() : heldBefore)));
     follows = true;
     boundAt = now;
+  }
+
+  private boolean leads() {
+    return isLimiting() && !follows;
+  }
+
+  /** Whether the last try has just shown that each slot adds its full share of completions. */
+  boolean hasFoundNoQueue(long now) {
+    return scales && now < restsUntil && !isLimiting();
   }
 
   boolean admits() {
@@ -166,7 +185,7 @@ final class ConcurrencySearch {
     double noise = Math.sqrt(round.variance() + last.variance()) * (overloaded ? 1 : 2);
     double margin = Math.max(noise, steps * StrictMath.log(STEP) / 3);
     // Half steps stay closer to the best, but only where their gain stands out from the noise.
-    double stepsMin = noise < StrictMath.log(STEP) / 6 ? 0.5 : 1;
+    double stepsMin = noise < StrictMath.log(STEP) / 6 && !slots.hasPeers() ? 0.5 : 1;
     if (round.mostlyTimedOut() && limit > 1) {
       overloaded = true;
       lowering = true;
@@ -199,6 +218,7 @@ final class ConcurrencySearch {
       streak = 0;
     } else {
       restsUntil = now + REST_FACTOR * (now - movedAt);
+      scales = lowering && gain < -steps * StrictMath.log(STEP) / 2;
       lift();
       return;
     }
@@ -208,6 +228,7 @@ final class ConcurrencySearch {
   }
 
   private void move(int from, long now) {
+    heldBefore = isLimiting() ? heldBefore : from;
     double factor = StrictMath.pow(STEP, steps);
     lowering &= from > 1;
     limit =

@@ -28,7 +28,7 @@ public final class SlotController<D extends Demand> {
   private final Slots slots;
   private final WaitingFlows<D> waiting = new WaitingFlows<>();
   private final RunningJobs<D> running = new RunningJobs<>();
-  private final ConcurrencySearch search = new ConcurrencySearch();
+  private final ConcurrencySearch search;
   private final Classifier<D> classifier;
   private final Headroom<D> headroom;
 
@@ -38,6 +38,7 @@ public final class SlotController<D extends Demand> {
 
   public SlotController(Slots slots) {
     this.slots = slots;
+    search = new ConcurrencySearch(slots);
     headroom = new Headroom<>(slots, running, waiting);
     classifier = new Classifier<>(slots, running, headroom, search);
   }
@@ -166,16 +167,20 @@ public final class SlotController<D extends Demand> {
 
   /** The limit that this pool's own search has set, if any. Its peers are to follow it. */
   public @Nullable Backoff backoff() {
-    return search.leads()
-        ? new Backoff(
-            (double) search.limit() / Math.max(1, slots.size()), search.hasFoundOverload())
-        : null;
+    return search.backoff();
   }
 
   /** Holds for a moment, so the peer that leads must keep repeating it. */
   public void follow(Backoff backoff, long now) {
-    search.follow(
-        (int) Math.max(1, Math.round(backoff.share() * slots.size())), backoff.overloaded(), now);
+    search.follow(backoff, now);
+  }
+
+  /** Repeats the flow's strikes, for a dispatcher that has just joined. */
+  public void tellAgain(Flow<D> flow, long now) {
+    if (flow.strikes(now) > 0) {
+      flow.strikesShared = 0;
+      tellPeers(flow, now);
+    }
   }
 
   /** The flow has come with an old backlog, of which nothing else is known here. */
