@@ -82,6 +82,7 @@ final class Quarantine {
       boolean over =
           lease == null
               ? ward.claim.type.firstSuspect() == null
+                  || (now >= ward.until && ward.taker.busy >= ward.taker.slots)
               : !lease.running || now >= ward.until;
       if (over || ward.taker.ended) {
         setAside(ward.taker.worker, false);
@@ -132,7 +133,7 @@ final class Quarantine {
     }
     Taker emptiest = null;
     for (Taker taker : claim.pool.takers) {
-      if (taker.worker.takesJobs() && (emptiest == null || taker.busy < emptiest.busy)) {
+      if (taker.worker.takesJobs() && (emptiest == null || isBetter(taker, emptiest))) {
         emptiest = taker;
       }
     }
@@ -141,6 +142,11 @@ final class Quarantine {
       setAside(emptiest.worker, true);
       waiting.addLast(claim.type);
     }
+  }
+
+  private static boolean isBetter(Taker taker, Taker other) {
+    boolean doubtful = taker.worker.isDoubtful();
+    return doubtful == other.worker.isDoubtful() ? taker.busy < other.busy : !doubtful;
   }
 
   /** Jobs that outlast the hold stay as company, and then a loss is still not charged. */

@@ -26,7 +26,7 @@ final class Scheduler {
     this.leases = leases;
     this.outbox = outbox;
     this.prefetcher = prefetcher;
-    quarantine = new Quarantine(agenda, this::start);
+    quarantine = new Quarantine(agenda, this::startAlone);
   }
 
   void tick() {
@@ -118,6 +118,13 @@ final class Scheduler {
 
   private void startOldest(Claim claim, long now) {
     start(Objects.requireNonNull(claim.type.oldest()), claim, claim.pool.nextTaker(), now);
+  }
+
+  private Lease startAlone(BufferedJob job, Claim claim, Taker taker, long now) {
+    Lease lease = start(job, claim, taker, now);
+    // A start takes the type out of line, though its other jobs may still be waiting.
+    claim.pool.controller.offer(claim.flow, now);
+    return lease;
   }
 
   private Lease start(BufferedJob job, Claim claim, Taker taker, long now) {

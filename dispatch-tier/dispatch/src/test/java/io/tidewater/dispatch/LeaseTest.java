@@ -75,6 +75,20 @@ class LeaseTest {
   }
 
   @Test
+  void aJobThatWaitsBesideOneThatRunsAloneStartsAfterIt() {
+    shard.enqueue("mail", 100, Nanos.MILLI).sharedLosses = 2;
+    rig.runMillis(50);
+    FakeJob other = shard.enqueue("mail", 100, 0);
+    rig.runMillis(50);
+    for (int run = 0; run < 3; run++) {
+      worker.report(worker.leases.get(run), Action.COMPLETE);
+      rig.runMillis(50);
+    }
+    assertThat(worker.leases.getLast().key()).isEqualTo(other.key);
+    assertThat(shard.unfinished).isEmpty();
+  }
+
+  @Test
   void aCancelledJobKeepsItsSlotUntilTheWorkerReportsIt() {
     shard.cancel(job);
     shard.enqueue("mail", 100, 0);

@@ -92,6 +92,12 @@ final class Headroom<D extends Demand> {
     };
   }
 
+  /** Whether the types with strikes hold so little that the others must be keeping them out. */
+  boolean isOwedTurn(Flow<D> flow, long now) {
+    int struck = running.shared() - running.in(Tier.BACKLOG) + running.in(Tier.TRIAL);
+    return inSlots(struck) < assuredSlots() && admits(flow, Tier.LONG, now);
+  }
+
   /** Trials have a few slots of their own, or types that keep up could crowd them out. */
   boolean isOwedTrials(Tier tier) {
     return held(tier) < leastReserve() / 2;

@@ -110,6 +110,10 @@ public final class SlotController<D extends Demand> {
         return flow;
       }
     }
+    Flow<D> slow = waiting.first(Tier.SLOW);
+    if (slow != null && slow.starved && headroom.isOwedTurn(slow, now)) {
+      return slow;
+    }
     Flow<D> cheapest = waiting.firstToCatchUp();
     if (cheapest != null && headroom.admitsCatchingUp(cheapest, now)) {
       chosenToCatchUp = cheapest;
