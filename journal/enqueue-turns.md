@@ -15,7 +15,7 @@ some 200,000 of them, and every other sender stood in that line: quiet types had
 | Turns inside admission alone | The flood's entries would still fill the rounds of the thread, the log and the relay, which all others share |
 | **One window a node, sized by delay, and turns at its door** | Chosen |
 
-The window keeps an enqueue's time under twice the quickest recent one plus 25 ms. As in TCP's BBR it runs empty once every 5 s while it is full, or the standing queue would become the
+The window keeps an enqueue's time under twice the quickest recent one plus 20 ms, or plus 250 ms while only heavy senders use it. As in TCP's BBR it runs empty once every 5 s while it is full, or the standing queue would become the
 quickest time and the target would double each epoch. A sender with under 64 KB unanswered skips the line, as a sparse flow does in FQ-CoDel, so ordinary producers never meet any of this.
 The others get 256 KB a turn, and their sockets are not read while they wait.
 
@@ -26,3 +26,14 @@ Requests that a node passes on to another leader take no turn, since their time 
 120 idle workers on nodes that take 100 clients let 7 of 30 enqueues through. A role in the handshake was the first idea. But one client may produce, work and administer, and much of the crowd is
 not yet anything: every client first asks its seed for the map, and then leaves that connection idle for up to a minute. So a connection's first real request gives it its role. Workers may take
 three quarters of the seats and producers seven eighths, and a connection that only follows the map gives way to a newcomer. Evicting workers instead was rejected, as each would dial again and evict another.
+
+## The first version put the drain first
+
+The design says that enqueues go before the drain. The first governor paused the results of the backlog's reads for up to 100 ms, and the window shrank whenever enqueues were slow, whatever the cause.
+Both were wrong. In the recovery of `brownout-short.json` at scale 2, with 90,000 jobs/s offered, one second saved 27,000 jobs and finished 104,000, and enqueues waited 14 s. With the governor off it was 6 s.
+
+- A paused read only comes back larger, as the dispatcher pulls by what it lacks. The drain is now metered by jobs, where the relay serves a pull.
+- The window took the drain's delay for its senders' fault. It now grows freely while the backlog shrinks faster than its guaranteed share, and time in line counts as an enqueue's wait.
+- After a stall, hundreds of ordinary producers each had over 64 KB to send, and all shared one small window. Each now keeps its 64 KB outside the window.
+
+The drain's share is measured, and is no fraction of a thread: the backlog must keep shrinking by a quarter of the intake. So when a node cannot do both, it is the senders that slow down.
