@@ -35,6 +35,7 @@ A remembered ID is stored as a job with no payload. If its state is unreadable i
 
 - A job that the surviving copy finishes during the salvage runs again. Recording the survivor's next sequence number at the accepted loss would prevent most of that.
 - Records are found by their checksums. A payload that itself holds a job's record, in a job that is half trimmed or damaged, would be salvaged as a job.
+- On a full disk the old files can leave a node no room to start, and so no way to learn that it may delete them. It then waits for an operator. The simulator met this in about one seed of 5,000, mostly after damage to one index several times in a row.
 - A diverged replica sets all the node's replicas aside, because they share an index. It waits until the others are well.
 
 The first test found a fault in consensus: a replica that had just installed a checkpoint from before the accepted loss took a late heartbeat as proof that it had diverged.

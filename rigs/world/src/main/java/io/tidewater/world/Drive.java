@@ -73,6 +73,7 @@ public final class Drive implements Disk {
   private long latencyNanos = 300_000;
   long readQueueNanos;
   private long peakBytes;
+  private boolean grownForSetAside;
   private boolean failNextSync;
   private boolean punches = true;
   private @Nullable String refusedFolder;
@@ -187,6 +188,21 @@ public final class Drive implements Disk {
       throw new UncheckedIOException(e);
     }
     failNextSync = failsSync;
+  }
+
+  /** As an operator would who finds that set-aside files keep a node from starting. */
+  public void growForWhatIsSetAside() {
+    grownForSetAside = true;
+  }
+
+  private long capacityBytes() {
+    long extraBytes = 0;
+    if (grownForSetAside) {
+      extraBytes +=
+          within(files, SetAside.ALL + "/").values().stream().mapToLong(Inode::usedBytes).sum();
+      extraBytes += oldIndexes.values().stream().mapToLong(MemoryIndex::sizeBytes).sum();
+    }
+    return capacityBytes + extraBytes;
   }
 
   /** Empties the data directory while the host is down. */
@@ -308,7 +324,7 @@ public final class Drive implements Disk {
 
   @Override
   public long usableBytes() {
-    return Math.max(0, capacityBytes - usedBytes());
+    return Math.max(0, capacityBytes() - usedBytes());
   }
 
   long latencyNanos() {
@@ -336,7 +352,7 @@ public final class Drive implements Disk {
       return;
     }
     long wantedBytes = usedBytes() + bytes;
-    if (wantedBytes > capacityBytes) {
+    if (wantedBytes > capacityBytes()) {
       world.count("write refused by a full disk");
       throw new DiskFullException("No space left on device for " + name);
     }

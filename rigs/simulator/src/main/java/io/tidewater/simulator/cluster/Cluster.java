@@ -240,6 +240,10 @@ public final class Cluster {
           host.drive().index().isDamaged() || !damage.diverged().isEmpty(),
           () -> "n" + host.id() + " stopped: " + reason);
       host.drive().setAside(damage);
+    } else if (reason.getCause() instanceof DiskFullException
+        && !host.drive().list(SetAside.ALL).isEmpty()) {
+      world.count("set-aside files kept a node from starting");
+      host.drive().growForWhatIsSetAside();
     }
     world.afterMillis(world.random().nextLong(10, 1_000), () -> restart(host));
   }
