@@ -9,6 +9,7 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlReply.PolicyState;
 import io.tidewater.protocol.message.ShardRequest.Operation;
@@ -61,6 +62,11 @@ public final class Admin {
   /** A page of dead letters. Pass null at first, then each page's cursor until that is null. */
   public Sweep.Page listDead(Selection selection, int limit, @Nullable String cursor) {
     return engine.await(() -> async.listDead(selection, limit, cursor));
+  }
+
+  /** Likewise, for the jobs that wait to run, delayed ones included. */
+  public Sweep.Page listWaiting(Selection selection, int limit, @Nullable String cursor) {
+    return engine.await(() -> async.listWaiting(selection, limit, cursor));
   }
 
   /** Makes dead letters new jobs at attempt 1, except those whose ID is in use. */
@@ -155,6 +161,11 @@ public final class Admin {
   /** The cluster's figures. The sums lack the shards in {@code shardsMissing}. */
   public ControlReply.Stats stats(boolean withTypes) {
     return engine.await(() -> async.stats(withTypes));
+  }
+
+  /** A page of a queue's workers, or of all if its name is empty. The first has no cursor. */
+  public WorkerView.Page workers(String queue, int limit, @Nullable String cursor) {
+    return engine.await(() -> async.workers(queue, limit, cursor));
   }
 
   public ControlReply.Nodes nodes() {

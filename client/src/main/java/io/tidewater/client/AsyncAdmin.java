@@ -11,6 +11,7 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlReply.Defined;
 import io.tidewater.protocol.message.ControlReply.Done;
@@ -60,6 +61,11 @@ public final class AsyncAdmin {
   public CompletableFuture<Sweep.Page> listDead(
       ShardRequest.Selection selection, int limit, @Nullable String cursor) {
     return step(ShardRequest.Operation.LIST_DEAD, selection, false, limit, cursor);
+  }
+
+  public CompletableFuture<Sweep.Page> listWaiting(
+      ShardRequest.Selection selection, int limit, @Nullable String cursor) {
+    return step(ShardRequest.Operation.LIST_WAITING, selection, false, limit, cursor);
   }
 
   /** One step of a bulk operation, for a caller that keeps the cursor. The first has none. */
@@ -133,6 +139,12 @@ public final class AsyncAdmin {
 
   public CompletableFuture<ControlReply.Stats> stats(boolean withTypes) {
     return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, withTypes));
+  }
+
+  public CompletableFuture<WorkerView.Page> workers(
+      String queue, int limit, @Nullable String cursor) {
+    Objects.requireNonNull(queue, "queue");
+    return engine.call(core -> core.workers(queue, limit, cursor));
   }
 
   public CompletableFuture<ControlReply.Nodes> nodes() {

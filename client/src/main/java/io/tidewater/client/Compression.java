@@ -35,7 +35,9 @@ final class Compression {
             job.dueAtMillis(),
             job.headers(),
             Arrays.copyOf(block, bytes),
-            plainBytes);
+            plainBytes,
+            job.expiresInMillis(),
+            job.runsAgain());
   }
 
   /**
@@ -61,7 +63,10 @@ final class Compression {
         job.enqueuedAtMillis(),
         job.dueAtMillis(),
         job.headers(),
-        plain);
+        plain,
+        0,
+        job.expiresInMillis(),
+        job.version());
   }
 
   /** A payload that does not expand is shown as it is stored, so that its job can be looked at. */

@@ -59,6 +59,22 @@ public final class JobRequest {
     return with(job.id(), job.queue(), job.delayMillis(), time.toEpochMilli(), job.headers());
   }
 
+  /** The job becomes a dead letter if it has not started so long after it fell due. */
+  public JobRequest expiresIn(Duration limit) {
+    if (limit.toMillis() < 1) {
+      throw new TidewaterException.NotDone(
+          Failure.INVALID, "expires_in_ms must be at least 1, got " + limit.toMillis());
+    }
+    return new JobRequest(job.withOptions(limit.toMillis(), job.runsAgain()));
+  }
+
+  /**
+   * If an unfinished job has this ID, it takes this payload. If it has started, it runs once more.
+   */
+  public JobRequest runAgainIfRunning() {
+    return new JobRequest(job.withOptions(job.expiresInMillis(), true));
+  }
+
   /** Adds a header, such as {@code traceparent}, that the worker can read. */
   public JobRequest header(String name, String value) {
     Map<String, String> headers = new LinkedHashMap<>(job.headers());
@@ -80,6 +96,7 @@ public final class JobRequest {
   private JobRequest with(
       String id, String queue, long delayMillis, long dueAtMillis, Map<String, String> headers) {
     return new JobRequest(
-        new NewJob(id, queue, job.type(), delayMillis, dueAtMillis, headers, job.payload()));
+        new NewJob(id, queue, job.type(), delayMillis, dueAtMillis, headers, job.payload())
+            .withOptionsOf(job));
   }
 }

@@ -5,6 +5,7 @@ import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Poll;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,23 +107,12 @@ public final class Leases {
    */
   public Request lease(
       String queue, List<String> types, int max, long waitMillis, long leaseMillis) {
-    return lease(queue, types, max, waitMillis, leaseMillis, false);
+    Demand demand = new Demand(Objects.requireNonNull(queue, "queue"), types, max, leaseMillis);
+    return lease(demand.with(WorkerTag.ofPoller(queue, ProcessName.DEFAULT, "", max)), waitMillis);
   }
 
-  /**
-   * Likewise. With {@code chargesEachExpiry} an expired lease costs an attempt even if its whole
-   * batch was lost, which is how SQS counts receives.
-   */
-  public Request lease(
-      String queue,
-      List<String> types,
-      int max,
-      long waitMillis,
-      long leaseMillis,
-      boolean chargesEachExpiry) {
-    Demand demand =
-        new Demand(
-            Objects.requireNonNull(queue, "queue"), types, max, leaseMillis, chargesEachExpiry);
+  /** Likewise, with every option, as a gateway needs. */
+  public Request lease(Demand demand, long waitMillis) {
     Request request = new Request();
     engine.run(() -> request.start(demand, waitMillis));
     return request;

@@ -17,6 +17,7 @@ public final class PolicyEdit {
   private @Nullable Double ratePerSecond;
   private @Nullable Integer concurrency;
   private @Nullable String limit;
+  private @Nullable Long expiresInMillis;
   private @Nullable Double weight;
   private @Nullable Boolean paused;
   private @Nullable Long queueQuotaBytes;
@@ -43,6 +44,12 @@ public final class PolicyEdit {
   /** How long a finished job's ID still counts as a duplicate. */
   public PolicyEdit remember(Duration length) {
     rememberMillis = length.toMillis();
+    return this;
+  }
+
+  /** A job that has not started so long after it fell due becomes a dead letter. */
+  public PolicyEdit expiresIn(Duration length) {
+    expiresInMillis = length.toMillis();
     return this;
   }
 
@@ -101,7 +108,8 @@ public final class PolicyEdit {
                 weight,
                 paused,
                 queueQuotaBytes)
-            .withLimit(limit),
+            .withLimit(limit)
+            .withExpiry(expiresInMillis),
         List.copyOf(cleared));
   }
 }

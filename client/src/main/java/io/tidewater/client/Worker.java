@@ -4,15 +4,18 @@ import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Subscription;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.WorkerTag;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +164,7 @@ public final class Worker implements AutoCloseable {
     private final Map<String, Runs.Action> byType = new LinkedHashMap<>();
     private Runs.@Nullable Action fallback;
     private List<String> fallbackTypes = List.of();
+    private String name = ProcessName.DEFAULT;
     private int slots = 16;
     private long leaseMillis;
     private Duration grace = Duration.ofSeconds(30);
@@ -197,6 +201,12 @@ public final class Worker implements AutoCloseable {
     /** Narrows {@link #onAny} or {@link #onAnyAsync} to these types. Empty means all. */
     public Builder types(Collection<String> types) {
       fallbackTypes = List.copyOf(types);
+      return this;
+    }
+
+    /** What listings call it. The default is {@code $HOSTNAME} and the process's ID. */
+    public Builder name(String text) {
+      name = Objects.requireNonNull(text, "name");
       return this;
     }
 
@@ -241,7 +251,9 @@ public final class Worker implements AutoCloseable {
       if (other == null && (byType.isEmpty() || !fallbackTypes.isEmpty())) {
         throw new IllegalStateException("a worker needs a handler for each type: call on or onAny");
       }
-      Demand demand = new Demand(queue, subscribedTypes(), slots, leaseMillis);
+      var tag =
+          new WorkerTag(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), name, "", slots);
+      Demand demand = new Demand(queue, subscribedTypes(), slots, leaseMillis).with(tag);
       String problem = demand.check();
       if (problem != null) {
         throw new IllegalArgumentException(problem);

@@ -11,6 +11,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.Worker;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.WorkerView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -193,6 +195,22 @@ final class HandlersTest {
     spinning.acquire(spinners);
     String id = enqueue("quick");
     assertThat(ran.take().id()).isEqualTo(id);
+  }
+
+  @Test
+  void workersAreListedAPageAtATimeWithWhatEachRuns() throws Exception {
+    for (String name : List.of("a", "b", "c")) {
+      worker().name(name).slots(5).on(name, job -> start(job).get()).start().ready().get();
+    }
+    List.of("a", "a", "b").forEach(this::enqueue);
+    take(ran, 3);
+    WorkerView.Page first = client.admin().workers(queue, 2, null);
+    WorkerView.Page last = client.admin().workers(queue, 2, first.cursor());
+    assertThat(last.cursor()).isNull();
+    assertThat(Stream.concat(first.workers().stream(), last.workers().stream()))
+        .allMatch(each -> each.slots() == 5 && each.address().startsWith("127.0.0.1:"))
+        .extracting(each -> each.name() + each.running())
+        .containsExactlyInAnyOrder("a2", "b1", "c0");
   }
 
   private void limitRuns() {

@@ -6,6 +6,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Reply;
@@ -151,6 +152,18 @@ public final class ClientCore {
   /** Starts a restore. The sender is a random number, by which shards know its resends. */
   public Restores restore(long sender) {
     return new Restores(shardCalls, this::topology, sender);
+  }
+
+  /** A page of the workers of a queue, or of all if its name is empty. The first has no cursor. */
+  public CompletableFuture<WorkerView.Page> workers(
+      String queue, int limit, @Nullable String cursor) {
+    return refreshTopology()
+        .thenCompose(map -> {
+          WorkerListing listing = new WorkerListing(cluster, queue, limit, cursor);
+          parts.removeIf(part -> part instanceof WorkerListing old && old.isDone());
+          parts.add(listing);
+          return listing.result;
+        });
   }
 
   /** Sends any node the request that the function makes from a request ID. */

@@ -1,6 +1,7 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.WorkerTag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param leaseMillis 0 for the policy's
  * @param chargesEachExpiry for a poll: an expired lease costs an attempt even if the whole batch
  *     was lost
+ * @param tag null for a worker that is not to be listed
  */
 public record Demand(
-    String queue, List<String> types, int count, long leaseMillis, boolean chargesEachExpiry) {
+    String queue,
+    List<String> types,
+    int count,
+    long leaseMillis,
+    boolean chargesEachExpiry,
+    @Nullable WorkerTag tag) {
+  public Demand(
+      String queue, List<String> types, int count, long leaseMillis, boolean chargesEachExpiry) {
+    this(queue, types, count, leaseMillis, chargesEachExpiry, null);
+  }
+
   public Demand(String queue, List<String> types, int count, long leaseMillis) {
     this(queue, types, count, leaseMillis, false);
   }
@@ -36,6 +48,10 @@ public record Demand(
     return true;
   }
 
+  public Demand with(WorkerTag newTag) {
+    return new Demand(queue, types, count, leaseMillis, chargesEachExpiry, newTag);
+  }
+
   /** What is wrong with it, naming the field, or null. */
   public @Nullable String check() {
     String problem = Limits.checkExactName("queue", queue);
@@ -48,6 +64,6 @@ public record Demand(
     if (problem == null && (leaseMillis < 0 || leaseMillis > Limits.LEASE_MILLIS_MAX)) {
       return "lease_ms must be at most " + Limits.LEASE_MILLIS_MAX + ", got " + leaseMillis;
     }
-    return problem;
+    return problem != null || tag == null ? problem : tag.check();
   }
 }

@@ -123,14 +123,6 @@ final class Enqueues extends Courier<Enqueues.Pending> {
   }
 
   private NewJob named(NewJob job) {
-    return new NewJob(
-        homes.nextId(ClientCore.bytesOf(job)),
-        job.queue(),
-        job.type(),
-        job.delayMillis(),
-        job.dueAtMillis(),
-        job.headers(),
-        job.payload(),
-        job.plainBytes());
+    return job.withId(homes.nextId(ClientCore.bytesOf(job)));
   }
 }

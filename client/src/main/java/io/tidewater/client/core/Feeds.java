@@ -366,7 +366,7 @@ final class Feeds {
 
     private Message subscribe(long number, List<String> types, List<LeaseToken> busy) {
       return new WorkerRequest.Subscribe(
-          number, demand.queue(), types, slots, demand.leaseMillis(), busy);
+          number, demand.queue(), types, slots, demand.leaseMillis(), busy, demand.tag());
     }
   }
 }

@@ -187,7 +187,8 @@ public final class Poll {
           remainingMillis(),
           demand.leaseMillis(),
           demand.chargesEachExpiry(),
-          whole ? 0 : typesDigest);
+          whole ? 0 : typesDigest,
+          demand.tag());
     }
 
     @Override

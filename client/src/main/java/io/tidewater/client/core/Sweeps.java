@@ -153,8 +153,7 @@ final class Sweeps {
           page.jobs().stream()
               .mapToLong(view -> view.job().weightBytes() + view.job().plainBytes())
               .sum();
-      if (sweep.operation() == ShardRequest.Operation.LIST_DEAD
-          && pageBytes > 4 * BYTES_PER_STEP_MAX) {
+      if (sweep.operation().lists() && pageBytes > 4 * BYTES_PER_STEP_MAX) {
         // A shard bounds a page by its stored size, and compressed jobs may expand far past that.
         jobsPerRequestMax = (int) Math.max(1, page.jobs().size() * BYTES_PER_STEP_MAX / pageBytes);
         return from(left);

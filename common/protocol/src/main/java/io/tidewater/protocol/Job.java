@@ -1,12 +1,17 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A saved job, which never changes. {@code dueAtMillis} is when it first fell or falls due.
  *
  * @param plainBytes 0, or the size that the payload had before a client made it one LZ4 block. Only
  *     clients act on it
+ * @param expiresInMillis it dies if it has not started so long after it fell due; null leaves that
+ *     to the policy
+ * @param version null, or this took the place of the job's first payload, and has this number
  */
 public record Job(
     String id,
@@ -16,7 +21,22 @@ public record Job(
     long dueAtMillis,
     Map<String, String> headers,
     byte[] payload,
-    int plainBytes) {
+    int plainBytes,
+    @Extension(86) @Nullable Long expiresInMillis,
+    @Extension(87) @Nullable Long version) {
+  /** A job with no options. */
+  public Job(
+      String id,
+      String queue,
+      String type,
+      long enqueuedAtMillis,
+      long dueAtMillis,
+      Map<String, String> headers,
+      byte[] payload,
+      int plainBytes) {
+    this(id, queue, type, enqueuedAtMillis, dueAtMillis, headers, payload, plainBytes, null, null);
+  }
+
   /** A job whose payload is not compressed. */
   public Job(
       String id,
@@ -39,12 +59,29 @@ public record Job(
         dueAtMillis,
         job.headers(),
         job.payload(),
-        job.plainBytes());
+        job.plainBytes(),
+        job.expiresInMillis() == 0 ? null : job.expiresInMillis(),
+        null);
+  }
+
+  public Job asVersion(@Nullable Long number) {
+    return new Job(
+        id,
+        queue,
+        type,
+        enqueuedAtMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        number);
   }
 
   /** The same job, enqueued again and due at once. */
   public Job enqueuedAt(long nowMillis) {
-    return new Job(id, queue, type, nowMillis, nowMillis, headers, payload, plainBytes);
+    return new Job(
+        id, queue, type, nowMillis, nowMillis, headers, payload, plainBytes, expiresInMillis, null);
   }
 
   /** The size of the payload as its producer gave it. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     way out and takes it off on the way in, so state machines only ever see zero
  * @param epoch set if the job's concurrency is limited. It must then not start until its lease has
  *     been extended once, which puts the lease on record
+ * @param version that of the {@link Job} as it was delivered
  */
 public record LeaseToken(
     JobKey key,
@@ -21,7 +22,8 @@ public record LeaseToken(
     int dispatcher,
     long leaseId,
     long seal,
-    @Extension(80) @Nullable Epoch epoch) {
+    @Extension(80) @Nullable Epoch epoch,
+    @Extension(90) @Nullable Long version) {
   private static final Codec<LeaseToken> CODEC = Codec.of(LeaseToken.class);
 
   /**
@@ -34,7 +36,7 @@ public record LeaseToken(
   }
 
   public LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId, long seal) {
-    this(key, attempt, dispatcher, leaseId, seal, null);
+    this(key, attempt, dispatcher, leaseId, seal, null, null);
   }
 
   /** As in SQS, such a lease's job returns as soon as it ends, and no attempt is its last. */
@@ -43,7 +45,7 @@ public record LeaseToken(
   }
 
   public LeaseToken withSeal(long newSeal) {
-    return new LeaseToken(key, attempt, dispatcher, leaseId, newSeal, epoch);
+    return new LeaseToken(key, attempt, dispatcher, leaseId, newSeal, epoch, version);
   }
 
   public static LeaseToken parse(String text) {

@@ -107,6 +107,9 @@ public final class Limits {
           + " bytes before compression, got "
           + job.plainBytes();
     }
+    if (job.expiresInMillis() < 0 || job.expiresInMillis() > DELAY_MILLIS_MAX) {
+      return checkRange("expires_in_ms", job.expiresInMillis(), 1, DELAY_MILLIS_MAX);
+    }
     problem = checkRange("delay_ms", job.delayMillis(), 0, DELAY_MILLIS_MAX);
     if (problem == null && job.dueAtMillis() != 0) {
       problem = checkTime("due_at_ms", job.dueAtMillis());

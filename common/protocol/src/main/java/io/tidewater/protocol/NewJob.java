@@ -7,6 +7,9 @@ import java.util.Map;
  * arrival and {@code dueAtMillis}; zero leaves either out.
  *
  * @param plainBytes as in {@link Job}
+ * @param expiresInMillis as in {@link Job}, or 0 to leave that to the policy
+ * @param runsAgain if an unfinished job has its ID, that one takes its payload, and runs once more
+ *     if it has started
  */
 public record NewJob(
     String id,
@@ -16,8 +19,23 @@ public record NewJob(
     long dueAtMillis,
     Map<String, String> headers,
     byte[] payload,
-    int plainBytes) {
-  /** A job whose payload is not compressed. */
+    int plainBytes,
+    long expiresInMillis,
+    boolean runsAgain) {
+  /** A job with no options. */
+  public NewJob(
+      String id,
+      String queue,
+      String type,
+      long delayMillis,
+      long dueAtMillis,
+      Map<String, String> headers,
+      byte[] payload,
+      int plainBytes) {
+    this(id, queue, type, delayMillis, dueAtMillis, headers, payload, plainBytes, 0, false);
+  }
+
+  /** A job with no options, whose payload is not compressed. */
   public NewJob(
       String id,
       String queue,
@@ -30,6 +48,34 @@ public record NewJob(
   }
 
   public NewJob withId(String newId) {
-    return new NewJob(newId, queue, type, delayMillis, dueAtMillis, headers, payload, plainBytes);
+    return new NewJob(
+        newId,
+        queue,
+        type,
+        delayMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        runsAgain);
+  }
+
+  public NewJob withOptions(long newExpiresInMillis, boolean newRunsAgain) {
+    return new NewJob(
+        id,
+        queue,
+        type,
+        delayMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        newExpiresInMillis,
+        newRunsAgain);
+  }
+
+  public NewJob withOptionsOf(NewJob other) {
+    return withOptions(other.expiresInMillis, other.runsAgain);
   }
 }

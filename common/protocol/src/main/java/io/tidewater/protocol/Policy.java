@@ -22,11 +22,12 @@ public record Policy(
     @Nullable Boolean paused,
     @Nullable Long queueQuotaBytes,
     @Nullable Map<String, String> labels,
-    @Extension(83) @Nullable String limit) {
+    @Extension(83) @Nullable String limit,
+    @Extension(84) @Nullable Long expiresInMillis) {
   public static final Policy EMPTY =
       new Policy(null, null, null, null, null, null, null, null, null);
 
-  /** A policy with no labels and no shared limit. */
+  /** A policy with no labels, shared limit or expiry. */
   public Policy(
       @Nullable List<Long> retryMillis,
       @Nullable Long leaseMillis,
@@ -47,11 +48,10 @@ public record Policy(
         weight,
         paused,
         queueQuotaBytes,
-        null,
         null);
   }
 
-  /** A policy with no shared limit. */
+  /** A policy with no shared limit or expiry. */
   public Policy(
       @Nullable List<Long> retryMillis,
       @Nullable Long leaseMillis,
@@ -74,11 +74,18 @@ public record Policy(
         paused,
         queueQuotaBytes,
         labels,
+        null,
         null);
   }
 
   public Policy withLimit(@Nullable String name) {
-    return new Policy(null, null, null, null, null, null, null, null, null, null, name).over(this);
+    return new Policy(null, null, null, null, null, null, null, null, null, null, name, null)
+        .over(this);
+  }
+
+  public Policy withExpiry(@Nullable Long millis) {
+    return new Policy(null, null, null, null, null, null, null, null, null, null, null, millis)
+        .over(this);
   }
 
   /** This policy, with its gaps filled from another. */
@@ -94,6 +101,7 @@ public record Policy(
         paused != null ? paused : base.paused,
         queueQuotaBytes != null ? queueQuotaBytes : base.queueQuotaBytes,
         labels != null ? labels : base.labels,
-        limit != null ? limit : base.limit);
+        limit != null ? limit : base.limit,
+        expiresInMillis != null ? expiresInMillis : base.expiresInMillis);
   }
 }

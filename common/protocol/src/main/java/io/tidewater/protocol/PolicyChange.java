@@ -31,7 +31,8 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
     PAUSED,
     QUEUE_QUOTA_BYTES,
     LABELS,
-    LIMIT
+    LIMIT,
+    EXPIRES_IN_MS
   }
 
   public PolicyChange(Policy set, List<Field> clear) {
@@ -63,7 +64,8 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
             clear.contains(Field.PAUSED) ? null : old.paused(),
             clear.contains(Field.QUEUE_QUOTA_BYTES) ? null : old.queueQuotaBytes(),
             clear.contains(Field.LABELS) ? null : old.labels(),
-            clear.contains(Field.LIMIT) ? null : old.limit()));
+            clear.contains(Field.LIMIT) ? null : old.limit(),
+            clear.contains(Field.EXPIRES_IN_MS) ? null : old.expiresInMillis()));
   }
 
   /** What is wrong with making this change to the named policy, naming the field, or null. */
@@ -83,6 +85,7 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
     problems.add(checkRange("lease_ms", set.leaseMillis(), 1, Limits.DELAY_MILLIS_MAX));
     problems.add(checkRange("max_run_ms", set.maxRunMillis(), 1, Limits.DELAY_MILLIS_MAX));
     problems.add(checkRange("remember_ms", set.rememberMillis(), 0, Limits.DELAY_MILLIS_MAX));
+    problems.add(checkRange("expires_in_ms", set.expiresInMillis(), 1, Limits.DELAY_MILLIS_MAX));
     problems.add(checkPositive("rate_per_s", set.ratePerSecond()));
     problems.add(checkRange("concurrency", set.concurrency(), 1, Integer.MAX_VALUE));
     problems.add(checkPositive("weight", set.weight()));

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A type's policy with every default filled in. Zero for a rate, limit or quota means none. */
+/**
+ * A type's policy with every default filled in. Zero for a rate, limit, quota or expiry means none.
+ */
 public record PolicyInForce(
     List<Long> retryMillis,
     long leaseMillis,
@@ -15,7 +17,8 @@ public record PolicyInForce(
     double weight,
     boolean paused,
     long queueQuotaBytes,
-    @Nullable String limit) {
+    @Nullable String limit,
+    long expiresInMillis) {
   /** From a second to twelve hours: about 27 hours in all. */
   private static final List<Long> DEFAULT_RETRY_MILLIS =
       List.of(
@@ -41,6 +44,7 @@ public record PolicyInForce(
         Objects.requireNonNullElse(policy.weight(), 1.0),
         Objects.requireNonNullElse(policy.paused(), false),
         Objects.requireNonNullElse(policy.queueQuotaBytes(), 0L),
-        policy.limit());
+        policy.limit(),
+        Objects.requireNonNullElse(policy.expiresInMillis(), 0L));
   }
 }

@@ -36,8 +36,8 @@ public record Schedule(String cron, String zone, long everyMillis, NewJob job) {
     if (cron.isEmpty() && !zone.equals(DEFAULT_ZONE)) {
       return "zone goes with cron, not with every_ms";
     }
-    if (!job.id().isEmpty() || job.dueAtMillis() != 0) {
-      return "a schedule's job takes no id or due_at_ms, as each tick makes its own";
+    if (!job.id().isEmpty() || job.dueAtMillis() != 0 || job.runsAgain()) {
+      return "a schedule's job takes no id, due_at_ms or if_running, as each tick makes its own";
     }
     if (job.plainBytes() != 0 || job.payload().length > PAYLOAD_BYTES_MAX) {
       return "a schedule's payload must be at most " + PAYLOAD_BYTES_MAX + " bytes, uncompressed";

@@ -37,6 +37,7 @@ public final class Dispatcher implements Component {
   private final Catalog catalog;
   private final Prefetcher prefetcher;
   private final Gossip gossip;
+  private final Expiries expiries;
   private final Leases leases;
   private final Outbox outbox;
   private final Scheduler scheduler;
@@ -60,13 +61,14 @@ public final class Dispatcher implements Component {
     catalog = new Catalog(memory, table, limiter, agenda, this::typeChanged);
     listings = catalog.listings();
     prefetcher = new Prefetcher(clock, memory, catalog);
+    expiries = new Expiries(prefetcher);
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
     gossip = new Gossip(platform.self(), platform.network(), catalog, agenda);
     leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
-    intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher);
+    intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher, expiries);
     sessions = new Sessions(platform.network(), memory, table, prefetcher, intake, leases);
     takers = new Takers(platform.random(), memory, catalog, agenda, strays, prefetcher);
     workers = new Workers(takers, catalog, agenda, leases, strays);
@@ -125,6 +127,7 @@ public final class Dispatcher implements Component {
       tidiedAt = now;
       sessions.trim();
       leases.trim();
+      expiries.forgetIdle();
       catalog.forgetIdle(now);
     }
   }
@@ -137,6 +140,7 @@ public final class Dispatcher implements Component {
       sessions.tick(now);
     }
     intake.sweepLapsed(now);
+    expiries.giveBackOverdue(clock, now);
     scheduler.run(now);
     outbox.send(poll -> takers.end(poll, now), now);
     intake.limitFresh(now);
@@ -193,6 +197,7 @@ public final class Dispatcher implements Component {
   private void typeChanged(JobType type, long now) {
     type.claims.forEach(claim -> claim.pool.controller.withdraw(claim.flow));
     prefetcher.reconsider(type, now);
+    expiries.policyChanged(type);
     agenda.offer(type);
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.protocol.Text;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -35,8 +36,9 @@ final class FaultyWorkers {
     } else if (worker.health.isFaulty() && now >= worker.warnAt) {
       worker.warnAt = Long.MAX_VALUE;
       LOG.warn(
-          "Worker {} fails or stalls on jobs of {}/{} that others complete, so it gets one at a time until it completes one",
-          worker.link,
+          "Worker {} at {} fails or stalls on jobs of {}/{} that others complete, so it gets one at a time until it completes one",
+          lease.taker.tag == null ? "" : Text.printable(lease.taker.tag.name()),
+          worker.link.address(),
           lease.type.queue.name,
           lease.type.name);
     }

@@ -29,6 +29,7 @@ final class Intake {
   private final Agenda agenda;
   private final Leases leases;
   private final Prefetcher prefetcher;
+  private final Expiries expiries;
 
   /** Fresh jobs since the last flush. */
   private final List<BufferedJob> fresh = new ArrayList<>();
@@ -40,7 +41,8 @@ final class Intake {
       Catalog catalog,
       Agenda agenda,
       Leases leases,
-      Prefetcher prefetcher) {
+      Prefetcher prefetcher,
+      Expiries expiries) {
     this.clock = clock;
     lapsed = sessions.lapsed();
     this.memory = memory;
@@ -48,6 +50,7 @@ final class Intake {
     this.agenda = agenda;
     this.leases = leases;
     this.prefetcher = prefetcher;
+    this.expiries = expiries;
   }
 
   /** Returns false if the relay sent what was not asked for, so that the round cannot go on. */
@@ -69,6 +72,11 @@ final class Intake {
     for (Pulled pulled : feed.pulled()) {
       if (!takePulled(session, pulled, now)) {
         return false;
+      }
+    }
+    for (long sequence : feed.replaced()) {
+      if (session.jobs.get(sequence) instanceof BufferedJob job) {
+        prefetcher.giveBack(job);
       }
     }
     for (TypeName name : feed.emptied()) {
@@ -243,6 +251,7 @@ final class Intake {
     var job = new BufferedJob(session, type, relayed, bytes, pulled, now, dueAt);
     session.jobs.put(sequence, job);
     type.add(job);
+    expiries.buffered(job);
     type.activeAt = now;
     agenda.offer(type);
     return job;

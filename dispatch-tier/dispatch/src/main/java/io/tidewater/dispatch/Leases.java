@@ -58,7 +58,13 @@ final class Leases {
     long id = ++lastLeaseId | (taker.chargesEachExpiry ? LeaseToken.VISIBILITY_BIT : 0);
     var token =
         new LeaseToken(
-            job.key, job.relayed.attempts() + 1, self, id, 0, type.throttle.started(now));
+            job.key,
+            job.relayed.attempts() + 1,
+            self,
+            id,
+            0,
+            type.throttle.started(now),
+            job.relayed.job().version());
     long millis = taker.leaseMillis > 0 ? taker.leaseMillis : type.policy.leaseMillis();
     var lease =
         new Lease(
@@ -104,6 +110,10 @@ final class Leases {
       report.sharedLoss = shared;
       lease.ending = report;
     }
+  }
+
+  void forEachRunning(Consumer<Lease> action) {
+    byId.values().stream().filter(lease -> lease.running).forEach(action);
   }
 
   void trim() {

@@ -18,6 +18,7 @@ final class RequestChecks {
   static @Nullable String check(WorkerRequest.Subscribe request) {
     return first(
         Limits.checkName("queue", request.queue()),
+        request.tag() == null ? null : request.tag().check(),
         Limits.checkRange("slots", request.slots(), 0, SLOTS_MAX),
         Limits.checkRange("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX),
         Limits.checkRange("the number of busy leases", request.busy().size(), 0, SLOTS_MAX));
@@ -26,6 +27,7 @@ final class RequestChecks {
   static @Nullable String check(WorkerRequest.Poll request) {
     return first(
         Limits.checkName("queue", request.queue()),
+        request.tag() == null ? null : request.tag().check(),
         Limits.checkRange("max", request.max(), 1, SLOTS_MAX),
         Limits.checkRange("wait_ms", request.waitMillis(), 0, WAIT_MILLIS_MAX),
         Limits.checkRange("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX));

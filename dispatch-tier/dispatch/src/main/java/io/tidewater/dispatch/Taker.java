@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class Taker {
 
   /** Zero leaves it to each type's policy. */
   long leaseMillis;
+
+  /** Null for one that is not listed. */
+  @Nullable WorkerTag tag;
 
   int slots;
   int busy;
@@ -58,6 +62,10 @@ final class Taker {
     this.id = id;
     this.pool = pool;
     this.serial = serial;
+  }
+
+  static int bytesWith(@Nullable WorkerTag tag) {
+    return BYTES + (tag == null ? 0 : tag.bytes());
   }
 
   /** Tells the pool of a change in its free slots. It loses no place in line. */

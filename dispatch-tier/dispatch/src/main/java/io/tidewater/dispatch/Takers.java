@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
@@ -63,13 +64,14 @@ final class Takers {
   }
 
   /** Null if the request was refused. */
-  @Nullable Taker open(Link link, long id, String queueName, Pool.Key key, long now) {
+  @Nullable Taker open(
+      Link link, long id, String queueName, Pool.Key key, @Nullable WorkerTag tag, long now) {
     JobQueue queue = catalog.find(queueName);
     Pool pool = queue == null ? null : queue.pools.get(key);
     if (pool == null && RequestChecks.rejects(link, id, RequestChecks.checkTypes(key.types()))) {
       return null;
     }
-    int bytes = Taker.BYTES + (byLink.containsKey(link) ? 0 : Worker.BYTES);
+    int bytes = Taker.bytesWith(tag) + (byLink.containsKey(link) ? 0 : Worker.BYTES);
     long allBytes = bytes + (pool == null ? JobQueue.BYTES + key.bytes() : 0);
     // Nobody is evicted for the sake of slots that would be idle.
     boolean fits = makeRoom(allBytes, pool == null || pool.freeSlots == 0, now);
@@ -79,7 +81,8 @@ final class Takers {
     pool = fits ? poolOf(queueName, key, now) : null;
     Worker worker = byLink.get(link);
     if (pool == null
-        || !memory.tryRecord(Use.WORKERS, Taker.BYTES + (worker == null ? Worker.BYTES : 0))) {
+        || !memory.tryRecord(
+            Use.WORKERS, Taker.bytesWith(tag) + (worker == null ? Worker.BYTES : 0))) {
       link.send(noRoomFor(id));
       return null;
     }
@@ -89,6 +92,7 @@ final class Takers {
       byLink.put(link, worker);
     }
     var taker = new Taker(worker, id, pool, takersMade++, now);
+    taker.tag = tag;
     worker.takers.put(id, taker);
     pool.takers.add(taker);
     all.add(taker);
@@ -128,7 +132,7 @@ final class Takers {
     polls.remove(taker);
     all.remove(taker);
     strays.forget(taker);
-    memory.free(Use.WORKERS, Taker.BYTES);
+    memory.free(Use.WORKERS, Taker.bytesWith(taker.tag));
   }
 
   void dismiss(Taker taker, Reply lastWord, long now) {

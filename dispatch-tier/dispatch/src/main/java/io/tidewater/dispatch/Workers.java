@@ -43,6 +43,8 @@ final class Workers {
       case WorkerRequest.Subscribe subscribe -> subscribe(link, worker, subscribe, now);
       case WorkerRequest.Poll poll -> poll(link, worker, poll, now);
       case WorkerRequest.Lost notice -> lost.note(notice);
+      case WorkerRequest.ListWorkers list ->
+          link.send(WorkerList.answer(list, catalog, leases, now));
       case WorkerRequest.EndPoll(long id) -> {
         Taker poll = worker == null ? null : worker.takers.get(id);
         if (poll != null && poll.pool.key.polled()) {
@@ -106,7 +108,9 @@ final class Workers {
       return;
     }
     if (taker == null) {
-      taker = takers.open(link, id, request.queue(), new Pool.Key(request.types(), false), now);
+      taker =
+          takers.open(
+              link, id, request.queue(), new Pool.Key(request.types(), false), request.tag(), now);
     }
     if (taker != null) {
       taker.slots = request.slots();
@@ -134,7 +138,7 @@ final class Workers {
               id, WorkerRequest.Poll.UNKNOWN_TYPES, "send the list of types again"));
       return;
     }
-    Taker poll = takers.open(link, id, request.queue(), key, now);
+    Taker poll = takers.open(link, id, request.queue(), key, request.tag(), now);
     if (poll != null) {
       poll.slots = request.max();
       poll.leaseMillis = request.leaseMillis();

@@ -131,6 +131,7 @@ final class CostBenchmark implements Clock, Network {
               List.of(),
               List.of(),
               List.of(),
+              List.of(),
               false,
               false);
       calls.add(() -> dispatcher.receive(feed.shard(), feed));

@@ -400,6 +400,7 @@ final class FakeShard {
               fresh,
               pulled,
               List.of(),
+              List.of(),
               waiting,
               List.copyOf(listed),
               false,

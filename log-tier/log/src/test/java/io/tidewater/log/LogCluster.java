@@ -184,6 +184,15 @@ final class LogCluster {
             0,
             Map.of(),
             payloadOf(id));
+    return enqueue(job, serial);
+  }
+
+  EnqueueResult.Status enqueue(NewJob job) {
+    return enqueue(job, ++serials);
+  }
+
+  private EnqueueResult.Status enqueue(NewJob job, long serial) {
+    String id = job.id();
     Reply reply =
         ask(
             id,

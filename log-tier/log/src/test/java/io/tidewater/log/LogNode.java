@@ -87,6 +87,11 @@ final class LogNode implements Program {
     public void spillingPlain(TypeName name, long lastSequence) {}
 
     @Override
+    public boolean mayBeDispatched(long sequence) {
+      return false;
+    }
+
+    @Override
     public boolean isDispatched(long sequence) {
       return false;
     }

@@ -6,6 +6,7 @@ import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,13 +55,18 @@ class SalvageTest {
         view.lastError());
   }
 
-  /** Waiting, delayed, failed and cancelled jobs, and IDs that are used twice. */
+  /** Waiting, delayed, failed, replaced and cancelled jobs, and IDs that are used twice. */
   private void load(LogCluster cluster, String prefix, int count) {
     List<String> ids = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
     ids.forEach(cluster::enqueue);
     cluster.failAtOnce(ids.subList(0, 10), "it failed");
     ids.subList(10, 40).forEach(cluster::cancel);
     ids.subList(10, 20).forEach(cluster::enqueue);
+    for (String id : ids.subList(5, 15)) {
+      String type = cluster.lookUp(id).getFirst().job().type();
+      cluster.enqueue(
+          new NewJob(id, "q", type, 0, 0, Map.of(), new byte[] {'2'}).withOptions(0, true));
+    }
     ids.forEach(id -> expected.put(id, lookUp(cluster, id)));
   }
 

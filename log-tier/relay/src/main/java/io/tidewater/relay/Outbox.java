@@ -22,6 +22,7 @@ final class Outbox {
   private final LongArrayList dropped = new LongArrayList();
   private final ArrayDeque<Relayed> fresh = new ArrayDeque<>();
   private final ArrayDeque<Pulled> pulled = new ArrayDeque<>();
+  private final ArrayDeque<Long> replaced = new ArrayDeque<>();
   private final ArrayDeque<TypeName> emptied = new ArrayDeque<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final ArrayDeque<Listed> listed = new ArrayDeque<>();
@@ -45,6 +46,10 @@ final class Outbox {
 
   void add(Waiting type) {
     waiting.add(type);
+  }
+
+  void addReplaced(long sequence) {
+    replaced.add(sequence);
   }
 
   void addEmptied(TypeName type) {
@@ -80,6 +85,7 @@ final class Outbox {
   private boolean hasNoParts() {
     return fresh.isEmpty()
         && pulled.isEmpty()
+        && replaced.isEmpty()
         && emptied.isEmpty()
         && waiting.isEmpty()
         && listed.isEmpty();
@@ -98,6 +104,7 @@ final class Outbox {
             take(
                 pulled,
                 pull -> pull.jobs().stream().mapToLong(job -> job.job().weightBytes()).sum()),
+            take(replaced, _ -> Long.BYTES),
             take(emptied, TypeName::sizeBytes),
             take(waiting, Outbox::bytesOf),
             take(listed, list -> list.waiting().stream().mapToLong(Outbox::bytesOf).sum()),
@@ -131,6 +138,7 @@ final class Outbox {
     dropped.clear();
     fresh.clear();
     pulled.clear();
+    replaced.clear();
     emptied.clear();
     waiting.clear();
     listed.clear();

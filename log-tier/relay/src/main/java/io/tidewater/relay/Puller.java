@@ -168,7 +168,12 @@ final class Puller {
       if (oldest == null || job == null) {
         break;
       }
-      if (isFree(job)) {
+      boolean free = isFree(job);
+      if (free && relay.leader().expiry().isOverdue(job)) {
+        if (!relay.leader().expiry().tryExpire(job)) {
+          break;
+        }
+      } else if (free) {
         if (pull.retriesOnly() && job.statusOrInitial().attempts() == 0) {
           // A delayed job stands in the same list, which can only be read in order.
           break;

@@ -107,6 +107,10 @@ final class Relay implements ShardLeader.Listener {
   public void changed(@Nullable JobRef before, JobRef after) {
     Dispatched out = inFlight.get(after.sequence());
     if (out != null) {
+      JobRef sent = out.job();
+      if (after.version() != null && (sent == null || !after.version().equals(sent.version()))) {
+        out.session().jobReplaced(after.sequence());
+      }
       out.changedTo(after);
     } else {
       leftLane(before);
@@ -146,6 +150,11 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public boolean isDispatched(long sequence) {
     return inFlight.contains(sequence);
+  }
+
+  @Override
+  public boolean mayBeDispatched(long sequence) {
+    return isDispatched(sequence) || sessions.hasUnknownJobs();
   }
 
   @Override

@@ -234,6 +234,12 @@ final class Session {
     }
   }
 
+  void jobReplaced(long sequence) {
+    if (phase == Phase.OPEN) {
+      outbox.addReplaced(sequence);
+    }
+  }
+
   /** A recall lasts for its round, so a new round follows, whose opening shows what is left. */
   void recall() {
     if (phase == Phase.OPEN) {

@@ -65,6 +65,18 @@ final class EnqueueCommand extends ClientCommand {
   private Duration delay = Duration.ZERO;
 
   @Option(
+      names = "--expires-in",
+      paramLabel = "DURATION",
+      description = "For jobs with none: how long after it falls due a job may still start.")
+  private @Nullable Duration expiresIn;
+
+  @Option(
+      names = "--run-again",
+      description =
+          "An unfinished job with the same ID takes the new payload, and runs again if it has started.")
+  private boolean runsAgain;
+
+  @Option(
       names = {"-p", "--payload"},
       paramLabel = "TEXT",
       description = "Enqueue one job with this payload, and print its ID.")
@@ -86,6 +98,9 @@ final class EnqueueCommand extends ClientCommand {
   boolean run(Tidewater client) throws IOException, InterruptedException {
     if (Stream.of(file, payload, payloadFile).filter(Objects::nonNull).count() > 1) {
       throw new UserError("give only one of FILE, --payload and --payload-file");
+    }
+    if (expiresIn != null && expiresIn.toMillis() < 1) {
+      throw new UserError("--expires-in must be at least 1ms");
     }
     if (payload != null) {
       return enqueueOne(client, payload.getBytes(StandardCharsets.UTF_8));
@@ -125,10 +140,14 @@ final class EnqueueCommand extends ClientCommand {
     for (var header : headers.entrySet()) {
       job = job.header(header.getKey(), header.getValue());
     }
+    job = expiresIn == null ? job : job.expiresIn(expiresIn);
+    job = runsAgain ? job.runAgainIfRunning() : job;
     Receipt receipt = client.enqueue(id == null ? job : job.id(id));
     output.print(JobForms.of(receipt.id(), receipt.result()), Text.printable(receipt.id()));
     if (receipt.status() == Receipt.Status.DUPLICATE) {
-      output.note("A job with this ID is saved already, so no second one was made.");
+      output.note(
+          "A job with this ID is saved already, "
+              + (runsAgain ? "and has taken this payload." : "so no second one was made."));
     }
     return true;
   }
@@ -176,12 +195,20 @@ final class EnqueueCommand extends ClientCommand {
         upload.reject(line.number(), item.job().id(), item.problem());
         return false;
       }
-      upload.add(line.number(), delayed(item.job()));
+      upload.add(line.number(), withDefaults(item.job()));
       return true;
     } catch (BadJsonException e) {
       upload.reject(line.number(), "", String.valueOf(e.getMessage()));
       return false;
     }
+  }
+
+  private NewJob withDefaults(NewJob job) {
+    long expiry =
+        job.expiresInMillis() != 0 || expiresIn == null
+            ? job.expiresInMillis()
+            : expiresIn.toMillis();
+    return delayed(job).withOptions(expiry, job.runsAgain() || runsAgain);
   }
 
   private NewJob delayed(NewJob job) {

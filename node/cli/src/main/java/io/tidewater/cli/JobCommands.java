@@ -5,6 +5,7 @@ import io.tidewater.gateway.json.JobForms;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Text;
+import io.tidewater.protocol.message.ShardRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -16,8 +17,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "job",
-    header = "Look up or cancel a job by its ID.",
-    subcommands = {JobCommands.Show.class, JobCommands.Cancel.class})
+    header = "Look up, list or cancel jobs.",
+    subcommands = {JobCommands.Show.class, JobCommands.ListWaiting.class, JobCommands.Cancel.class})
 final class JobCommands {
   static final class Target {
     @Parameters(paramLabel = "ID")
@@ -109,6 +110,16 @@ final class JobCommands {
                   () -> new UserError("no unfinished job has the ID " + Text.printable(target.id)));
       output.print(JobForms.ofCancelled(view), "Cancelled " + Text.printable(target.id) + ".");
       return true;
+    }
+  }
+
+  @Command(
+      name = "list",
+      header = "List the jobs that wait to run, delayed ones included.",
+      description = "With --json each is a line, payload included.")
+  static final class ListWaiting extends ListCommand {
+    ListWaiting() {
+      super(ShardRequest.Operation.LIST_WAITING, "DUE");
     }
   }
 }

@@ -44,6 +44,7 @@ public final class Main {
         StatusCommand.class,
         EnqueueCommand.class,
         WorkCommand.class,
+        WorkersCommand.class,
         JobCommands.class,
         DeadCommands.class,
         PolicyCommands.class,

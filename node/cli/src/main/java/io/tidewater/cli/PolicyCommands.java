@@ -83,6 +83,9 @@ final class PolicyCommands {
       Table table = new Table("retry", waits.isEmpty() ? "none" : waits);
       table.add("lease", Units.showMillis(policy.leaseMillis()));
       table.add("max-run", Units.showMillis(policy.maxRunMillis()));
+      table.add(
+          "expires-in",
+          policy.expiresInMillis() > 0 ? Units.showMillis(policy.expiresInMillis()) : "never");
       table.add("remember", Units.showMillis(policy.rememberMillis()));
       table.add(
           "rate", policy.ratePerSecond() > 0 ? policy.ratePerSecond() + " a second" : "unlimited");
@@ -124,17 +127,18 @@ final class PolicyCommands {
   @Command(name = "set", header = "Change some settings, and keep the others.")
   static final class Change extends OnePolicy {
     private static final Map<String, PolicyChange.Field> FIELDS =
-        Map.of(
-            "retry", PolicyChange.Field.RETRY_MS,
-            "lease", PolicyChange.Field.LEASE_MS,
-            "max-run", PolicyChange.Field.MAX_RUN_MS,
-            "remember", PolicyChange.Field.REMEMBER_MS,
-            "rate", PolicyChange.Field.RATE_PER_S,
-            "concurrency", PolicyChange.Field.CONCURRENCY,
-            "limit", PolicyChange.Field.LIMIT,
-            "weight", PolicyChange.Field.WEIGHT,
-            "paused", PolicyChange.Field.PAUSED,
-            "queue-quota", PolicyChange.Field.QUEUE_QUOTA_BYTES);
+        Map.ofEntries(
+            Map.entry("retry", PolicyChange.Field.RETRY_MS),
+            Map.entry("lease", PolicyChange.Field.LEASE_MS),
+            Map.entry("max-run", PolicyChange.Field.MAX_RUN_MS),
+            Map.entry("remember", PolicyChange.Field.REMEMBER_MS),
+            Map.entry("expires-in", PolicyChange.Field.EXPIRES_IN_MS),
+            Map.entry("rate", PolicyChange.Field.RATE_PER_S),
+            Map.entry("concurrency", PolicyChange.Field.CONCURRENCY),
+            Map.entry("limit", PolicyChange.Field.LIMIT),
+            Map.entry("weight", PolicyChange.Field.WEIGHT),
+            Map.entry("paused", PolicyChange.Field.PAUSED),
+            Map.entry("queue-quota", PolicyChange.Field.QUEUE_QUOTA_BYTES));
 
     @Option(
         names = "--retry",
@@ -159,6 +163,12 @@ final class PolicyCommands {
         paramLabel = "DURATION",
         description = "How long a finished job's ID still counts as a duplicate.")
     private @Nullable Duration remember;
+
+    @Option(
+        names = "--expires-in",
+        paramLabel = "DURATION",
+        description = "A job that has not started so long after it fell due becomes a dead letter.")
+    private @Nullable Duration expiresIn;
 
     @Option(
         names = "--rate",
@@ -211,7 +221,8 @@ final class PolicyCommands {
                   weight,
                   null,
                   queueQuota)
-              .withLimit(limit);
+              .withLimit(limit)
+              .withExpiry(millis(expiresIn));
       if (set.equals(Policy.EMPTY) && clear.isEmpty()) {
         throw new UserError("say what to change, such as --retry 1s,1m or --rate 100");
       }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -93,12 +94,16 @@ final class ScheduleCommands {
     @Option(names = "--header", paramLabel = "NAME=VALUE", description = "Of each job.")
     private Map<String, String> headers = new LinkedHashMap<>();
 
+    @Option(names = "--expires-in", paramLabel = "DURATION", description = "Of each job.")
+    private @Nullable Duration expiresIn;
+
     @Override
     boolean run(Tidewater client) {
       JobRequest job = JobRequest.of(type, payload).queue(queue);
       for (var header : headers.entrySet()) {
         job = job.header(header.getKey(), header.getValue());
       }
+      job = expiresIn == null ? job : job.expiresIn(expiresIn);
       var schedule = new Schedule(cron, zone, every.toMillis(), job.toNewJob());
       Defined defined = client.admin().async().putSchedule(name, schedule).join();
       output.print(

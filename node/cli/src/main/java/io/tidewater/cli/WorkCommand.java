@@ -59,6 +59,9 @@ final class WorkCommand extends ClientCommand {
       description = "Jobs to run at once (default: ${DEFAULT-VALUE}).")
   private int slots = 1;
 
+  @Option(names = "--name", paramLabel = "NAME", description = "What `tidewater workers` calls it.")
+  private @Nullable String name;
+
   @Option(names = "--count", paramLabel = "N", description = "Exit after this many runs.")
   private long count = Long.MAX_VALUE;
 
@@ -102,9 +105,9 @@ final class WorkCommand extends ClientCommand {
         throw new UserError("--snooze-exit: exit code " + code + " has a meaning already");
       }
     }
+    Worker.Builder builder = client.worker(queue);
     Worker worker =
-        client
-            .worker(queue)
+        (name == null ? builder : builder.name(name))
             .onAny(this::handle)
             .types(types)
             .slots((int) Math.min(slots, count))

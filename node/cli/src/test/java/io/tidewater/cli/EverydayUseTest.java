@@ -120,6 +120,28 @@ class EverydayUseTest {
   }
 
   @Test
+  void aJobIsReplacedAndListed() throws Exception {
+    run("enqueue", "-q", "edits", "-t", "t", "--id", "e1", "-p", "old").ok();
+    run(
+            "enqueue",
+            "-q",
+            "edits",
+            "-t",
+            "t",
+            "--id",
+            "e1",
+            "-p",
+            "new",
+            "--run-again",
+            "--expires-in",
+            "1h")
+        .ok();
+    var job = run("job", "list", "-q", "edits", "--json").json();
+    assertThat(job.get("payload").asString()).isEqualTo("new");
+    assertThat(job.get("expires_in_ms").asLong()).isEqualTo(3_600_000);
+  }
+
+  @Test
   void aCommandThatCannotStartCostsNoAttempt() throws Exception {
     run("enqueue", "-q", "typo", "-t", "t", "--id", "t1", "-p", "x").ok();
     run("work", "-q", "typo", "--", "./no-such-program").failedWith("no-such-program");

@@ -82,8 +82,12 @@ final class DefinitionOperations {
     return define(request.requestId(), new Definitions(before.limits(), schedules), draft);
   }
 
-  /** A limit that is misspelled would otherwise limit nothing, in silence. */
+  /** Why the cluster, as it is, cannot take a policy. */
   static @Nullable Rejected objectionTo(long requestId, Policy policy, Draft draft) {
+    if (policy.expiresInMillis() != null && !draft.base().hasFormat(3)) {
+      return new Rejected(requestId, "invalid", ClusterMap.needsFormat("expires_in_ms", 3));
+    }
+    // A limit that is misspelled would otherwise limit nothing, in silence.
     return policy.limit() == null || draft.definitions().limits().containsKey(policy.limit())
         ? null
         : new Rejected(

@@ -9,4 +9,9 @@ public interface Link {
   void send(Message message, Runnable gone);
 
   void close();
+
+  /** The other end's, for people to read. Empty if that is not known. */
+  default String address() {
+    return "";
+  }
 }

@@ -84,6 +84,7 @@ public sealed interface RelayMessage extends Message {
    *
    * @param dropped jobs to forget, leases included
    * @param fresh jobs sent against credit, each costing its {@link Job#weightBytes}
+   * @param replaced jobs that have a newer payload, to be returned unless they have started
    * @param emptied types that were waiting, and whose jobs have gone without a pull
    * @param waiting types that have due jobs in the log; said once, until a pull leaves no more
    * @param relist jobs may wait that no {@code waiting} of this round will name
@@ -98,6 +99,7 @@ public sealed interface RelayMessage extends Message {
       long[] dropped,
       List<Relayed> fresh,
       List<Pulled> pulled,
+      List<Long> replaced,
       List<TypeName> emptied,
       List<Waiting> waiting,
       List<Listed> listed,
@@ -111,6 +113,7 @@ public sealed interface RelayMessage extends Message {
           beat.number,
           List.of(),
           new long[0],
+          List.of(),
           List.of(),
           List.of(),
           List.of(),

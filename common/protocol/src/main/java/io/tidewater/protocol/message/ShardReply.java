@@ -13,7 +13,7 @@ public sealed interface ShardReply extends Reply {
   /**
    * Jobs that were found or changed.
    *
-   * @param jobs left empty by sweeps other than {@code LIST_DEAD} and {@code EXPORT}
+   * @param jobs left empty by sweeps that do not list
    * @param cursor empty once the shard has no more
    */
   @Tag(21)

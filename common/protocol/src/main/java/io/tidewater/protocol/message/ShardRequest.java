@@ -103,7 +103,7 @@ public sealed interface ShardRequest extends Request {
     }
   }
 
-  /** {@code PURGE} and {@code RETRY_NOW} apply to unfinished jobs, the first three to dead ones. */
+  /** The first three apply to dead jobs, and the others but {@code EXPORT} to unfinished ones. */
   enum Operation {
     LIST_DEAD,
     REDRIVE,
@@ -111,7 +111,13 @@ public sealed interface ShardRequest extends Request {
     PURGE,
     RETRY_NOW,
     /** Lists every job, whatever its state. */
-    EXPORT
+    EXPORT,
+    LIST_WAITING;
+
+    /** Whether it returns the jobs, and changes nothing. */
+    public boolean lists() {
+      return this == LIST_DEAD || this == EXPORT || this == LIST_WAITING;
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tidewater.protocol.message;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 
@@ -31,6 +32,9 @@ public sealed interface WorkerReply extends Reply {
    */
   @Tag(42)
   record Move(long requestId, int node) implements WorkerReply {}
+
+  @Tag(48)
+  record Listed(long requestId, List<WorkerView> workers) implements WorkerReply {}
 
   record Delivery(LeaseToken lease, Job job, long leaseMillis, long maxRunMillis) {}
 }

@@ -4,8 +4,10 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker sends to a dispatcher. Empty {@code types} means all, and a {@code leaseMillis} of
@@ -26,8 +28,19 @@ public sealed interface WorkerRequest extends Message {
       List<String> types,
       int slots,
       long leaseMillis,
-      List<LeaseToken> busy)
-      implements WorkerRequest {}
+      List<LeaseToken> busy,
+      @Nullable WorkerTag tag)
+      implements WorkerRequest {
+    public Subscribe(
+        long subscription,
+        String queue,
+        List<String> types,
+        int slots,
+        long leaseMillis,
+        List<LeaseToken> busy) {
+      this(subscription, queue, types, slots, leaseMillis, busy, null);
+    }
+  }
 
   /**
    * Says that a subscription or poll has gone with its connection, and that no job of it has
@@ -56,7 +69,8 @@ public sealed interface WorkerRequest extends Message {
       long waitMillis,
       long leaseMillis,
       boolean chargesEachExpiry,
-      long typesDigest)
+      long typesDigest,
+      @Nullable WorkerTag tag)
       implements WorkerRequest, Request {
     public static final String UNKNOWN_TYPES = "unknown_types";
 
@@ -68,7 +82,7 @@ public sealed interface WorkerRequest extends Message {
         long waitMillis,
         long leaseMillis,
         boolean chargesEachExpiry) {
-      this(requestId, queue, types, max, waitMillis, leaseMillis, chargesEachExpiry, 0);
+      this(requestId, queue, types, max, waitMillis, leaseMillis, chargesEachExpiry, 0, null);
     }
 
     /** Never 0. */
@@ -96,4 +110,13 @@ public sealed interface WorkerRequest extends Message {
   /** Answered by {@link WorkerReply.Settled}, once every outcome is durable or decided. */
   @Tag(33)
   record Report(long requestId, List<Outcome> outcomes) implements WorkerRequest, Request {}
+
+  /**
+   * Answered by {@link WorkerReply.Listed}: the workers with the lowest IDs from {@code fromId} up.
+   *
+   * @param queue empty for all
+   */
+  @Tag(37)
+  record ListWorkers(long requestId, String queue, long fromId, int limit)
+      implements WorkerRequest, Request {}
 }

@@ -6,7 +6,7 @@ import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.ScopedId;
-import io.tidewater.log.store.Status.State;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.Job;
@@ -18,6 +18,7 @@ import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,6 +150,10 @@ final class Admission {
     if (problem != null) {
       return EnqueueResult.failed(Status.INVALID, problem);
     }
+    if ((job.expiresInMillis() > 0 || job.runsAgain()) && !leader.topology().map().hasFormat(3)) {
+      return EnqueueResult.failed(
+          Status.INVALID, ClusterMap.needsFormat("expires_in_ms or if_running", 3));
+    }
     if (proposals.marks().isSaved(request.sender(), serial)) {
       LOG.debug("shard {} recognised a resend", leader.shard());
       return EnqueueResult.SAVED;
@@ -161,12 +166,19 @@ final class Admission {
     if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return OVERTAKEN;
     }
+    long floor = Math.max(0, request.floor());
     ScopedId id = next.ids().get(i);
     List<JobRef> sameId = jobsWithId.of(id);
-    TypeName existing = holderOfId(id, sameId);
+    JobRef replaced = job.runsAgain() ? unfinishedWith(id, sameId) : null;
+    if (replaced != null && !replaced.name().type().equals(job.type())) {
+      proposals.mark(new Changes.Mark(request.sender(), floor, request.requestId(), new long[0]));
+      return EnqueueResult.failed(
+          Status.INVALID,
+          "if_running cannot change a job's type, and this ID's is " + replaced.name().type());
+    }
+    TypeName existing = job.runsAgain() ? null : holderOfId(id, sameId);
     List<JobRef> damaged = jobsWithId.damagedWith(id);
     boolean inDoubt = !damaged.isEmpty() && holderOfId(id, damaged) != null;
-    long floor = Math.max(0, request.floor());
     if (existing != null || inDoubt || !hasRoom || !queueQuotas.tryAdmit(job)) {
       // The fence keeps a delayed copy of an earlier request from making a job later.
       proposals.mark(new Changes.Mark(request.sender(), floor, request.requestId(), new long[0]));
@@ -180,9 +192,33 @@ final class Admission {
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
     long dueAt =
         Math.max(job.delayMillis() == 0 ? now : now + job.delayMillis() + 1, job.dueAtMillis());
-    add(job, dueAt, sameId);
+    if (replaced == null) {
+      add(job, dueAt, sameId);
+    } else {
+      // Salvage tells the newer of two records by this time.
+      Job payload = Job.of(job, Math.max(now, replaced.enqueuedAtMillis() + 1), dueAt);
+      boolean mayExpire =
+          job.expiresInMillis() > 0 || leader.policies().expiresInMillis(replaced.name()) > 0;
+      proposals.addVersion(
+          replaced,
+          payload,
+          version ->
+              Versions.afterReplacing(replaced.statusOrInitial(), payload, version, mayExpire));
+    }
     proposals.mark(new Changes.Mark(request.sender(), floor, 0, new long[] {serial}));
-    return EnqueueResult.SAVED;
+    return replaced == null
+        ? EnqueueResult.SAVED
+        : EnqueueResult.duplicateOf(job.queue(), job.type());
+  }
+
+  private @Nullable JobRef unfinishedWith(ScopedId id, List<JobRef> applied) {
+    Job added = proposals.addedWithId(id.queue(), id.id());
+    return (added != null
+            ? Stream.of(proposals.describe(added))
+            : applied.stream().map(proposals::current))
+        .filter(job -> job != null && job.isUnfinished())
+        .findAny()
+        .orElse(null);
   }
 
   /**
@@ -206,8 +242,8 @@ final class Admission {
   /** They have expired, but would hold the ID again if the clock went back. */
   private void forgetStandIns(List<JobRef> sameId) {
     for (JobRef job : sameId) {
-      if (job.state() == State.REMEMBERED) {
-        proposals.finish(job.sequence());
+      if (job.isStandIn()) {
+        proposals.finish(job);
       }
     }
   }
@@ -233,7 +269,7 @@ final class Admission {
   private boolean holdsId(JobRef job) {
     return switch (job.state()) {
       case WAITING, LEASED -> true;
-      case REMEMBERED -> job.atMillis() > leader.clock.wallMillis();
+      case REMEMBERED -> job.isStandIn() && job.atMillis() > leader.clock.wallMillis();
       case DEAD -> {
         long rememberMillis = leader.policies().rememberMillis(job.name());
         yield rememberMillis > 0 && job.atMillis() + rememberMillis > leader.clock.wallMillis();

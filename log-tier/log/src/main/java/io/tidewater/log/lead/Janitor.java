@@ -41,7 +41,7 @@ final class Janitor {
         candidates,
         jobs -> {
           List<JobRef> waste = jobs.values().stream().filter(isWaste).toList();
-          waste.forEach(job -> leader.proposals.finish(job.sequence()));
+          waste.forEach(leader.proposals::finish);
           boolean ended = candidates.length < JOBS_PER_STEP;
           from =
               ended || (stopsAtCleanStep && waste.isEmpty())

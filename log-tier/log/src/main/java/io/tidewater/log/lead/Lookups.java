@@ -64,10 +64,8 @@ final class Lookups {
           List<JobRef> found = holderAmong(jobs.stream().filter(JobRef::isUnfinished).toList());
           for (JobRef cancelled : found) {
             leader.counters.of(cancelled.name()).removed++;
-            leader.proposals.finish(cancelled.sequence());
-            jobs.stream()
-                .filter(job -> job.state() == Status.State.REMEMBERED)
-                .forEach(standIn -> leader.proposals.finish(standIn.sequence()));
+            leader.proposals.finish(cancelled);
+            jobs.stream().filter(JobRef::isStandIn).forEach(leader.proposals::finish);
           }
           replyWithJobs(call, found, request.id(), new byte[0]);
         });

@@ -4,12 +4,15 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The policies as a shard needs them, with the common case of none costing nothing. */
 public final class Policies {
   private final Topology topology;
   private final boolean anyRemembers;
+  private final Map<TypeName, Long> expiries = new HashMap<>();
   private final List<String> queuesWithQuota;
 
   public Policies(Topology topology) {
@@ -21,6 +24,14 @@ public final class Policies {
             .filter(own -> own.getValue().queueQuotaBytes() != null)
             .map(own -> own.getKey().queue())
             .toList();
+    topology
+        .map()
+        .policies()
+        .forEach((name, policy) -> {
+          if (policy.expiresInMillis() != null) {
+            expiries.put(name, policy.expiresInMillis());
+          }
+        });
   }
 
   public Topology topology() {
@@ -37,6 +48,15 @@ public final class Policies {
 
   long rememberMillis(TypeName name) {
     return anyRemembers ? topology.policyOf(name.queue(), name.type()).rememberMillis() : 0;
+  }
+
+  /** Those that policies set, under the policies' names. */
+  Map<TypeName, Long> expiries() {
+    return expiries;
+  }
+
+  long expiresInMillis(TypeName name) {
+    return expiries.isEmpty() ? 0 : topology.policyOf(name.queue(), name.type()).expiresInMillis();
   }
 
   long quotaBytes(String queue) {

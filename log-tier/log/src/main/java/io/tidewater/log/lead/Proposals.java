@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.EntryBuilder;
+import io.tidewater.log.store.JobRecords;
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.SenderMarks;
 import io.tidewater.log.store.ShardStore;
@@ -12,6 +13,7 @@ import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
@@ -36,6 +40,14 @@ public final class Proposals {
   private static final long CROWD_GATHER_NANOS = 4_000_000;
 
   private record Name(String queue, String id) {}
+
+  /** Hears of each decision about a job as it is made. */
+  interface Watcher {
+    /** For a job that has no status, or only its due time. */
+    void added(long sequence, Job job);
+
+    void changed(JobRef job);
+  }
 
   private static final class Proposal {
     final List<Job> jobs = new ArrayList<>();
@@ -58,6 +70,7 @@ public final class Proposals {
   private final Clock clock;
   private final Background background;
   private final Crowd crowd;
+  private final Watcher watcher;
   private final int entryBytes;
   private final EntryBuilder builder = new EntryBuilder();
   private final ArrayDeque<Proposal> unsent = new ArrayDeque<>();
@@ -74,7 +87,8 @@ public final class Proposals {
   private long errorChars;
   private boolean stopped;
 
-  Proposals(Group group, ShardStore store, Platform platform, int entryBytes) {
+  Proposals(Group group, ShardStore store, Platform platform, int entryBytes, Watcher watcher) {
+    this.watcher = watcher;
     this.group = group;
     clock = platform.clock();
     background = platform.background();
@@ -92,16 +106,40 @@ public final class Proposals {
    */
   long add(Job job) {
     sealIfFull();
-    open().jobs.add(job);
     addedById.put(new Name(job.queue(), job.id()), job);
+    long sequence = append(job);
+    if (job.expiresInMillis() != null) {
+      addStatus(
+          lastAdded(
+              sequence, job, Status.dueAt(job.dueAtMillis()).withExpiry(job.expiresInMillis())));
+    } else {
+      watcher.added(sequence, job);
+    }
+    return sequence;
+  }
+
+  /**
+   * Adds a later payload for a job, whose status the function then makes from the record's number.
+   */
+  void addVersion(JobRef job, Job payload, LongFunction<Status> status) {
+    sealIfFull();
+    Job numbered = payload.asVersion(nextSequence);
+    long sequence = append(numbered);
+    addStatus(lastAdded(sequence, numbered, Status.PAYLOAD));
+    addStatus(job.with(status.apply(sequence)));
+    finishVersionOf(job);
+  }
+
+  private long append(Job job) {
+    open().jobs.add(job);
     builder.add(nextSequence, job);
     return nextSequence++;
   }
 
   /** Ends a job, and adds one that carries on for it. */
-  void replace(long sequence, Job successor) {
+  void replace(JobRef job, Job successor) {
     add(successor);
-    finish(sequence);
+    finish(job);
     successorsBelow = nextSequence;
   }
 
@@ -111,29 +149,37 @@ public final class Proposals {
   }
 
   /** Adds a job that has a past. A dead one does not hold its ID. */
-  void restore(Job job, long hash, Status status) {
+  void restore(Job job, Status status) {
     Name id = new Name(job.queue(), job.id());
-    long sequence = add(job);
+    long sequence = add(job.asVersion(null));
     successorsBelow = nextSequence;
     if (status.state() == Status.State.DEAD) {
       addedById.remove(id);
     }
     if (!status.equals(Status.dueAt(job.dueAtMillis()))) {
-      TypeName name = new TypeName(job.queue(), job.type());
-      int length = builder.lastRecordLength();
-      addStatus(new JobRef(sequence, hash, name, length, job.enqueuedAtMillis(), status, 0, 0));
+      addStatus(lastAdded(sequence, job, status.withExpiry(job.expiresInMillis())));
     }
+  }
+
+  private JobRef lastAdded(long sequence, Job job, Status status) {
+    return refOf(sequence, job, builder.lastRecordLength(), status);
+  }
+
+  private static JobRef refOf(long sequence, Job job, int length, @Nullable Status status) {
+    var name = new TypeName(job.queue(), job.type());
+    return new JobRef(
+        sequence, JobKey.hashOf(job.id()), name, length, job.enqueuedAtMillis(), status, 0, 0);
   }
 
   /** Finishes a job, leaving a stand-in that holds its ID until the given time. */
   void finishAndRemember(JobRef job, String id, long untilMillis) {
     long now = clock.wallMillis();
     TypeName name = job.name();
-    long standIn = add(new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0]));
-    Status remembered = new Status(Status.State.REMEMBERED, 0, untilMillis, 0, "");
+    Job standIn = new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0]);
     addStatus(
-        new JobRef(standIn, job.hash(), name, builder.lastRecordLength(), now, remembered, 0, 0));
-    finish(job.sequence());
+        lastAdded(
+            add(standIn), standIn, new Status(Status.State.REMEMBERED, 0, untilMillis, 0, "")));
+    finish(job);
   }
 
   /** Changes that follow, up to the next job or status, commit with it. */
@@ -147,9 +193,23 @@ public final class Proposals {
     open().statusBytes += job.encodedBytes();
     errorChars += job.statusOrInitial().error().length();
     changed.put(job.sequence(), job);
+    watcher.changed(job);
   }
 
-  void finish(long sequence) {
+  /** The job must be as the decisions so far leave it, as its newest payload goes with it. */
+  void finish(JobRef job) {
+    finish(job.sequence());
+    finishVersionOf(job);
+  }
+
+  private void finishVersionOf(JobRef job) {
+    Long version = job.version();
+    if (version != null) {
+      finish(version);
+    }
+  }
+
+  private void finish(long sequence) {
     if (finishing.add(sequence)) {
       open().finished.addLong(sequence);
     }
@@ -204,6 +264,29 @@ public final class Proposals {
 
   @Nullable Job addedWithId(String queue, String id) {
     return addedById.get(new Name(queue, id));
+  }
+
+  /** Describes a job that {@link #addedWithId} gave, as the decisions so far leave it. */
+  JobRef describe(Job added) {
+    for (Proposal proposal :
+        Stream.concat(Stream.ofNullable(open), Stream.concat(unsent.stream(), inFlight.stream()))
+            .toList()) {
+      int at = proposal.jobs.indexOf(added);
+      if (at >= 0) {
+        long sequence = proposal.firstSequence + at;
+        Status status =
+            added.dueAtMillis() > added.enqueuedAtMillis()
+                ? Status.dueAt(added.dueAtMillis())
+                : null;
+        JobRef newer = changed.get(sequence);
+        return newer != null ? newer : refOf(sequence, added, JobRecords.lengthOf(added), status);
+      }
+    }
+    throw new IllegalArgumentException("the job is in no proposal");
+  }
+
+  long nextSequence() {
+    return nextSequence;
   }
 
   SenderMarks marks() {

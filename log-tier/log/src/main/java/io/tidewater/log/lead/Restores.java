@@ -14,6 +14,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,9 @@ final class Restores {
                 0,
                 job.headers(),
                 job.payload(),
-                job.plainBytes()));
+                job.plainBytes(),
+                Objects.requireNonNullElse(job.expiresInMillis(), 0L),
+                false));
     if (problem == null) {
       problem = Limits.checkRange("attempts", view.attempts(), 0, Integer.MAX_VALUE - 1);
     }
@@ -110,7 +113,7 @@ final class Restores {
 
     List<JobRef> sameId =
         matches.of(id).stream().map(proposals::current).filter(Objects::nonNull).toList();
-    addUnlessKnown(request.jobs().get(i), id, sameId);
+    addUnlessKnown(request.jobs().get(i), sameId);
     proposals.mark(
         new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
     return true;
@@ -120,7 +123,7 @@ final class Restores {
    * An ID is given to a new job only once its last one has ended. So of two that seem unfinished,
    * the earlier had finished, and the news of that was lost.
    */
-  private void addUnlessKnown(JobView view, ScopedId id, List<JobRef> sameId) {
+  private void addUnlessKnown(JobView view, List<JobRef> sameId) {
     Job job = view.job();
     Status status = Status.of(view);
     boolean dead = status.state() == Status.State.DEAD;
@@ -133,10 +136,25 @@ final class Restores {
         return;
       }
     }
-    proposals.restore(job, id.hash(), status);
+    // Salvage brings a later payload by itself, after the job whose place and state it takes.
+    JobRef owner =
+        job.version() == null || !status.equals(Status.dueAt(job.dueAtMillis()))
+            ? null
+            : sameId.stream()
+                .filter(other ->
+                    other.state() != Status.State.REMEMBERED
+                        && other.enqueuedAtMillis() < job.enqueuedAtMillis())
+                .max(Comparator.comparingLong(JobRef::enqueuedAtMillis))
+                .orElse(null);
+    if (owner != null) {
+      proposals.restore(job, owner.statusOrInitial());
+      proposals.finish(owner);
+      return;
+    }
+    proposals.restore(job, status);
     for (JobRef other : sameId) {
-      if (!dead && other.state() != Status.State.DEAD) {
-        proposals.finish(other.sequence());
+      if (!dead && (other.isUnfinished() || other.isStandIn())) {
+        proposals.finish(other);
       }
     }
   }

@@ -83,11 +83,17 @@ public final class Settlement {
    * Completes a job that the caller already knows, with no read. False if it needs {@link #settle}.
    */
   public boolean tryComplete(JobRef job) {
+    JobRef current = proposals.current(job);
+    // Only the outcome's lease tells which version ran.
+    return (current == null || current.version() == null) && completeUnlessRemembered(job);
+  }
+
+  private boolean completeUnlessRemembered(JobRef job) {
     if (!proposals.owns(job.hash()) || leader.policies().rememberMillis(job.name()) > 0) {
       return false;
     }
     leader.counters.of(job.name()).completed++;
-    proposals.finish(job.sequence());
+    proposals.finish(job);
     return true;
   }
 
@@ -97,6 +103,10 @@ public final class Settlement {
    */
   public void expire(JobRef job) {
     Status status = job.statusOrInitial();
+    if (Versions.awaitsRerun(status)) {
+      requeue(job, 0);
+      return;
+    }
     boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
     if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
       handBack(job, status.attempts(), 0, EXPIRED, 0);
@@ -164,12 +174,17 @@ public final class Settlement {
               : Outcome.Status.STALE;
     } else if (job.hash() != key.hash() || job.state() == State.REMEMBERED) {
       result = Outcome.Status.STALE;
-    } else if (!completes && refer(job, next)) {
+    } else if ((!completes || Versions.isOutdated(next.outcome().lease(), job))
+        && refer(job, next)) {
       return;
+    } else if (completes && Versions.isOutdated(next.outcome().lease(), job)) {
+      // If its lease is over, the newer version already waits or runs.
+      change(job, next.outcome(), next.source());
+      result = Outcome.Status.OK;
     } else if (!completes) {
       result =
           change(job, next.outcome(), next.source()) ? Outcome.Status.OK : Outcome.Status.STALE;
-    } else if (tryComplete(job)) {
+    } else if (completeUnlessRemembered(job)) {
       result = Outcome.Status.OK;
     } else {
       leader.reads.load(
@@ -221,11 +236,22 @@ public final class Settlement {
       proposals.afterCommit(() -> next.done().accept(Outcome.Status.ELSEWHERE));
       return;
     }
-    if (leader.store.contains(job.sequence()) && proposals.current(job) != null) {
-      leader.counters.of(job.name()).completed++;
-      leader.finish(job, loaded.id());
-    }
-    proposals.afterCommit(() -> next.done().accept(Outcome.Status.OK));
+    // It may have got a newer version during the read.
+    leader.reads.find(
+        new long[] {job.sequence()},
+        found -> {
+          JobRef current = proposals.current(found.get(job.sequence()));
+          if (!proposals.owns(job.hash())
+              || (current != null && Versions.isOutdated(next.outcome().lease(), current))) {
+            waiting.add(next);
+            return;
+          }
+          if (current != null) {
+            leader.counters.of(job.name()).completed++;
+            leader.finish(current, loaded.id());
+          }
+          proposals.afterCommit(() -> next.done().accept(Outcome.Status.OK));
+        });
   }
 
   private boolean change(JobRef job, Outcome outcome, Source source) {
@@ -248,7 +274,17 @@ public final class Settlement {
     }
     long millis = Math.min(outcome.millis(), Limits.DELAY_MILLIS_MAX);
     int attempt = recorded ? status.attempts() : lease.attempt();
+    boolean outdated = outcome.action() != Outcome.Action.EXTEND && Versions.isOutdated(lease, job);
     switch (outcome.action()) {
+      case Outcome.Action action when outdated -> {
+        if (action == Outcome.Action.EXPIRE
+            && recorded
+            && status.atMillis() > now + EXPIRY_SLACK_MILLIS) {
+          return false;
+        }
+        leader.counters.of(job.name()).completed += action == Outcome.Action.COMPLETE ? 1 : 0;
+        requeue(job, millis);
+      }
       case FAIL, FAIL_PERMANENTLY ->
           fail(
               job,
@@ -264,7 +300,10 @@ public final class Settlement {
           return false;
         }
         long endsAt = now + 1 + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
-        proposals.setStatus(job.with(status.next(State.LEASED, attempt, endsAt, lease.leaseId())));
+        proposals.setStatus(
+            job.with(
+                Versions.beforeRecording(lease, job)
+                    .next(State.LEASED, attempt, endsAt, lease.leaseId())));
       }
       case RELEASE -> {
         if (recorded || millis > 0) {
@@ -293,6 +332,15 @@ public final class Settlement {
     return true;
   }
 
+  /** A wait that the worker asked for still holds, as it may be for the sake of a downstream. */
+  private void requeue(JobRef job, long waitMillis) {
+    long now = leader.clock.wallMillis();
+    proposals.setStatus(
+        job.with(
+            Versions.afterOutdatedRun(
+                job.statusOrInitial(), waitMillis > 0 ? now + waitMillis + 1 : now)));
+  }
+
   private static boolean isFailure(Outcome.Action action) {
     return action == Outcome.Action.FAIL || action == Outcome.Action.FAIL_PERMANENTLY;
   }
@@ -307,7 +355,10 @@ public final class Settlement {
       leader.counters.of(job.name()).failed++;
       proposals.setStatus(
           job.with(
-              new Status(State.DEAD, attempt, leader.clock.wallMillis(), leaseId, kept(error))));
+              job.statusOrInitial()
+                  .next(State.DEAD, attempt, leader.clock.wallMillis(), leaseId)
+                  .withError(kept(error))
+                  .withLosses(0)));
       return;
     } else if (wait < 0) {
       wait = retryMillis.get(attempt - 1);
@@ -332,6 +383,9 @@ public final class Settlement {
     long dueAt = wait == 0 ? now : now + wait + 1;
     proposals.setStatus(
         job.with(
-            new Status(State.WAITING, attempt, dueAt, leaseId, kept(error)).withLosses(losses)));
+            job.statusOrInitial()
+                .next(State.WAITING, attempt, dueAt, leaseId)
+                .withError(kept(error))
+                .withLosses(losses)));
   }
 }

@@ -42,6 +42,9 @@ public final class ShardLeader implements Issuer.Host {
   public interface Listener extends StoreListener {
     boolean isDispatched(long sequence);
 
+    /** Also true while a dispatcher has yet to tell this leader what it holds. */
+    boolean mayBeDispatched(long sequence);
+
     /**
      * Passes a worker's outcome to the dispatcher that granted its lease, for a {@link
      * RelayMessage.Ruling}. False if that dispatcher does not hold the job.
@@ -91,6 +94,7 @@ public final class ShardLeader implements Issuer.Host {
   private final HashRange hashRange;
   private final Issuer issuer;
   private final Schedules schedules;
+  private final Expiry expiry;
   private final List<Janitor> forgetters;
   private @Nullable Listener relay;
 
@@ -117,7 +121,9 @@ public final class ShardLeader implements Issuer.Host {
     clock = platform.clock();
     random = platform.random();
     reads = new StoreReads(store);
-    proposals = new Proposals(group, store, platform, entryBytes);
+    Deadlines deadlines = new Deadlines(policies);
+    proposals = new Proposals(group, store, platform, entryBytes, deadlines);
+    expiry = new Expiry(this, deadlines);
     calls =
         new Calls(
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
@@ -195,6 +201,7 @@ public final class ShardLeader implements Issuer.Host {
     leaseCounts.tick();
     if (relay != null) {
       schedules.tick();
+      expiry.tick();
     }
     counters.tick(clock.monotonicMillis(), store.nameBytesMax() / 2);
     if (relay != null && store.hasRemembered()) {
@@ -266,6 +273,10 @@ public final class ShardLeader implements Issuer.Host {
     return settlement;
   }
 
+  public Expiry expiry() {
+    return expiry;
+  }
+
   public HashRange hashRange() {
     return hashRange;
   }
@@ -325,7 +336,7 @@ public final class ShardLeader implements Issuer.Host {
     if (rememberMillis > 0 && proposals.addedWithId(job.name().queue(), id) == null) {
       proposals.finishAndRemember(job, id, clock.wallMillis() + rememberMillis);
     } else {
-      proposals.finish(job.sequence());
+      proposals.finish(job);
     }
   }
 

@@ -116,7 +116,7 @@ final class Sweeps {
         switch (request.operation()) {
           case LIST_DEAD, REDRIVE, DELETE_DEAD -> Sequences.Kind.DEAD;
           case RETRY_NOW -> Sequences.Kind.NOT_DEAD_WITH_STATUS;
-          case PURGE, EXPORT -> Sequences.Kind.ALL;
+          case PURGE, EXPORT, LIST_WAITING -> Sequences.Kind.ALL;
         };
     int count = Math.clamp(request.limit(), JOBS_PER_STEP_MIN, JOBS_PER_STEP_MAX);
     new Sieve(leader.store, kind, name -> isNamed(selection, name), count)
@@ -125,7 +125,7 @@ final class Sweeps {
 
   /** Returns the number from which to go on. */
   private long choose(Sweep request, Listed listed, Map<Long, JobRef> jobs, List<JobRef> chosen) {
-    boolean loads = lists(request.operation()) || request.operation() == Operation.REDRIVE;
+    boolean loads = request.operation().lists() || request.operation() == Operation.REDRIVE;
     Set<JobKey> keys = new HashSet<>(request.selection().keys());
     long bytes = 0;
     for (long sequence : listed.sequences()) {
@@ -144,15 +144,12 @@ final class Sweeps {
     return listed.next();
   }
 
-  private static boolean lists(Operation operation) {
-    return operation == Operation.LIST_DEAD || operation == Operation.EXPORT;
-  }
-
   private boolean applies(Operation operation, JobRef job) {
     return switch (operation) {
       case LIST_DEAD, REDRIVE, DELETE_DEAD -> job.state() == Status.State.DEAD;
       case PURGE -> job.isUnfinished();
-      case EXPORT -> true;
+      case EXPORT -> !job.statusOrInitial().isPayload();
+      case LIST_WAITING -> job.state() == Status.State.WAITING;
       case RETRY_NOW ->
           job.state() == Status.State.WAITING
               && job.statusOrInitial().attempts() > 0
@@ -175,7 +172,7 @@ final class Sweeps {
 
   private void act(Call call, Sweep request, List<JobRef> chosen, byte[] cursor) {
     Operation operation = request.operation();
-    if (lists(operation) && !request.dryRun()) {
+    if (operation.lists() && !request.dryRun()) {
       lookups.replyWithJobs(call, chosen, "", cursor);
     } else if (operation == Operation.REDRIVE) {
       leader.reads.load(chosen, loaded -> redrive(call, request, chosen, loaded, cursor));
@@ -185,15 +182,14 @@ final class Sweeps {
         if (operation == Operation.RETRY_NOW) {
           proposals.setStatus(
               job.with(
-                  new Status(
+                  status.next(
                       status.state(),
                       status.attempts(),
                       leader.clock.wallMillis(),
-                      status.leaseId(),
-                      status.error())));
+                      status.leaseId())));
         } else {
           leader.counters.of(job.name()).removed++;
-          proposals.finish(job.sequence());
+          proposals.finish(job);
         }
       }
       reply(call, chosen.size(), cursor);
@@ -228,8 +224,7 @@ final class Sweeps {
             if (canRedrive(chosen.get(i), ids.get(i), jobsWithId)
                 && redriven.add(ids.get(i))
                 && !request.dryRun()) {
-              proposals.replace(
-                  chosen.get(i).sequence(), job.enqueuedAt(leader.clock.wallMillis()));
+              proposals.replace(chosen.get(i), job.enqueuedAt(leader.clock.wallMillis()));
             }
           }
           reply(call, redriven.size(), cursor);

@@ -104,7 +104,7 @@ final class CheckpointAdoption {
     if (written != null && written.status() == ref.status()) {
       evicted(ref);
     } else {
-      file.setState(ref.sequence(), ref.state(), job.statusIndex());
+      file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
       cold.putUnflushed(ref);
       cold.dirty.add(file);
     }

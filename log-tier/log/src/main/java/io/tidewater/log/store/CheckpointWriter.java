@@ -182,7 +182,7 @@ final class CheckpointWriter {
       file.add(ref.sequence());
       spilledIds.add(new IdEntries.Listed(ref.name().queue(), job.id()));
       if (ref.status() != null) {
-        file.setState(ref.sequence(), ref.state(), job.statusIndex());
+        file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
       }
       int hotLane = jobs.hotLaneOf(i);
       if (lanesByHotLane[hotLane] == 0) {

@@ -33,6 +33,10 @@ public final class JobRecords {
     out.setInt(start, Checksums.ofRest(out.nioBuffer(start, length), 0, length));
   }
 
+  public static int lengthOf(Job job) {
+    return JOB_AT + JOB.encode(job).length;
+  }
+
   public static int lengthAt(byte[] bytes, int offset) {
     return ByteBuffer.wrap(bytes).getInt(offset + LENGTH_AT);
   }

@@ -52,6 +52,16 @@ public record JobRef(
     return status != null ? status.atMillis() : enqueuedAtMillis;
   }
 
+  /** The number of the record that has its newest payload, if that is not its own. */
+  public @Nullable Long version() {
+    return status == null || status.version() == null ? null : status.version().sequence();
+  }
+
+  /** Whether it only holds the ID of a job that has finished. */
+  public boolean isStandIn() {
+    return status != null && status.state() == Status.State.REMEMBERED && !status.isPayload();
+  }
+
   public boolean isUnfinished() {
     return status == null || status.isUnfinished();
   }

@@ -121,7 +121,9 @@ public final class Remains {
                   Status status =
                       isTakenFrom(part.source(), key) ? states.statusOf(sequence, job) : null;
                   if (status != null) {
-                    jobs.add(status.viewOf(key, job));
+                    jobs.add(
+                        (status.isPayload() ? Status.dueAt(job.dueAtMillis()) : status)
+                            .viewOf(key, job));
                   }
                 });
       }

@@ -2,6 +2,7 @@ package io.tidewater.log.store;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,8 @@ final class Rows {
       byte[] live,
       byte[] withStatus,
       byte[] dead,
-      byte[] remembered) {}
+      byte[] remembered,
+      @Extension(91) byte @Nullable [] expiring) {}
 
   /** Where a job lies in its file. {@code plain}: it had no status when the file was written. */
   record Slot(

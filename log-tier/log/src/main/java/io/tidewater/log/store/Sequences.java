@@ -15,6 +15,8 @@ public final class Sequences {
     NOT_DEAD_WITH_STATUS,
     /** Those with a recorded lease, and after a restart some others that have a status. */
     MAYBE_LEASED,
+    /** Those that have not started, and have an expiry of their own. */
+    EXPIRING,
     DEAD,
     REMEMBERED;
 
@@ -24,6 +26,7 @@ public final class Sequences {
         case WITH_STATUS -> RoaringBitmap.and(file.withStatus, file.live);
         case NOT_DEAD_WITH_STATUS -> RoaringBitmap.andNot(WITH_STATUS.in(file), file.dead);
         case MAYBE_LEASED -> file.maybeLeased;
+        case EXPIRING -> file.expiring;
         case DEAD -> file.dead;
         case REMEMBERED -> file.remembered;
       };
@@ -35,6 +38,7 @@ public final class Sequences {
         case WITH_STATUS -> status != null;
         case NOT_DEAD_WITH_STATUS -> status != null && status.state() != Status.State.DEAD;
         case MAYBE_LEASED -> status != null && status.state() == Status.State.LEASED;
+        case EXPIRING -> status != null && status.hasOwnDeadline();
         case DEAD -> status != null && status.state() == Status.State.DEAD;
         case REMEMBERED -> status != null && status.state() == Status.State.REMEMBERED;
       };

@@ -151,7 +151,7 @@ public final class ShardStore {
       if (file == null) {
         return;
       }
-      file.setState(changed.sequence(), status.state(), logIndex);
+      file.setStatus(changed.sequence(), status, logIndex);
       cold.dirty.add(file);
       before = cold.putUnflushed(changed);
     }

@@ -19,6 +19,8 @@ final class SpillFile {
   final RoaringBitmap dead;
   final RoaringBitmap remembered;
 
+  final RoaringBitmap expiring;
+
   /** It is not stored, so it starts as every job that waits or runs with a status. */
   final RoaringBitmap maybeLeased;
 
@@ -54,6 +56,7 @@ final class SpillFile {
     withStatus.and(live);
     dead = Bitmaps.fromBytes(row.dead());
     remembered = Bitmaps.fromBytes(row.remembered());
+    expiring = row.expiring() == null ? new RoaringBitmap() : Bitmaps.fromBytes(row.expiring());
     maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered));
     sweptAtMillis = nowMillis;
   }
@@ -69,6 +72,7 @@ final class SpillFile {
     withStatus = original.withStatus.clone();
     dead = original.dead.clone();
     remembered = original.remembered.clone();
+    expiring = original.expiring.clone();
     maybeLeased = original.maybeLeased.clone();
     unswept.or(original.unswept);
   }
@@ -76,7 +80,7 @@ final class SpillFile {
   static SpillFile empty(long id, long first, long last, long bytes, long nowMillis) {
     byte[] none = Bitmaps.toBytes(new RoaringBitmap());
     return new SpillFile(
-        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none), nowMillis);
+        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none, null), nowMillis);
   }
 
   /** For a background task to keep. */
@@ -99,7 +103,8 @@ final class SpillFile {
         Bitmaps.toBytes(live),
         Bitmaps.toBytes(withStatus),
         Bitmaps.toBytes(dead),
-        Bitmaps.toBytes(remembered));
+        Bitmaps.toBytes(remembered),
+        expiring.isEmpty() ? null : Bitmaps.toBytes(expiring));
   }
 
   /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */
@@ -124,15 +129,18 @@ final class SpillFile {
     live.remove(bit);
     dead.remove(bit);
     remembered.remove(bit);
+    expiring.remove(bit);
     maybeLeased.remove(bit);
     unswept.add(bit);
   }
 
-  void setState(long sequence, Status.State state, long index) {
+  void setStatus(long sequence, Status status, long index) {
+    Status.State state = status.state();
     int bit = bit(sequence);
     withStatus.add(bit);
     set(dead, bit, state == Status.State.DEAD);
     set(remembered, bit, state == Status.State.REMEMBERED);
+    set(expiring, bit, status.hasOwnDeadline());
     set(maybeLeased, bit, state == Status.State.LEASED);
     statusIndex = Math.max(statusIndex, index);
   }
@@ -144,6 +152,7 @@ final class SpillFile {
     withStatus.or(RoaringBitmap.addOffset(old.withStatus, shift));
     dead.or(RoaringBitmap.addOffset(old.dead, shift));
     remembered.or(RoaringBitmap.addOffset(old.remembered, shift));
+    expiring.or(RoaringBitmap.addOffset(old.expiring, shift));
     maybeLeased.or(RoaringBitmap.addOffset(old.maybeLeased, shift));
     unswept.or(RoaringBitmap.addOffset(old.unswept, shift));
     statusIndex = Math.max(statusIndex, old.statusIndex);

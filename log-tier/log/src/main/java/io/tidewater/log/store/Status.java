@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaseId the lease that is open or that reported the last failure; else 0
  * @param sharedLosses how often its lease was lost along with others, which costs no attempt, since
  *     a worker last reported on it; null for never
+ * @param expiresInMillis a copy of the job's, so that finding it takes no read of the record
  */
 public record Status(
     State state,
@@ -21,8 +22,13 @@ public record Status(
     long atMillis,
     long leaseId,
     String error,
-    @Extension(50) @Nullable Integer sharedLosses) {
-  /** {@code REMEMBERED} is an empty stand-in that holds a finished job's ID. */
+    @Extension(50) @Nullable Integer sharedLosses,
+    @Extension(88) @Nullable Long expiresInMillis,
+    @Extension(89) @Nullable Version version) {
+  /** The status of a record that is only a later payload of another job, and goes with that job. */
+  public static final Status PAYLOAD = new Status(State.REMEMBERED, 0, Long.MAX_VALUE, 0, "");
+
+  /** {@code REMEMBERED} is a stand-in that holds a finished job's ID, or a {@link #PAYLOAD}. */
   public enum State {
     WAITING,
     LEASED,
@@ -30,8 +36,15 @@ public record Status(
     REMEMBERED
   }
 
+  /**
+   * The record that stands in for the job's own.
+   *
+   * @param rerunAtMillis 0, or the recorded lease runs an older version, and this one is due then
+   */
+  public record Version(long sequence, long rerunAtMillis) {}
+
   public Status(State state, int attempts, long atMillis, long leaseId, String error) {
-    this(state, attempts, atMillis, leaseId, error, null);
+    this(state, attempts, atMillis, leaseId, error, null, null, null);
   }
 
   public int losses() {
@@ -39,12 +52,62 @@ public record Status(
   }
 
   public Status withLosses(int losses) {
-    return new Status(state, attempts, atMillis, leaseId, error, losses == 0 ? null : losses);
+    return new Status(
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        losses == 0 ? null : losses,
+        expiresInMillis,
+        version);
   }
 
-  /** Keeps what its earlier runs have shown: the error and the losses. */
+  public Status withError(String text) {
+    return new Status(
+        state, attempts, atMillis, leaseId, text, sharedLosses, expiresInMillis, version);
+  }
+
+  public Status withExpiry(@Nullable Long millis) {
+    return new Status(state, attempts, atMillis, leaseId, error, sharedLosses, millis, version);
+  }
+
+  public Status withVersion(long sequence, long rerunAtMillis) {
+    return new Status(
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        new Version(sequence, rerunAtMillis));
+  }
+
+  /** Keeps its options, and what its earlier runs have shown: the error and the losses. */
   public Status next(State nextState, int nextAttempts, long nextAtMillis, long nextLeaseId) {
-    return new Status(nextState, nextAttempts, nextAtMillis, nextLeaseId, error, sharedLosses);
+    return new Status(
+        nextState,
+        nextAttempts,
+        nextAtMillis,
+        nextLeaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        version);
+  }
+
+  public boolean isPayload() {
+    return equals(PAYLOAD);
+  }
+
+  /** Whether it waits for its first start, as far as the log knows. Only then can it expire. */
+  public boolean isUnstarted() {
+    return state == State.WAITING && attempts == 0 && sharedLosses == null;
+  }
+
+  boolean hasOwnDeadline() {
+    return expiresInMillis != null && isUnstarted();
   }
 
   public static Status dueAt(long atMillis) {

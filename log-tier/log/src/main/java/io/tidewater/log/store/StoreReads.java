@@ -200,12 +200,38 @@ public final class StoreReads {
     return new Stretch(jobs, rows.size() < count ? Position.END : next);
   }
 
-  /** The jobs by number. Damaged ones are left out, and noted for repair. */
+  /**
+   * The jobs by number, each in its newest version. Damaged ones are left out, and noted for
+   * repair. So is one that gets yet another version meanwhile.
+   */
   public void load(Collection<JobRef> jobs, Consumer<Map<Long, Job>> done) {
-    read(jobs, JobRecords::jobAt, done);
+    Map<Long, Long> owners = new LinkedHashMap<>();
+    for (JobRef job : jobs) {
+      if (job.version() != null) {
+        owners.put(job.version(), job.sequence());
+      }
+    }
+    if (owners.isEmpty()) {
+      read(jobs, JobRecords::jobAt, done);
+      return;
+    }
+    read(
+        jobs.stream().filter(job -> job.version() == null).toList(),
+        JobRecords::jobAt,
+        loaded ->
+            find(
+                owners.keySet().stream().mapToLong(Long::longValue).toArray(),
+                versions ->
+                    read(
+                        versions.values(),
+                        JobRecords::jobAt,
+                        newer -> {
+                          newer.forEach((version, job) -> loaded.put(owners.get(version), job));
+                          done.accept(loaded);
+                        })));
   }
 
-  /** Like {@link #load}, but gives the records' bytes. */
+  /** Gives the bytes of the jobs' own records, but for damaged ones. */
   public void loadRecords(Collection<JobRef> jobs, Consumer<Map<Long, byte[]>> done) {
     read(
         jobs,

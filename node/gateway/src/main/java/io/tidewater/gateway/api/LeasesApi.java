@@ -40,6 +40,7 @@ final class LeasesApi {
   private static Cluster.Poll read(JsonInput in) {
     String queue = JobReader.DEFAULT_QUEUE;
     List<String> types = List.of();
+    String worker = "";
     long max = 1;
     long waitMillis = 20_000;
     long leaseMillis = 0;
@@ -52,6 +53,7 @@ final class LeasesApi {
             throw in.invalid("must not be empty; leave it out to lease every type");
           }
         }
+        case "worker" -> worker = in.string();
         case "max" -> max = in.integer(1, Integer.MAX_VALUE);
         case "wait_ms" -> waitMillis = in.integer(0, Integer.MAX_VALUE);
         case "lease_ms" -> leaseMillis = in.integer(1, Limits.DELAY_MILLIS_MAX);
@@ -64,6 +66,7 @@ final class LeasesApi {
         (int) Math.min(max, JOBS_MAX),
         Math.min(waitMillis, WAIT_MILLIS_MAX),
         leaseMillis,
-        false);
+        false,
+        worker);
   }
 }

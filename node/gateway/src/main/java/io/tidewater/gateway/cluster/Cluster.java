@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.AsyncAdmin;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.core.Demand;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Request;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.WorkerReply.Delivery;
@@ -35,7 +37,19 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
       int max,
       long waitMillis,
       long leaseMillis,
-      boolean chargesEachExpiry) {}
+      boolean chargesEachExpiry,
+      String worker) {
+    /** For a worker that gives no name. */
+    public Poll(
+        String queue,
+        List<String> types,
+        int max,
+        long waitMillis,
+        long leaseMillis,
+        boolean chargesEachExpiry) {
+      this(queue, types, max, waitMillis, leaseMillis, chargesEachExpiry, "");
+    }
+  }
 
   public AsyncAdmin admin() {
     return client.admin().async();
@@ -44,17 +58,11 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
   /** If the caller hangs up, the poll ends with no jobs, and any on their way are given back. */
   public CompletableFuture<List<Delivery>> poll(Poll poll, Request caller) {
     TypeLists.Shared types = typeLists.share(poll.types);
-    CompletableFuture<List<Delivery>> jobs =
-        client
-            .leases()
-            .lease(
-                poll.queue,
-                types.types(),
-                poll.max,
-                poll.waitMillis,
-                poll.leaseMillis,
-                poll.chargesEachExpiry)
-            .jobs();
+    var tag = WorkerTag.ofPoller(poll.queue, poll.worker, caller.callerHost(), poll.max);
+    var demand =
+        new Demand(
+            poll.queue, types.types(), poll.max, poll.leaseMillis, poll.chargesEachExpiry, tag);
+    CompletableFuture<List<Delivery>> jobs = client.leases().lease(demand, poll.waitMillis).jobs();
     var _ = jobs.whenComplete((_, _) -> types.release());
     CompletableFuture<List<Delivery>> answer =
         jobs.exceptionallyCompose(failure ->

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.access.Token;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -47,6 +48,11 @@ public final class Request {
   public void audit(@Nullable Token token, String action) {
     AUDIT.info(
         "{} at {} sends {}", token == null ? "a client" : token, from, Text.printable(action));
+  }
+
+  /** The caller's IP address, or nothing if that is not known. */
+  public String callerHost() {
+    return from instanceof InetSocketAddress at ? at.getHostString() : "";
   }
 
   /** The address by which the caller reached this server, such as {@code http://host:port}. */

@@ -125,6 +125,7 @@ public final class JobForms {
     writeContent(out, job.payload(), job.headers());
     out.writeNumberProperty("enqueued_at_ms", job.enqueuedAtMillis());
     out.writeNumberProperty("due_at_ms", job.dueAtMillis());
+    PolicyForms.writeNumber(out, "expires_in_ms", job.expiresInMillis(), false);
   }
 
   /** As {@link JobReader} reads it, for a job that has no ID and no due time yet. */
@@ -133,6 +134,9 @@ public final class JobForms {
       out.writeStringProperty("queue", job.queue());
       out.writeStringProperty("type", job.type());
       writeContent(out, job.payload(), job.headers());
+      if (job.expiresInMillis() > 0) {
+        out.writeNumberProperty("expires_in_ms", job.expiresInMillis());
+      }
       if (job.delayMillis() > 0) {
         out.writeNumberProperty("delay_ms", job.delayMillis());
       }

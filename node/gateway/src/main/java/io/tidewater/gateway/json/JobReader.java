@@ -50,6 +50,8 @@ public final class JobReader {
     String type = defaultType;
     long delayMillis = 0;
     long dueAtMillis = 0;
+    long expiresInMillis = 0;
+    boolean runsAgain = false;
     Map<String, String> headers = defaultHeaders;
     byte[] payload = NO_PAYLOAD;
     String payloadField = null;
@@ -61,6 +63,14 @@ public final class JobReader {
         case "type" -> type = in.string();
         case "delay_ms" -> delayMillis = in.integer();
         case "due_at_ms" -> dueAtMillis = in.integer();
+        case "expires_in_ms" -> {
+          expiresInMillis = in.integer();
+          problem = expiresInMillis == 0 ? "expires_in_ms must be at least 1" : problem;
+        }
+        case "if_running" -> {
+          runsAgain = in.string().equals("run_again");
+          problem = runsAgain ? problem : "if_running must be run_again, or be left out";
+        }
         case "headers" -> headers = overDefaults(in.map(HEADERS_READ_MAX, JsonInput::string));
         case "payload", "payload_base64" -> {
           boolean text = field.equals("payload");
@@ -91,7 +101,10 @@ public final class JobReader {
             delayMillis,
             dueAtMillis,
             headers,
-            payload);
+            payload,
+            0,
+            expiresInMillis,
+            runsAgain);
     if (problem == null) {
       problem = type == null ? "type is required" : check(job, id != null);
     }
@@ -100,17 +113,7 @@ public final class JobReader {
 
   private static @Nullable String check(NewJob job, boolean hasId) {
     // An ID that is still to be generated will be a valid one.
-    return Limits.check(
-        hasId
-            ? job
-            : new NewJob(
-                "-",
-                job.queue(),
-                job.type(),
-                job.delayMillis(),
-                job.dueAtMillis(),
-                job.headers(),
-                job.payload()));
+    return Limits.check(hasId ? job : job.withId("-"));
   }
 
   private Map<String, String> overDefaults(Map<String, String> headers) {

@@ -35,6 +35,7 @@ public final class PolicyForms {
     Long quota = null;
     Map<String, String> labels = null;
     String limit = null;
+    Long expiresIn = null;
     in.beginObject();
     for (String name = in.nextFieldEvenIfNull(); name != null; name = in.nextFieldEvenIfNull()) {
       Field field = fieldNamed(name, in);
@@ -52,6 +53,7 @@ public final class PolicyForms {
         case WEIGHT -> weight = in.positiveNumber();
         case PAUSED -> paused = in.bool();
         case QUEUE_QUOTA_BYTES -> quota = in.integer();
+        case EXPIRES_IN_MS -> expiresIn = in.integer();
         case LIMIT -> limit = in.string();
         case LABELS -> labels = in.map(ITEMS_READ_MAX, JsonInput::string);
       }
@@ -68,7 +70,8 @@ public final class PolicyForms {
             paused,
             quota,
             labels,
-            limit),
+            limit,
+            expiresIn),
         clear);
   }
 
@@ -114,7 +117,8 @@ public final class PolicyForms {
                 policy.weight(),
                 policy.paused(),
                 policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null)
-            .withLimit(policy.limit());
+            .withLimit(policy.limit())
+            .withExpiry(policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null);
     return out -> write(out, filled, true);
   }
 
@@ -127,6 +131,7 @@ public final class PolicyForms {
     writeNumber(out, "lease_ms", policy.leaseMillis(), withNulls);
     writeNumber(out, "max_run_ms", policy.maxRunMillis(), withNulls);
     writeNumber(out, "remember_ms", policy.rememberMillis(), withNulls);
+    writeNumber(out, "expires_in_ms", policy.expiresInMillis(), withNulls);
     writeNumber(out, "rate_per_s", policy.ratePerSecond(), withNulls);
     writeNumber(out, "concurrency", policy.concurrency(), withNulls);
     if (policy.limit() != null || withNulls) {

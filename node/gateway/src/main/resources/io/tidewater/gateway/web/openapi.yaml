@@ -58,6 +58,7 @@ paths:
               properties:
                 queue: {type: string, default: default}
                 types: {type: array, minItems: 1, items: {type: string}, description: All if absent}
+                worker: {type: string, maxLength: 64, description: What listings call the caller}
                 max: {type: integer, minimum: 1, default: 1}
                 wait_ms: {type: integer, minimum: 0, default: 20000}
                 lease_ms: {type: integer, format: int64, minimum: 1, description: The policy's if absent}
@@ -229,14 +230,14 @@ paths:
     get:
       operationId: listDead
       summary: A page of dead letters
-      parameters:
+      parameters: &listing
         - {name: queue, in: query, schema: {type: string}}
         - {name: type, in: query, schema: {type: string}}
         - {name: from_ms, in: query, schema: {type: integer, format: int64}}
         - {name: to_ms, in: query, schema: {type: integer, format: int64}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: cursor, in: query, schema: {type: string}}
-      responses:
+      responses: &page
         "200":
           description: The last page has no cursor
           content:
@@ -247,6 +248,34 @@ paths:
                 required: [jobs]
                 properties:
                   jobs: {type: array, items: {$ref: "#/components/schemas/StoredJob"}}
+                  cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/waiting:
+    get:
+      operationId: listWaiting
+      summary: A page of the jobs that wait to run, delayed ones included
+      parameters: *listing
+      responses: *page
+  /v1/workers:
+    get:
+      operationId: listWorkers
+      summary: A page of the workers, and what each runs
+      parameters:
+        - {name: queue, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The last page has no cursor
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [workers, silent_nodes]
+                properties:
+                  workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+                  silent_nodes: {type: array, items: {type: integer}}
                   cursor: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/dead/redrive:
@@ -441,8 +470,10 @@ components:
         type: {type: string}
         payload: {type: string}
         payload_base64: {type: string, format: byte}
+        if_running: {type: string, enum: [run_again]}
         delay_ms: *long
         due_at_ms: *long
+        expires_in_ms: *long
         headers: {$ref: "#/components/schemas/Strings"}
     LeasedJob:
       type: object
@@ -458,6 +489,7 @@ components:
         headers: {$ref: "#/components/schemas/Strings"}
         enqueued_at_ms: *long
         due_at_ms: *long
+        expires_in_ms: *long
         attempt: {type: integer, minimum: 1}
         lease: {type: string}
         lease_ms: *long
@@ -476,6 +508,7 @@ components:
         headers: {$ref: "#/components/schemas/Strings"}
         enqueued_at_ms: *long
         due_at_ms: *long
+        expires_in_ms: *long
         state: {type: string, enum: [waiting, delayed, dispatched, leased, dead, cancelled]}
         attempts: {type: integer}
         error: {type: string, description: The last one}
@@ -504,6 +537,7 @@ components:
         rate_per_s: {type: number, nullable: true}
         concurrency: {type: integer, nullable: true}
         limit: {type: string, nullable: true}
+        expires_in_ms: *optionalLong
         weight: {type: number, nullable: true}
         paused: {type: boolean, nullable: true}
         queue_quota_bytes: *optionalLong
@@ -522,10 +556,32 @@ components:
         rate_per_s: {type: number, nullable: true}
         concurrency: {type: integer, nullable: true}
         limit: {type: string, nullable: true}
+        expires_in_ms: *optionalLong
         weight: {type: number}
         paused: {type: boolean}
         queue_quota_bytes: *optionalLong
         own: {$ref: "#/components/schemas/Policy"}
+    Worker:
+      type: object
+      additionalProperties: false
+      required: [name, address, queue, polls, slots, running, jobs]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        queue: {type: string}
+        polls: {type: boolean}
+        faulty: {type: boolean, description: It fails or stalls on jobs that others complete}
+        slots: {type: integer}
+        running: {type: integer}
+        jobs:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              type: {type: string}
+              running: {type: integer}
+              longest_ms: *long
     Limit:
       type: object
       additionalProperties: false

@@ -1,5 +1,6 @@
 package io.tidewater.server.net;
 
+import io.netty.util.NetUtil;
 import io.tidewater.platform.Component;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.access.Tokens;
@@ -17,6 +18,7 @@ import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Audit;
 import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
@@ -219,6 +221,13 @@ final class ClientLink implements Link {
     } else if (charge > 0) {
       enqueues.release(charge);
     }
+  }
+
+  @Override
+  public String address() {
+    return connection.remoteAddress() instanceof InetSocketAddress at
+        ? NetUtil.toSocketAddressString(at)
+        : "";
   }
 
   @Override

@@ -122,6 +122,8 @@ public final class DispatchSide implements Side {
               new WorkerReply.Settled(
                   report.requestId(),
                   Collections.nCopies(report.outcomes().size(), Outcome.Status.ELSEWHERE)));
+      case WorkerRequest.ListWorkers list ->
+          worker.send(new WorkerReply.Listed(list.requestId(), List.of()));
       case WorkerRequest.EndPoll _, WorkerRequest.Lost _ -> {}
     }
   }

@@ -33,9 +33,7 @@ public final class Audit {
     return switch (message) {
       case ShardRequest.Enqueue _ -> null;
       case ShardRequest.Sweep sweep
-          when sweep.operation() != ShardRequest.Operation.LIST_DEAD
-              && !sweep.dryRun()
-              && sweep.cursor().length == 0 ->
+          when !sweep.operation().lists() && !sweep.dryRun() && sweep.cursor().length == 0 ->
           "%s in shard %d: %s"
               .formatted(
                   sweep.operation().name().toLowerCase(Locale.ROOT).replace('_', ' '),

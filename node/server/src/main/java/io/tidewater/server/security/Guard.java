@@ -102,7 +102,7 @@ public final class Guard implements Link {
       node.accept(
           this,
           new WorkerRequest.Subscribe(
-              s.subscription(), s.queue(), s.types(), s.slots(), s.leaseMillis(), busy));
+              s.subscription(), s.queue(), s.types(), s.slots(), s.leaseMillis(), busy, s.tag()));
     } else {
       node.accept(this, message);
     }
@@ -195,6 +195,11 @@ public final class Guard implements Link {
     }
     UnaryOperator<Reply> mend = mends.remove(reply.requestId());
     return Screen.apply(token, seals, mend == null ? reply : mend.apply(reply));
+  }
+
+  @Override
+  public String address() {
+    return client.address();
   }
 
   @Override

@@ -28,6 +28,10 @@ final class Rules {
       case ControlRequest.AnnounceWorker worker -> need(token, Right.WORK, worker.queue());
       case WorkerRequest.Lost lost -> need(token, Right.WORK, lost.queue());
       case WorkerRequest.Poll poll -> need(token, Right.WORK, poll.queue());
+      case WorkerRequest.ListWorkers list -> {
+        String queue = list.queue().isEmpty() ? Token.EVERY_QUEUE : list.queue();
+        yield token.allows(Right.ADMIN, queue) ? null : need(token, Right.READ, queue);
+      }
       case ShardRequest.Lookup lookup ->
           token.queuesOf(Right.ADMIN).isEmpty()
               ? token + " has no admin right"

@@ -15,6 +15,10 @@ public final class FinalAudit {
   public static void check(History history, Set<JobKey> deadKeys) {
     Map<List<String>, List<Submission>> byId = new LinkedHashMap<>();
     for (Submission submission : history.submissions()) {
+      if (submission.kind == Kind.EDITED) {
+        history.edits.checkAtEnd(submission);
+        continue;
+      }
       checkAccountedFor(history, submission, deadKeys);
       if (!submission.job.id().isEmpty()) {
         byId.computeIfAbsent(

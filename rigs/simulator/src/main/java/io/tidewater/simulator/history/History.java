@@ -51,6 +51,7 @@ public final class History {
   private final Map<List<String>, TreeSet<Long>> cancels = new HashMap<>();
   private final TreeSet<Long> purges = new TreeSet<>();
   private @Nullable TickAudit ticks;
+  final EditAudit edits = new EditAudit();
   private long retryNowAt = NEVER;
   private long skewNanos;
   private int unanswered;
@@ -68,14 +69,30 @@ public final class History {
     Map<String, String> headers = serial % 7 == 0 ? Map.of("traceparent", "t" + serial) : Map.of();
     // Nodes never look inside a compressed payload, so claiming to be one is enough.
     int plainBytes = serial % 5 == 0 ? 2 * payload.length : 0;
-    NewJob job = new NewJob(id, queue, kind.name(), delayMillis, 0, headers, payload, plainBytes);
+    long expiresInMillis =
+        kind == Kind.PERISHABLE && world.chance(0.5) ? world.random().nextLong(1, 4_000) : 0;
+    NewJob job =
+        new NewJob(
+            id,
+            queue,
+            kind.name(),
+            delayMillis,
+            0,
+            headers,
+            payload,
+            plainBytes,
+            expiresInMillis,
+            kind == Kind.EDITED);
     submissions.add(new Submission(serial, job, now()));
     unanswered++;
     return submissions.getLast();
   }
 
   /** Notes what the client told its caller. */
-  public void answered(Submission submission, EnqueueResult.Status status) {
+  public void answered(Submission submission, EnqueueResult.Status answer) {
+    // An edit that meets a job is saved as that job's payload.
+    boolean replaced = submission.kind == Kind.EDITED && answer == EnqueueResult.Status.DUPLICATE;
+    EnqueueResult.Status status = replaced ? EnqueueResult.Status.SAVED : answer;
     Check.EVERY_CALL_ANSWERED.require(submission.answer == null, () -> "twice: " + submission);
     submission.answer = status;
     unanswered--;
@@ -148,6 +165,10 @@ public final class History {
             && key.hash() == JobKey.hashOf(sent.id()),
         () -> submission + " came back as " + Describe.value(job));
     JobStory story = stories.computeIfAbsent(key, _ -> new JobStory(key, submission, now()));
+    if (submission.kind == Kind.EDITED) {
+      edits.seen(submission, key, job.version());
+      return story;
+    }
     Check.NO_SAVED_JOB_LOST.require(
         story.submission == submission, () -> submission + " took the key of " + story);
     if (submission.jobs.put(key.sequence(), story) == null) {

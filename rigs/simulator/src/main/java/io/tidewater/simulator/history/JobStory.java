@@ -45,7 +45,7 @@ final class JobStory {
   /** When a node first heard a worker complete it. */
   long completableAt = History.NEVER;
 
-  /** When it failed permanently or began its last attempt. */
+  /** When it failed permanently, began its last attempt, or could first have expired. */
   long mortalAt = History.NEVER;
 
   /** When it was first confirmed as completed, cancelled or dead. */
@@ -61,6 +61,9 @@ final class JobStory {
     this.key = key;
     this.submission = submission;
     this.firstSeenAt = firstSeenAt;
+    if (submission.expiresInMillis() > 0) {
+      mortalAt = submission.calledAt;
+    }
   }
 
   @Nullable Run runOf(LeaseToken lease) {

@@ -25,12 +25,17 @@ public enum Kind {
   SHARING(2_000, 50, 50, 100, 100, 200, 200),
   /** Shares it too, has a limit of its own, and now and then runs for seconds. */
   SHARING_LONG(2_000, 50, 50, 100, 100, 200, 200),
+  /** Expires unless it starts soon, by its own expiry or by {@link #EXPIRY_MILLIS}. */
+  PERISHABLE(2_000, 50, 50, 100, 100, 200, 200),
+  /** Is enqueued again and again under a few IDs, each time to run again with the new payload. */
+  EDITED(2_000, 50, 50, 100, 100, 200, 200),
   /** Comes from a schedule. */
   TICK(2_000, 50, 50, 100, 100, 200, 200),
   /** Has a queue and a worker of its own, so it never meets a backlog. */
   BEACON(2_000, 50, 50, 100, 100, 200, 200);
 
   public static final long REMEMBER_MILLIS = 1_500;
+  public static final long EXPIRY_MILLIS = 600;
   public static final String SHARED_LIMIT = "database";
   public static final int SHARED_CONCURRENCY = 3;
 
@@ -48,7 +53,8 @@ public enum Kind {
     Long remember = this == REMEMBERED ? REMEMBER_MILLIS : null;
     return new Policy(
             retryMillis, leaseMillis, null, remember, null, concurrency(), null, null, null)
-        .withLimit(sharesLimit() ? SHARED_LIMIT : null);
+        .withLimit(sharesLimit() ? SHARED_LIMIT : null)
+        .withExpiry(this == PERISHABLE ? EXPIRY_MILLIS : null);
   }
 
   @Nullable Integer concurrency() {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -110,7 +111,9 @@ public final class RelayAudit {
   void asked(Outcome outcome) {
     stale.asked(outcome);
     long lengthNanos = outcome.action() == Action.EXTEND ? outcome.millis() * History.MILLI : 0;
-    if (outcome.action() != Action.COMPLETE) {
+    JobStory story = history.storyOf(outcome.lease().key());
+    boolean mayRunAgain = story != null && story.submission.kind == Kind.EDITED;
+    if (outcome.action() != Action.COMPLETE || mayRunAgain) {
       leaseEnds.merge(outcome.lease(), history.now() + lengthNanos, Math::min);
     }
   }
@@ -137,7 +140,9 @@ public final class RelayAudit {
       return;
     }
     for (Confirmed confirmed : earlier) {
-      if (confirmed.reign.binds(reign)) {
+      if (confirmed.reign.binds(reign)
+          && (confirmed.outcome.action() == Action.EXTEND
+              || Objects.equals(confirmed.outcome.lease().version(), job.job().version()))) {
         checkHonoured(confirmed, story, job.attempts(), "n" + node + " in " + reign);
       }
     }

@@ -1,9 +1,11 @@
 package io.tidewater.simulator.history;
 
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.simulator.history.JobStory.Run;
 import io.tidewater.world.Describe;
+import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,6 +49,7 @@ public final class RunAudit {
     Run run = new Run(delivery.lease(), now, now + delivery.leaseMillis() * History.MILLI);
     world.count("delivery");
     checkTiming(story);
+    checkNotExpired(story, delivery.job());
     checkAttempt(story, run);
     if (!story.runs.isEmpty()) {
       checkRerun(story, story.runs.getLast());
@@ -67,7 +70,13 @@ public final class RunAudit {
     }
     long now = history.now();
     switch (outcome.action()) {
-      case COMPLETE -> story.completableAt = Math.min(story.completableAt, now);
+      case COMPLETE -> {
+        story.completableAt = Math.min(story.completableAt, now);
+        if (story.submission.kind == Kind.EDITED) {
+          history.edits.settled(EditAudit.Version.of(outcome.lease()));
+          run.givenBackAt = Math.min(run.givenBackAt, now);
+        }
+      }
       case FAIL_PERMANENTLY -> story.mortalAt = Math.min(story.mortalAt, now);
       case FAIL, RELEASE, EXPIRE -> run.givenBackAt = Math.min(run.givenBackAt, now);
       case EXTEND -> {}
@@ -102,6 +111,16 @@ public final class RunAudit {
 
       Check.OFFERED_WITHIN_A_SECOND.require(
           history.now() <= submission.savedAt + 1_000 * History.MILLI, story::toString);
+    }
+  }
+
+  private void checkNotExpired(JobStory story, Job job) {
+    long expiresInMillis = story.submission.expiresInMillis();
+    if (expiresInMillis > 0 && story.runs.isEmpty()) {
+      long lateMillis = Host.EPOCH_MILLIS + world.nowMillis() - job.dueAtMillis() - expiresInMillis;
+      Check.EXPIRES_ON_TIME.require(
+          lateMillis * History.MILLI <= history.clockToleranceNanos(),
+          () -> "starts " + lateMillis + " ms after it expired: " + story);
     }
   }
 

@@ -39,6 +39,13 @@ public final class Submission {
     return new TypeName(job.queue(), job.type());
   }
 
+  /** Zero if it never expires. */
+  long expiresInMillis() {
+    return job.expiresInMillis() == 0 && kind == Kind.PERISHABLE
+        ? Kind.EXPIRY_MILLIS
+        : job.expiresInMillis();
+  }
+
   boolean isKnownSaved() {
     return savedAt != History.NEVER || !jobs.isEmpty();
   }

@@ -36,7 +36,7 @@ public final class Witness {
   private final RelayAudit relays;
   private final Map<Call, Heard> open = new HashMap<>();
   private final Set<Link> passedOn = new HashSet<>();
-  private final Set<JobKey> completionsConfirmed = new HashSet<>();
+  private final Set<EditAudit.Version> completionsConfirmed = new HashSet<>();
 
   public Witness(int node, History history, RunAudit runs, RelayAudit relays) {
     this.node = node;
@@ -94,14 +94,14 @@ public final class Witness {
       case DELETE_DEAD -> named.forEach(story -> story.deletable = true);
       case REDRIVE ->
           named.forEach(story -> story.redrivableAt = Math.min(story.redrivableAt, history.now()));
-      case LIST_DEAD, EXPORT -> {}
+      case LIST_DEAD, EXPORT, LIST_WAITING -> {}
     }
   }
 
   private void delivered(WorkerReply.Delivery delivery) {
     JobStory story = runs.delivered(delivery);
     Check.COMPLETED_STAYS_COMPLETED.require(
-        !completionsConfirmed.contains(story.key),
+        !completionsConfirmed.contains(EditAudit.Version.of(delivery.lease())),
         () -> "n" + node + " confirmed its completion, and delivers " + story);
   }
 
@@ -151,7 +151,7 @@ public final class Witness {
           relays.confirmed(node, settle.shard(), outcome, heard.at);
         }
       } else if (outcome.action() == Outcome.Action.COMPLETE) {
-        completionsConfirmed.add(outcome.lease().key());
+        completionsConfirmed.add(EditAudit.Version.of(outcome.lease()));
       }
     }
   }
@@ -163,6 +163,13 @@ public final class Witness {
         JobStory story = history.seen(view.key(), view.job());
         Check.DEAD_LETTERS_EXACT.require(
             story.mortalAt != History.NEVER, () -> "dead before its time: " + story);
+        long lifeMillis = view.atMillis() - view.job().dueAtMillis();
+        Check.EXPIRES_ON_TIME.require(
+            view.attempts() > 0
+                || (view.lastError().equals("expired")
+                    && lifeMillis >= story.submission.expiresInMillis()),
+            () -> "dead after " + lifeMillis + " ms and no attempt: " + story);
+        history.edits.settled(new EditAudit.Version(view.key(), view.job().version()));
         story.finishedBy = Math.min(story.finishedBy, history.now());
         continue;
       }

@@ -28,11 +28,16 @@ record Handling(long millis, Action action, long retryMillis) {
                 byPolicy(random.nextLong(900), world.chance(0.5) ? Action.FAIL : Action.COMPLETE);
             default -> byPolicy(quickMillis, Action.COMPLETE);
           };
+      case EDITED ->
+          byPolicy(
+              random.nextLong(world.chance(0.1) ? 2_500 : 150),
+              world.chance(0.2) ? Action.FAIL : Action.COMPLETE);
       case SHARING -> byPolicy(quickMillis, world.chance(0.1) ? Action.FAIL : Action.COMPLETE);
       case SHARING_LONG ->
           byPolicy(random.nextLong(world.chance(0.2) ? 3_000 : 200), Action.COMPLETE);
       case BEACON -> byPolicy(0, Action.COMPLETE);
-      case QUICK, BACKLOG, SCRAP, REMEMBERED, TICK -> byPolicy(quickMillis, Action.COMPLETE);
+      case QUICK, BACKLOG, SCRAP, REMEMBERED, TICK, PERISHABLE ->
+          byPolicy(quickMillis, Action.COMPLETE);
     };
   }
 

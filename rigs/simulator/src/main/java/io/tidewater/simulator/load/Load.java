@@ -66,6 +66,7 @@ public final class Load {
         console.call(change(queue, kind, policy));
       }
     }
+    console.call(change(Mix.UNSERVED, Kind.PERISHABLE, Kind.PERISHABLE.policy()));
     for (String queue : mix.minorQueues()) {
       Mix.MINOR_KINDS.forEach(kind -> console.call(change(queue, kind, kind.policy())));
     }

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Mix {
   static final String STREAMED = "streamed";
   static final String POLLED = "polled";
+
+  /** Has no worker, so its jobs can only expire. */
+  static final String UNSERVED = "unserved";
+
   static final String BEACONS = "beacons";
 
   static final List<Kind> MINOR_KINDS = List.of(Kind.QUICK, Kind.FLAKY, Kind.SLOW);
@@ -57,6 +61,8 @@ final class Mix {
     deal(Kind.REMEMBERED, 4);
     deal(Kind.POISON, 3);
     deal(Kind.SLOW, 2);
+    deal(Kind.PERISHABLE, 8);
+    deal(Kind.EDITED, 8);
     deal(Kind.SHARING, 6);
     deal(Kind.SHARING_LONG, 2);
     deal(Kind.BEACON, 2);
@@ -67,6 +73,11 @@ final class Mix {
     Kind kind = name != null ? name.kind : deck.get(world.random().nextInt(deck.size()));
     if (kind == Kind.BEACON) {
       return beacon();
+    }
+    if (kind == Kind.EDITED) {
+      int payloadBytes = world.random().nextInt(scenario.payloadBytesMax());
+      return history.submit(
+          "edited-" + world.random().nextInt(4), queueFor(kind), kind, 0, payloadBytes);
     }
     String queue = name != null && world.chance(0.6) ? name.queue : queueFor(kind);
     String id = name != null ? name.id : world.chance(0.2) ? "" : newName(queue, kind);
@@ -90,6 +101,9 @@ final class Mix {
   }
 
   private String queueFor(Kind kind) {
+    if (kind == Kind.PERISHABLE && world.chance(0.4)) {
+      return UNSERVED;
+    }
     if (scenario.minorQueues() > 0 && MINOR_KINDS.contains(kind) && world.chance(0.6)) {
       return minorQueue(world.random().nextInt(scenario.minorQueues()));
     }

@@ -1,0 +1,78 @@
+package io.tidewater.dispatch;
+
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Gives buffered jobs back once it is too late to start them. Their shards decide the rest. */
+final class Expiries {
+  /** One pass over a buffer also takes the jobs that are this close, so passes are rare. */
+  private static final long HORIZON_MILLIS = 20;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Prefetcher prefetcher;
+
+  /** No job of the type expires earlier. */
+  private final Map<JobType, Long> earliest = new LinkedHashMap<>();
+
+  private long nextMillis = NEVER;
+
+  Expiries(Prefetcher prefetcher) {
+    this.prefetcher = prefetcher;
+  }
+
+  void buffered(BufferedJob job) {
+    note(job.type, deadlineOf(job));
+  }
+
+  void policyChanged(JobType type) {
+    note(type, type.policy.expiresInMillis() > 0 ? 0 : NEVER);
+  }
+
+  /** Precedes the scheduler. */
+  void giveBackOverdue(Clock clock, long now) {
+    if (nextMillis == NEVER || clock.wallMillis() < nextMillis) {
+      return;
+    }
+    long horizon = clock.wallMillis() + HORIZON_MILLIS;
+    earliest.replaceAll((type, at) -> at > horizon ? at : giveBackUpTo(horizon, type, now));
+    earliest.values().removeIf(at -> at == NEVER);
+    nextMillis = earliest.values().stream().mapToLong(at -> at).min().orElse(NEVER);
+  }
+
+  void forgetIdle() {
+    earliest.keySet().removeIf(type -> type.buffered == 0);
+  }
+
+  private long giveBackUpTo(long horizon, JobType type, long now) {
+    long next = NEVER;
+    for (BufferedJob job = type.oldest(), newer; job != null; job = newer) {
+      newer = job.newer;
+      long deadline = deadlineOf(job);
+      if (deadline <= horizon) {
+        prefetcher.giveBack(job);
+      } else {
+        next = Math.min(next, deadline);
+      }
+    }
+    prefetcher.consider(type, now);
+    return next;
+  }
+
+  private void note(JobType type, long atMillis) {
+    if (atMillis != NEVER) {
+      earliest.merge(type, atMillis, Math::min);
+      nextMillis = Math.min(nextMillis, atMillis);
+    }
+  }
+
+  private static long deadlineOf(BufferedJob job) {
+    Relayed relayed = job.relayed;
+    Long own = relayed.job().expiresInMillis();
+    long millis = own != null ? own : job.type.policy.expiresInMillis();
+    boolean mayExpire = millis > 0 && relayed.attempts() == 0 && relayed.sharedLosses() == 0;
+    return mayExpire ? relayed.dueAtMillis() + millis : NEVER;
+  }
+}

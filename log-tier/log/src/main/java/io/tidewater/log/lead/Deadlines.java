@@ -1,0 +1,95 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.Status;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.TypeName;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/**
+ * When each block of consecutive jobs may next have one that has expired. That is a few bits a job,
+ * and nothing for jobs that cannot expire.
+ */
+final class Deadlines implements Proposals.Watcher {
+  static final long NEVER = Long.MAX_VALUE;
+  static final int BLOCK_JOBS = 256;
+
+  private record Block(long first, long atMillis) {}
+
+  private final Supplier<Policies> policies;
+  private final Map<Long, Block> byFirst = new HashMap<>();
+  private final TreeSet<Block> byTime =
+      new TreeSet<>(Comparator.comparingLong(Block::atMillis).thenComparingLong(Block::first));
+  private int keptByLastPruning;
+
+  Deadlines(Supplier<Policies> policies) {
+    this.policies = policies;
+  }
+
+  /** When the job expires unless it starts, or {@link #NEVER}. */
+  long of(JobRef job) {
+    Status status = job.status();
+    if (status != null && !status.isUnstarted()) {
+      return NEVER;
+    }
+    Long own = status == null ? null : status.expiresInMillis();
+    long millis = own != null ? own : policies.get().expiresInMillis(job.name());
+    return millis == 0 ? NEVER : job.atMillis() + millis;
+  }
+
+  @Override
+  public void added(long sequence, Job job) {
+    if (!policies.get().expiries().isEmpty()) {
+      long millis = policies.get().expiresInMillis(new TypeName(job.queue(), job.type()));
+      note(sequence, millis == 0 ? NEVER : job.dueAtMillis() + millis);
+    }
+  }
+
+  @Override
+  public void changed(JobRef job) {
+    note(job.sequence(), of(job));
+  }
+
+  void note(long sequence, long atMillis) {
+    if (atMillis == NEVER) {
+      return;
+    }
+    long first = sequence - sequence % BLOCK_JOBS;
+    Block old = byFirst.get(first);
+    if (old == null || atMillis < old.atMillis()) {
+      if (old != null) {
+        byTime.remove(old);
+      }
+      Block block = new Block(first, atMillis);
+      byFirst.put(first, block);
+      byTime.add(block);
+    }
+  }
+
+  /** The first number of a block whose time has come, which is then forgotten; else -1. */
+  long takeDue(long nowMillis) {
+    if (byTime.isEmpty() || byTime.first().atMillis() > nowMillis) {
+      return -1;
+    }
+    long first = byTime.removeFirst().first();
+    byFirst.remove(first);
+    return first;
+  }
+
+  /**
+   * Most jobs finish long before they would expire, so their blocks go each time that the number
+   * doubles.
+   */
+  void prune(LongPredicate isEmptyFrom) {
+    if (byFirst.size() > 2 * keptByLastPruning + BLOCK_JOBS) {
+      byTime.removeIf(
+          block -> isEmptyFrom.test(block.first()) && byFirst.remove(block.first(), block));
+      keptByLastPruning = byFirst.size();
+    }
+  }
+}

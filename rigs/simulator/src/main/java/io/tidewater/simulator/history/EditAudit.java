@@ -1,0 +1,53 @@
+package io.tidewater.simulator.history;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the payloads of jobs that are enqueued to run again. */
+final class EditAudit {
+  /** One payload of one job. */
+  record Version(JobKey key, @Nullable Long number) {
+    static Version of(LeaseToken lease) {
+      return new Version(lease.key(), lease.version());
+    }
+  }
+
+  private final Map<Submission, Version> versions = new HashMap<>();
+  private final Map<Version, Submission> edits = new HashMap<>();
+  private final Set<Submission> settled = new LinkedHashSet<>();
+
+  void seen(Submission edit, JobKey key, @Nullable Long number) {
+    Version version = new Version(key, number);
+    Check.RESEND_MAKES_ONE_JOB.require(
+        versions.computeIfAbsent(edit, _ -> version).equals(version),
+        () -> edit + " was saved twice");
+    Check.PAYLOAD_INTACT.require(
+        edits.computeIfAbsent(version, _ -> edit).equals(edit),
+        () -> edit + " passes for " + version);
+  }
+
+  /** A worker has completed it, or it is a dead letter. */
+  void settled(Version version) {
+    Submission edit = edits.get(version);
+    if (edit != null) {
+      settled.add(edit);
+    }
+  }
+
+  /** A saved payload must be settled, or give way to one that was not saved before it. */
+  void checkAtEnd(Submission edit) {
+    Check.NEWEST_PAYLOAD_RUNS.require(
+        edit.savedAt == History.NEVER
+            || settled.stream()
+                .anyMatch(other ->
+                    other.job.id().equals(edit.job.id())
+                        && other.job.queue().equals(edit.job.queue())
+                        && other.savedAt >= edit.calledAt),
+        () -> "only older payloads ran: " + edit);
+  }
+}
