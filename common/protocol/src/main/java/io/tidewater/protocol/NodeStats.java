@@ -1,11 +1,13 @@
 package io.tidewater.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's figures. {@code logTypes} covers the shards that it leads.
  *
  * @param timeMillis cluster time
+ * @param times null unless the types were asked for
  * @param clockErrorMillis how far its machine's clock is ahead of that, or 0 if they agree
  */
 public record NodeStats(
@@ -18,9 +20,16 @@ public record NodeStats(
     Space space,
     long timeMillis,
     long clockErrorMillis,
+    @Nullable Times times,
     List<Replica> replicas,
     List<LogType> logTypes,
     List<DispatchType> dispatchTypes) {
+
+  /** From an enqueue's arrival at its leader until its answer, and the times of leases. */
+  public record Times(Histogram.Counts enqueues, LeaseTimes leases) {}
+
+  /** From a job's falling due until its lease, and from then until its worker's outcome. */
+  public record LeaseTimes(Histogram.Counts waits, Histogram.Counts runs) {}
 
   /** The same node with this space, and with no types. */
   public NodeStats summary(Space shown) {
@@ -34,6 +43,7 @@ public record NodeStats(
         shown,
         timeMillis,
         clockErrorMillis,
+        times,
         replicas,
         List.of(),
         List.of());

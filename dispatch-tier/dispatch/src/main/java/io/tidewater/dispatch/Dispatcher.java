@@ -65,7 +65,7 @@ public final class Dispatcher implements Component {
     var strays = new Strays(memory, agenda);
     long firstLeaseId = platform.random().nextLong(1L << 62);
     gossip = new Gossip(platform.self(), platform.network(), catalog, agenda);
-    leases = new Leases(platform.self(), firstLeaseId, memory, agenda, strays);
+    leases = new Leases(platform.self(), clock, firstLeaseId, memory, agenda, strays);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher, expiries);
@@ -199,6 +199,10 @@ public final class Dispatcher implements Component {
     prefetcher.reconsider(type, now);
     expiries.policyChanged(type);
     agenda.offer(type);
+  }
+
+  public NodeStats.LeaseTimes leaseTimes() {
+    return leases.times();
   }
 
   private long now() {

@@ -1,9 +1,12 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Excerpt;
+import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Outcome.Status;
@@ -41,11 +44,15 @@ final class Leases {
           Comparator.<Lease>comparingLong(lease -> lease.deadline)
               .thenComparingLong(lease -> lease.token.leaseId()));
 
+  private final Clock clock;
+  private final Histogram waits = new Histogram();
+  private final Histogram runs = new Histogram();
   private long lastLeaseId;
   private long lastReportId;
 
-  Leases(int self, long firstLeaseId, Memory memory, Agenda agenda, Strays strays) {
+  Leases(int self, Clock clock, long firstLeaseId, Memory memory, Agenda agenda, Strays strays) {
     this.self = self;
+    this.clock = clock;
     this.lastLeaseId = firstLeaseId;
     this.memory = memory;
     this.agenda = agenda;
@@ -80,12 +87,17 @@ final class Leases {
 
     type.running++;
     type.startedAt = now;
+    waits.add(clock.wallMillis() - job.relayed.dueAtMillis(), 1);
     type.queue.starts++;
     claim.pool.running++;
     if (!job.isRetry()) {
       type.breaker.firstAttemptStarted(now);
     }
     return lease;
+  }
+
+  NodeStats.LeaseTimes times() {
+    return new NodeStats.LeaseTimes(waits.counts(), runs.counts());
   }
 
   void tick(long now) {
@@ -234,6 +246,9 @@ final class Leases {
       boolean repeat = lease.extension != null;
       PendingReport report = extend(lease, now + millis * Nanos.MILLI);
       return repeat ? payForRepeat(report) : report;
+    }
+    if (outcome.action() != Action.RELEASE) {
+      runs.add((now - lease.startedAt) / Nanos.MILLI, 1);
     }
     judge(lease, outcome.action(), now);
     stop(lease, outcome.action() == Action.COMPLETE, now);

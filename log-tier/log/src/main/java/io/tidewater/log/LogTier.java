@@ -19,6 +19,7 @@ import io.tidewater.platform.Component;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
@@ -95,7 +96,7 @@ public final class LogTier implements Component {
             new NameBudget(memoryBytes / 3),
             new Scribe(platform.disk(), consensus.walReader(), sizes.fileBytes()),
             () -> policies.topology().map().hasFormat(3));
-    context = new Replica.Context(platform, sizes, quota, () -> policies, relays);
+    context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover();
     salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
   }
@@ -244,6 +245,10 @@ public final class LogTier implements Component {
   /** Whether a shard takes no requests until the jobs of its only copy have been salvaged. */
   public boolean awaitsSalvage() {
     return salvage.holdsUpAny();
+  }
+
+  public Histogram.Counts enqueueTimes() {
+    return context.enqueueTimes().counts();
   }
 
   public NodeStats.Space space() {

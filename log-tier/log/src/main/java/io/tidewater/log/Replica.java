@@ -19,6 +19,7 @@ import io.tidewater.log.store.Usage;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.LimitMessage;
@@ -41,6 +42,7 @@ final class Replica implements StateMachine {
       Sizes sizes,
       Quota quota,
       Supplier<Policies> policies,
+      Histogram enqueueTimes,
       Function<ShardLeader, ShardLeader.Listener> relays) {}
 
   private final int shard;
@@ -111,6 +113,7 @@ final class Replica implements StateMachine {
             platform,
             context.policies(),
             context.sizes().entryBytes(),
+            context.enqueueTimes(),
             lastFollowed);
     lastFollowed = 0;
     leader.attachIfOpen(context.relays());

@@ -63,6 +63,30 @@ class MonitoringTest {
   }
 
   @Test
+  void aJobThatWaitsAndRunsIsCountedInEachHistogram() throws InterruptedException {
+    List<String> names = List.of("enqueue", "wait", "run");
+    List<Double> before = names.stream().map(name -> total(name + "_seconds_count")).toList();
+    double ranBefore = total("run_seconds_sum");
+    api.enqueue("timed", "t", 1);
+    JsonNode job = api.lease("timed", 1).getFirst();
+    Thread.sleep(300);
+    assertThat(api.report(job, "complete", "")).isEqualTo("ok");
+    assertThat(names.stream().map(name -> total(name + "_seconds_count")))
+        .isEqualTo(before.stream().map(count -> count + 1).toList());
+    assertThat(total("run_seconds_sum") - ranBefore).isGreaterThan(0.29);
+  }
+
+  /** The calls go to the three nodes in turn. */
+  private double total(String name) {
+    return Stream.generate(() -> api.get("/metrics").text())
+        .limit(3)
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith("tidewater_" + name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+        .sum();
+  }
+
+  @Test
   void metricsStayFewAndHaveAllThatTheAlertRulesUse() throws Exception {
     var jobs =
         IntStream.range(0, 2_000)

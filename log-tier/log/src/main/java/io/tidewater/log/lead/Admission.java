@@ -9,6 +9,7 @@ import io.tidewater.log.store.ScopedId;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
+import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
@@ -53,12 +54,14 @@ final class Admission {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final QueueQuotas queueQuotas;
+  private final Histogram times;
   private final int batchBytes;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private int lookups;
   private long warnAtMillis = Long.MIN_VALUE;
 
-  Admission(ShardLeader leader, int batchBytes) {
+  Admission(ShardLeader leader, Histogram times, int batchBytes) {
+    this.times = times;
     this.leader = leader;
     this.batchBytes = batchBytes;
     proposals = leader.proposals;
@@ -138,8 +141,10 @@ final class Admission {
     for (int i = 0; i < next.ids().size(); i++) {
       results.add(decide(next, i, jobsWithId, hasRoom));
     }
-    proposals.afterCommit(
-        () -> next.call().reply(new ShardReply.Enqueued(next.call().id(), results)));
+    proposals.afterCommit(() -> {
+      times.add(leader.clock.monotonicMillis() - next.sinceMillis(), results.size());
+      next.call().reply(new ShardReply.Enqueued(next.call().id(), results));
+    });
   }
 
   private EnqueueResult decide(Waiting next, int i, IdMatches jobsWithId, boolean hasRoom) {

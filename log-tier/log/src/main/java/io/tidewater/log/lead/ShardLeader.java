@@ -13,6 +13,7 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Outcome;
@@ -111,6 +112,7 @@ public final class ShardLeader implements Issuer.Host {
       Platform platform,
       Supplier<Policies> policies,
       int entryBytes,
+      Histogram enqueueTimes,
       int predecessor) {
     this.predecessor = predecessor;
     this.shard = shard;
@@ -127,7 +129,7 @@ public final class ShardLeader implements Issuer.Host {
     calls =
         new Calls(
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
-    admission = new Admission(this, entryBytes);
+    admission = new Admission(this, enqueueTimes, entryBytes);
     settlement = new Settlement(this);
     lookups = new Lookups(this);
     sweeps = new Sweeps(this, lookups, 2 * entryBytes);

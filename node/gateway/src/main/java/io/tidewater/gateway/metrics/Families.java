@@ -1,10 +1,14 @@
 package io.tidewater.gateway.metrics;
 
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.tidewater.protocol.Histogram;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -26,6 +30,23 @@ final class Families {
         gauge.dataPoint(
             GaugeSnapshot.GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
     snapshots.add(gauge.build());
+  }
+
+  void histogram(String name, String help, Histogram.Counts counts) {
+    double[] ends = new double[counts.buckets().length];
+    Arrays.setAll(
+        ends,
+        i -> i == ends.length - 1 ? Double.POSITIVE_INFINITY : Histogram.endMillisOf(i) / 1000.0);
+    snapshots.add(
+        HistogramSnapshot.builder()
+            .name(name)
+            .help(help)
+            .dataPoint(
+                HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(ends, counts.buckets()))
+                    .sum(counts.sumMillis() / 1000.0)
+                    .build())
+            .build());
   }
 
   /** The name gains {@code _total}. */

@@ -91,6 +91,21 @@ public final class Metrics {
     families.gauge("tidewater_disk_bytes", "The size of the data directory", node.diskBytes());
     families.gauge(
         "tidewater_disk_quota_bytes", "The data directory's quota", node.diskQuotaBytes());
+    NodeStats.Times times = node.times();
+    if (times != null) {
+      families.histogram(
+          "tidewater_enqueue_seconds",
+          "From a job's arrival at its leader until its answer",
+          times.enqueues());
+      families.histogram(
+          "tidewater_wait_seconds",
+          "From a job's falling due until its lease",
+          times.leases().waits());
+      families.histogram(
+          "tidewater_run_seconds",
+          "From a lease until its worker's outcome",
+          times.leases().runs());
+    }
     NodeStats.Space space = node.space();
     if (space.roomBytes() >= 0) {
       families.gauge(

@@ -102,6 +102,10 @@ public final class DispatchSide implements Side {
     return dispatcher.holdsJobs();
   }
 
+  synchronized NodeStats.LeaseTimes leaseTimes() {
+    return dispatcher.leaseTimes();
+  }
+
   synchronized List<NodeStats.DispatchType> typeStats() {
     return dispatcher.typeStats();
   }

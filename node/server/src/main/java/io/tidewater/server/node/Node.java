@@ -217,6 +217,7 @@ public final class Node implements Side {
         log.space(),
         timeMillis(),
         clock.machineErrorMillis(),
+        withTypes ? new NodeStats.Times(log.enqueueTimes(), dispatcher.leaseTimes()) : null,
         Stream.concat(control.replicaStats().stream(), log.replicas().stream()).toList(),
         withTypes ? log.typeStats() : List.of(),
         withTypes ? dispatcher.typeStats() : List.of());
