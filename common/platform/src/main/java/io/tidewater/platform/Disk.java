@@ -19,6 +19,9 @@ public interface Disk {
     return open(name);
   }
 
+  /** Whether these bytes could be read without the disk. It is only a hint. */
+  boolean isCached(String name, long position, int length);
+
   /**
    * The names of a folder's files and folders, without the folder, sorted; empty if it does not
    * exist.
@@ -39,6 +42,15 @@ public interface Disk {
 
   /** Opens, only to read it, an index that was moved. It is closed as its folder is deleted. */
   Index openOldIndex(String folder) throws IOException;
+
+  /**
+   * Gives a file a second name, unless it has that one already. False if the file system cannot, or
+   * if the name is another file's.
+   */
+  boolean link(String existing, String name) throws IOException;
+
+  /** Whether the file has another name, under which a change to it would also show. */
+  boolean isLinked(String name) throws IOException;
 
   /** Makes the folder's creations, renames and deletions durable. */
   void syncFolder(String folder) throws IOException;

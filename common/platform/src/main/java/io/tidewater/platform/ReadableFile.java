@@ -8,4 +8,7 @@ import java.nio.ByteBuffer;
 public interface ReadableFile extends Closeable {
   /** Fills the buffer, or stops at the file's end. */
   void read(long position, ByteBuffer into) throws IOException;
+
+  /** Starts to bring these bytes into the page cache, if it can, and does not wait for them. */
+  default void prefetch(long position, int length) {}
 }

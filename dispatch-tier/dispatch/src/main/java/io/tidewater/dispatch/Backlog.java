@@ -23,6 +23,9 @@ final class Backlog {
   /** Sessions that have jobs waiting and no pull open. */
   private final BitSet pullable = new BitSet(0);
 
+  /** Sessions that have jobs waiting, and will say when they have read some from disk. */
+  private final BitSet fetching = new BitSet(0);
+
   /** Whether shards were told to keep its fresh jobs. A pull ends that, unless it is said again. */
   boolean held;
 
@@ -50,7 +53,7 @@ final class Backlog {
   private long oldestDueAtMillis;
 
   boolean isEmpty() {
-    return openPulls == 0 && pullable.isEmpty();
+    return openPulls == 0 && pullable.isEmpty() && fetching.isEmpty();
   }
 
   boolean hasOpenPulls() {
@@ -85,20 +88,25 @@ final class Backlog {
   void waitsAt(Session session, long dueAtMillis) {
     oldestDueAtMillis = isEmpty() ? dueAtMillis : Math.min(oldestDueAtMillis, dueAtMillis);
     pullable.set(session.index);
+    fetching.clear(session.index);
   }
 
   void forget(BitSet sessions) {
     pullable.andNot(sessions);
+    fetching.andNot(sessions);
   }
 
   void emptiedAt(Session session) {
     pullable.clear(session.index);
+    fetching.clear(session.index);
   }
 
   /** Returns the indexes of the sessions that had jobs waiting. */
   BitSet forgetAll() {
     BitSet had = (BitSet) pullable.clone();
+    had.or(fetching);
     pullable.clear();
+    fetching.clear();
     return had;
   }
 
@@ -137,6 +145,7 @@ final class Backlog {
   /** Call before its jobs are buffered. */
   void answered(Session session, Pull pull, Pulled pulled, boolean ranDry) {
     int got = pulled.jobs().size();
+    fetching.set(session.index, pulled.fetching());
     if (pull.retriesOnly()) {
       pullable.set(session.index, pulled.more());
       held &= !isEmpty();
@@ -148,7 +157,7 @@ final class Backlog {
       looksForRetriesAt = got > 0 ? 0 : looksForRetriesAt;
       return;
     }
-    if (!pulled.more()) {
+    if (!pulled.more() || pulled.fetching()) {
       pullable.clear(session.index);
       held &= !isEmpty();
       pullJobs = Math.clamp(pullJobs / 2 + got, PULL_JOBS_MIN, pullJobs);

@@ -319,7 +319,7 @@ final class FakeShard {
     pulls++;
     pulledJobs += jobs.size();
     long oldest = more ? line.jobs.element().dueAtMillis() : 0;
-    pulled.add(new Pulled(pull.name(), jobs, more, nextBytes, oldest));
+    pulled.add(new Pulled(pull.name(), jobs, more, false, nextBytes, oldest));
     feedSoon();
   }
 

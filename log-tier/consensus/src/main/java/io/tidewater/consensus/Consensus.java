@@ -4,6 +4,7 @@ import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.consensus.raft.RaftNode;
 import io.tidewater.consensus.raft.Replica;
 import io.tidewater.consensus.wal.Ring;
+import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
@@ -74,7 +75,11 @@ public final class Consensus implements Component {
     return host.wal().ring();
   }
 
-  /** What the write-ahead log occupies on disk. */
+  public WalSegments walSegments() {
+    return host.wal().ring();
+  }
+
+  /** What the write-ahead log occupies on disk, less the files that it has given away. */
   public long walBytes() {
     return host.wal().ring().diskBytes();
   }

@@ -8,6 +8,7 @@ import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.FilterBudget;
+import io.tidewater.log.store.KeptSegments;
 import io.tidewater.log.store.NameBudget;
 import io.tidewater.log.store.Scribe;
 import io.tidewater.log.store.ShardStore;
@@ -47,6 +48,7 @@ public final class LogTier implements Component {
   private final Consensus consensus;
   private final Sizes sizes;
   private final Quota quota;
+  private final KeptSegments kept;
   private final Storage storage;
   private final Salvage salvage;
   private final Replica.Context context;
@@ -86,6 +88,7 @@ public final class LogTier implements Component {
     this.consensus = consensus;
     sizes = Sizes.of(quotaBytes, memoryBytes);
     quota = new Quota(platform, sizes, this::usage, consensus, ballast);
+    kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
     storage =
         new Storage(
             platform,
@@ -95,6 +98,7 @@ public final class LogTier implements Component {
             new FilterBudget(memoryBytes / 2),
             new NameBudget(memoryBytes / 3),
             new Scribe(platform.disk(), consensus.walReader(), sizes.fileBytes()),
+            kept,
             () -> policies.topology().map().hasFormat(3));
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover();
@@ -146,6 +150,7 @@ public final class LogTier implements Component {
             },
             _ -> {
               erasing.computeIfPresent(shard, (_, count) -> count == 1 ? null : count - 1);
+              kept.removeShard(shard);
               done.run();
             },
             failure -> {
@@ -213,6 +218,7 @@ public final class LogTier implements Component {
 
   @Override
   public void tick() {
+    kept.tick();
     quota.tick();
     salvage.tick(groups);
     Usage used = usage();
@@ -300,7 +306,7 @@ public final class LogTier implements Component {
   }
 
   private Usage usage() {
-    Usage total = Usage.ZERO;
+    Usage total = kept.usage();
     for (Replica replica : replicas.values()) {
       total = total.plus(replica.usage());
     }

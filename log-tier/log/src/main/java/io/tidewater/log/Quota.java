@@ -47,8 +47,8 @@ final class Quota implements Storage.Space, SpaceAdmission {
   private boolean pinched;
   private boolean measuring;
   private boolean levelling;
-  private boolean full;
   private long freeBytes;
+  private boolean full;
   private boolean hasMemory;
   private boolean worthCompacting;
 
@@ -167,7 +167,9 @@ final class Quota implements Storage.Space, SpaceAdmission {
     // Copying a whole file to free a sliver of it would stall enqueues for nothing.
     worthCompacting = used.garbageBytes() > used.fileBytes() / 50;
     boolean reclaimable =
-        worthCompacting && used.garbageBytes() > -freeBytes && canWrite(sizes.fileBytes(), used);
+        worthCompacting
+            && used.garbageBytes() > -freeBytes
+            && sizes.fileBytes() <= writableBytes(used);
     if (used.hotMemoryBytes() > 2 * sizes.memoryBytes() && !full) {
       room = Room.OVERRUN;
     } else if (full) {
@@ -206,8 +208,26 @@ final class Quota implements Storage.Space, SpaceAdmission {
 
   @Override
   public boolean canWrite(long bytes) {
+    return bytes <= writableBytes();
+  }
+
+  @Override
+  public long writableBytes() {
     Usage used = usage.get();
-    return canWrite(used.writingBytes() + bytes, used);
+    return writableBytes(used) - used.writingBytes();
+  }
+
+  /** A kept file takes its room only when the log comes round to it, and needs a new one. */
+  @Override
+  public boolean canKeep(long bytes) {
+    return !pinched
+        && bytes < Math.min(freeBytes, writableBytes())
+        && bytes + 2 * sizes.walBytes() + ballastBytes() < usableBytes(usage.get());
+  }
+
+  @Override
+  public boolean isShort() {
+    return freeBytes < sizes.reserveBytes() / 2;
   }
 
   @Override
@@ -257,9 +277,9 @@ final class Quota implements Storage.Space, SpaceAdmission {
         - ballastBytes();
   }
 
-  private boolean canWrite(long bytes, Usage used) {
+  private long writableBytes(Usage used) {
     long keptBytes = pinched ? sizes.indexRoomBytes() / 2 : ballastBytes();
-    return bytes + keptBytes <= usableBytes(used) && bytes <= leftOfQuota(used);
+    return Math.min(usableBytes(used) - keptBytes, leftOfQuota(used));
   }
 
   @Override

@@ -25,7 +25,7 @@ class DiskSpaceTest {
   @Test
   void aBacklogDrainsThoughAnotherProgramTakesEveryByteThatIsFreed() {
     cluster.enqueueAtOnce("a", 1_500);
-    cluster.hosts.forEach(host -> keepFull(host.drive()));
+    cluster.hosts.forEach(host -> cluster.keepFull(host.drive()));
     // The jobs in the log go last, so each lap of outcomes must first spill them.
     IntStream.range(0, 1_500).forEach(i -> cluster.cancel("a" + i));
     cluster.world.runFor(3_000);
@@ -163,10 +163,5 @@ class DiskSpaceTest {
 
   private static List<String> idsOf(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
-  }
-
-  private void keepFull(Drive drive) {
-    drive.setCapacityBytes(drive.usedBytes());
-    cluster.world.afterMillis(5, () -> keepFull(drive));
   }
 }

@@ -20,6 +20,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.nio.charset.StandardCharsets;
@@ -204,6 +205,17 @@ final class LogCluster {
 
   /** Sends them in few batches, so that they lie densely in the log. */
   void enqueueAtOnce(String prefix, int count) {
+    enqueueInBatches(prefix, count, 0);
+  }
+
+  /**
+   * A log as small as these gives no segment away while it is full, so this leaves time to spill.
+   */
+  void enqueueBacklog(String prefix, int count) {
+    enqueueInBatches(prefix, count, 150);
+  }
+
+  private void enqueueInBatches(String prefix, int count, long pauseMillis) {
     for (int first = 0; first < count; first += 50) {
       List<NewJob> jobs =
           IntStream.range(first, Math.min(count, first + 50))
@@ -212,6 +224,7 @@ final class LogCluster {
               .toList();
       long[] numbers = LongStream.generate(() -> ++serials).limit(jobs.size()).toArray();
       ask(prefix, shard -> new ShardRequest.Enqueue(1, shard, 7, numbers[0], numbers, jobs));
+      world.runFor(pauseMillis);
     }
   }
 
@@ -293,6 +306,12 @@ final class LogCluster {
                     100,
                     cursor,
                     Long.MAX_VALUE));
+  }
+
+  /** Plays another program that takes every byte that is freed. */
+  void keepFull(Drive drive) {
+    drive.setCapacityBytes(drive.usedBytes());
+    world.afterMillis(5, () -> keepFull(drive));
   }
 
   long unfinishedOn(int id) {

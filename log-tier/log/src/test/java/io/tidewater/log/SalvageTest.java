@@ -123,6 +123,22 @@ class SalvageTest {
     return cluster;
   }
 
+  @Test
+  void keptSegmentsBringBackTheirJobsAndNoneThatHadFinished() {
+    LogCluster cluster = cluster(1, 1);
+    String prefix = "a-job-of-two-kilobytes-";
+    cluster.enqueueBacklog(prefix, 2_000);
+    List<String> ids = IntStream.range(0, 2_000).mapToObj(i -> prefix + i).toList();
+    // Whole spills empty, in segments that others still need.
+    IntStream.range(0, 2_000).filter(i -> i % 200 < 50).forEach(i -> cluster.cancel(ids.get(i)));
+    ids.forEach(id -> expected.put(id, lookUp(cluster, id)));
+    assertThat(cluster.host(1).drive().list("spill")).anyMatch(name -> name.startsWith("log-"));
+
+    loseIndex(cluster.host(1));
+    cluster.host(1).start();
+    checkWhole(cluster);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3, 4})
   void theFilesOfTwoDamagedReplicasAreKeptAndBringBackEveryJobOnce(long seed) {

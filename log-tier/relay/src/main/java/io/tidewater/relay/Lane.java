@@ -11,6 +11,7 @@ import io.tidewater.log.store.StoreReads.Stretch;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -76,6 +77,12 @@ final class Lane {
 
   /** When the job at the plain cursor fell due, or 0 if that is not known. */
   private long coldPlainDueAtMillis;
+
+  /** Its next cold jobs are being brought into the page cache. */
+  private boolean fetching;
+
+  /** The last cold job that was brought there for this lane alone. */
+  private long fetchedThrough;
 
   private long readAtMillis = Long.MIN_VALUE;
 
@@ -196,6 +203,32 @@ final class Lane {
     }
   }
 
+  /** How many of its next cold jobs can be loaded without a read of the disk for each. */
+  int countFetched(List<JobRef> jobs) {
+    return store.sharedScan().countReady(jobs, fetchedThrough);
+  }
+
+  /** The jobs are its next cold ones, and {@code areLast} if no more follow them. */
+  void fetch(List<JobRef> jobs, boolean areLast, Runnable done) {
+    if (!fetching) {
+      fetching = true;
+      store
+          .sharedScan()
+          .await(
+              jobs,
+              areLast,
+              through -> {
+                fetching = false;
+                fetchedThrough = through;
+                done.run();
+              });
+    }
+  }
+
+  boolean isFetching() {
+    return fetching;
+  }
+
   void endRead() {
     reads.remove();
     changed();
@@ -287,7 +320,11 @@ final class Lane {
 
   /** Whether the index has all that it knows. */
   boolean isForgettable() {
-    return residentPlain.isEmpty() && residentTimed.isEmpty() && reads.isEmpty() && loading == 0;
+    return residentPlain.isEmpty()
+        && residentTimed.isEmpty()
+        && reads.isEmpty()
+        && loading == 0
+        && !fetching;
   }
 
   boolean isIdle() {

@@ -71,6 +71,7 @@ final class Puller {
   private final long round;
   private final List<JobRef> chosen = new ArrayList<>();
   private final Runnable done;
+  private final boolean prompt;
   private int nextBytes;
   private boolean more;
   private final boolean metered;
@@ -86,7 +87,7 @@ final class Puller {
     round = session == null ? 0 : session.round();
     long now = clock.wallMillis();
     long oldest = lane.oldestDueAtMillis(now);
-    boolean prompt = session == null || now - oldest < PROMPT_WAIT_MILLIS_MAX;
+    prompt = session == null || now - oldest < PROMPT_WAIT_MILLIS_MAX;
     metered = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN;
     reads = prompt ? relay.leader().reads().promptly() : relay.leader().reads();
   }
@@ -149,7 +150,12 @@ final class Puller {
   /** Returns true if nothing was found, and reading on may find something. */
   private boolean choose(Stretch plain, Stretch timed) {
     long now = clock.wallMillis();
-    Source coldPlain = Source.cold(plain.jobs(), !plain.next().equals(Position.END));
+    List<JobRef> jobs = plain.jobs();
+    int ready = prompt || pull.retriesOnly() || !isWanted() ? jobs.size() : lane.countFetched(jobs);
+    JobRef unfetched = ready < jobs.size() ? jobs.get(ready) : null;
+    Source coldPlain =
+        Source.cold(
+            jobs.subList(0, ready), unfetched != null || !plain.next().equals(Position.END));
     Source coldTimed = Source.cold(timed.jobs(), timed.next().atMillis() <= now);
     Source residentTimed = new Source(lane::firstResidentTimed, lane::take, false);
     List<Source> sources =
@@ -189,15 +195,35 @@ final class Puller {
       }
       oldest.advance();
     }
+    JobRef nextPlain = coldPlain.head != null ? coldPlain.head : unfetched;
     lane.advanceTo(
-        coldPlain.head != null ? Position.of(coldPlain.head) : plain.next(),
+        nextPlain != null ? Position.of(nextPlain) : plain.next(),
         coldTimed.head != null ? Position.of(coldTimed.head) : timed.next(),
-        coldPlain.head != null || plain.jobs().isEmpty() ? coldPlain.head : plain.jobs().getLast());
+        nextPlain != null || jobs.isEmpty() ? nextPlain : jobs.getLast());
+    if (coldPlain.head == null && unfetched != null) {
+      boolean areLast = plain.next().equals(Position.END);
+      lane.fetch(jobs.subList(ready, jobs.size()), areLast, announcing(relay, lane));
+      return false;
+    }
     return chosen.isEmpty() && needsReading(coldPlain, coldTimed);
   }
 
   private boolean needsReading(Source coldPlain, Source coldTimed) {
     return coldTimed.needsReading() || (coldPlain.needsReading() && !pull.retriesOnly());
+  }
+
+  /** A dispatcher that was told to wait for a fetch pulls again only when it hears this. */
+  private static Runnable announcing(Relay relay, Lane lane) {
+    return () -> {
+      if (!relay.isStopped()) {
+        Session target = lane.queue().target();
+        if (target != null && lane.queue().feeds(target)) {
+          lane.setAnnounced(true);
+          target.announce(lane.asWaiting(relay.platform().clock().wallMillis()));
+        }
+        lane.changed();
+      }
+    };
   }
 
   private static @Nullable Source oldestDue(List<Source> sources, long nowMillis) {
@@ -285,6 +311,13 @@ final class Puller {
       lane.setAnnounced(moreWait && lane.isDue());
     }
     long oldest = lane.asWaiting(clock.wallMillis()).oldestDueAtMillis();
-    to.answer(new Pulled(pull.name(), jobs, moreWait, tooLargeBytes, oldest));
+    to.answer(
+        new Pulled(
+            pull.name(),
+            jobs,
+            moreWait,
+            moreWait && lane.isFetching() && !pull.retriesOnly(),
+            tooLargeBytes,
+            oldest));
   }
 }

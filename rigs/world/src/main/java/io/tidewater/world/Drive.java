@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +50,7 @@ public final class Drive implements Disk {
     private final MemoryIndex.Tables tables;
 
     private Snapshot(Drive drive) {
-      drive.files.forEach((name, file) -> files.put(name, file.copy()));
+      copy(drive.files, files);
       tables = drive.index.snapshot();
     }
   }
@@ -74,8 +76,10 @@ public final class Drive implements Disk {
   long readQueueNanos;
   private long peakBytes;
   private boolean grownForSetAside;
+  private long writtenBytes;
   private boolean failNextSync;
   private boolean punches = true;
+  private boolean links = true;
   private @Nullable String refusedFolder;
   private int changesUntilCrash;
   private @Nullable Crash armed;
@@ -94,7 +98,7 @@ public final class Drive implements Disk {
     for (MemoryIndex old : oldIndexes.values()) {
       bytes += old.sizeBytes();
     }
-    for (Inode file : files.values()) {
+    for (Inode file : new HashSet<>(files.values())) {
       bytes += file.usedBytes();
     }
     return bytes;
@@ -106,6 +110,11 @@ public final class Drive implements Disk {
    */
   public long peakBytes() {
     return peakBytes;
+  }
+
+  /** All that has been written to files, the index aside. */
+  public long writtenBytes() {
+    return writtenBytes;
   }
 
   /** Every file's size by its full name. */
@@ -133,6 +142,11 @@ public final class Drive implements Disk {
   /** As on a file system that has no holes. */
   public void refusePunches() {
     punches = false;
+  }
+
+  /** As on a file system that has no hard links. */
+  public void refuseLinks() {
+    links = false;
   }
 
   /** The next sync of a file fails. Its writes stay readable, and a power cut tears them. */
@@ -171,7 +185,7 @@ public final class Drive implements Disk {
   /** Puts an older copy in place while the host is down. */
   public void rollBackTo(Snapshot snapshot) {
     wipe();
-    snapshot.files.forEach((name, file) -> files.put(name, file.copy()));
+    copy(snapshot.files, files);
     syncedNames.putAll(files);
     index.restore(snapshot.tables);
   }
@@ -222,6 +236,12 @@ public final class Drive implements Disk {
       change(new NameChange(folderOf(name), "", name, file));
     }
     return new Handle(name, file);
+  }
+
+  /** The cache is not modelled, and so seems to drop things at random. */
+  @Override
+  public boolean isCached(String name, long position, int length) {
+    return world.chance(0.9);
   }
 
   @Override
@@ -297,6 +317,24 @@ public final class Drive implements Disk {
       syncFolder(folderOf(from));
     }
     change(new NameChange(folderOf(to), from, to, file));
+  }
+
+  @Override
+  public boolean link(String existing, String name) throws IOException {
+    Inode file = files.get(existing);
+    if (file == null) {
+      throw new NoSuchFileException(existing);
+    }
+    if (links && !files.containsKey(name)) {
+      world.count("file linked");
+      change(new NameChange(folderOf(name), "", name, file));
+    }
+    return file.equals(files.get(name));
+  }
+
+  @Override
+  public boolean isLinked(String name) {
+    return Collections.frequency(files.values(), files.get(name)) > 1;
   }
 
   @Override
@@ -390,6 +428,12 @@ public final class Drive implements Disk {
             || isInjected(failure.getCause()));
   }
 
+  /** Names that share a file still do. */
+  private static void copy(Map<String, Inode> from, Map<String, Inode> to) {
+    Map<Inode, Inode> copies = new HashMap<>();
+    from.forEach((name, file) -> to.put(name, copies.computeIfAbsent(file, Inode::copy)));
+  }
+
   private void change(NameChange change) {
     beforeChange();
     change.applyTo(files);
@@ -419,6 +463,7 @@ public final class Drive implements Disk {
         throw new DiskFullException("No space left on device for " + name);
       }
       reserve(position + bytes.remaining() - file.size(), name);
+      writtenBytes += bytes.remaining();
       file.write(Math.toIntExact(position), bytes);
     }
 

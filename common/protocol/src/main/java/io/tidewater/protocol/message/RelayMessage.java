@@ -225,10 +225,16 @@ public sealed interface RelayMessage extends Message {
    * The oldest waiting jobs that fit the pull; possibly none.
    *
    * @param more if true jobs of the type still wait; if false none do, and any hold is over
+   * @param fetching they must first be read from disk, and a {@link Waiting} will say when to pull
    * @param nextBytes the weight of the next job where the pull was too small for it; else 0
    */
   record Pulled(
-      TypeName name, List<Relayed> jobs, boolean more, int nextBytes, long oldestDueAtMillis) {}
+      TypeName name,
+      List<Relayed> jobs,
+      boolean more,
+      boolean fetching,
+      int nextBytes,
+      long oldestDueAtMillis) {}
 
   /**
    * An outcome for the shard to record. The shard works out retries and dead letters. {@code

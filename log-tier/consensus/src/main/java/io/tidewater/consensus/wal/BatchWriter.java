@@ -34,10 +34,14 @@ final class BatchWriter {
 
   /** Returns where the batch ends. It may be tried again only after a {@link DiskFullException}. */
   long write(
-      Batch batch, Segment segment, long previousEnd, List<SegmentFile> discarded, boolean uncached)
+      Batch batch, Segment segment, long previousEnd, List<Ring.Retired> retired, boolean uncached)
       throws IOException {
-    for (SegmentFile file : discarded) {
-      delete(file);
+    for (Ring.Retired old : retired) {
+      if (old.spare()) {
+        clear(old.file());
+      } else {
+        delete(old.file());
+      }
     }
     if (previousEnd != end) {
       throw new DiskFullException("the write before this one found no room");
@@ -76,9 +80,13 @@ final class BatchWriter {
     file.open();
     if (file.size() > 0) {
       // A torn first batch could otherwise leave the old header over what looks like damage.
-      file.writeZeros(0, BatchHeader.BLOCK_BYTES);
-      file.sync();
+      clear(file);
     }
+  }
+
+  private static void clear(SegmentFile file) throws IOException {
+    file.writeZeros(0, BatchHeader.BLOCK_BYTES);
+    file.sync();
   }
 
   /** Only a whole file is reused, since only that is sure to need no more room on the disk. */

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * bound, and then reuses the oldest. Only {@link WalReader}'s methods may be called from other
  * threads.
  */
-public final class Ring implements WalReader {
+public final class Ring implements WalReader, WalSegments {
   public static final long UNLIMITED = Long.MAX_VALUE;
 
   /** Written in full at the first start and used last, so that a full disk leaves room to work. */
@@ -30,15 +31,21 @@ public final class Ring implements WalReader {
   private static final long USUAL_SEGMENT_BYTES_MIN = 4 << 20;
   private static final long SEGMENT_BYTES_MAX = 16 << 20;
 
+  /**
+   * A file that has left the ring. One that is now a {@code spare} is cleared, any other deleted.
+   */
+  record Retired(SegmentFile file, boolean spare) {}
+
   private final int segmentBytes;
   private final int filesMax;
   private final Disk disk;
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final ArrayDeque<SegmentFile> spares = new ArrayDeque<>();
-  private final List<SegmentFile> discarded = new ArrayList<>();
+  private final List<Retired> retired = new ArrayList<>();
   private final LongAdder readBytes = new LongAdder();
   private int lastFileNumber;
   private long pinnedFrom;
+  private long durableEnd;
   private boolean diskFull;
   private long limitBytes = UNLIMITED;
   private int usableFiles;
@@ -58,6 +65,7 @@ public final class Ring implements WalReader {
     filesMax = Math.toIntExact(bytesMax / segmentBytes);
   }
 
+  @Override
   public int segmentBytes() {
     return segmentBytes;
   }
@@ -111,6 +119,30 @@ public final class Ring implements WalReader {
 
   public int bytesMin() {
     return RESERVE_FILES * segmentBytes;
+  }
+
+  @Override
+  public boolean canGiveAway(long sequence) {
+    Segment segment = segments.get(sequence);
+    return segment != null
+        && sequence < Segment.sequenceOf(durableEnd)
+        && segment.file().size() == segmentBytes
+        && !diskFull
+        && idleFiles >= RESERVE_FILES - 1;
+  }
+
+  @Override
+  public boolean isGivenAway(long sequence) {
+    Segment segment = segments.get(sequence);
+    return segment != null && segment.file().isGivenAway();
+  }
+
+  @Override
+  public String giveAway(long sequence) {
+    SegmentFile file = Objects.requireNonNull(segments.get(sequence)).file();
+    file.giveAway();
+    recount();
+    return file.name();
   }
 
   long readBytes() {
@@ -172,11 +204,15 @@ public final class Ring implements WalReader {
     return usableFiles > RESERVE_FILES && idleFiles > 1;
   }
 
-  /** Files that have left the ring, oldest first, for the next write to delete. */
-  List<SegmentFile> takeDiscarded() {
-    List<SegmentFile> taken = List.copyOf(discarded);
-    discarded.clear();
+  /** Oldest first, for the next write to see to. */
+  List<Retired> takeRetired() {
+    List<Retired> taken = List.copyOf(retired);
+    retired.clear();
     return taken;
+  }
+
+  void syncedThrough(long position) {
+    durableEnd = position;
   }
 
   /** Segments wholly before this position may be reused. */
@@ -201,8 +237,9 @@ public final class Ring implements WalReader {
     recount();
   }
 
+  /** Whether it can be written over from end to end, with no more room on the disk. */
   boolean isWhole(SegmentFile file) {
-    return file.size() == segmentBytes;
+    return file.size() == segmentBytes && !file.isGivenAway();
   }
 
   int freeSegments() {
@@ -237,22 +274,28 @@ public final class Ring implements WalReader {
   public long diskBytes() {
     long bytes = (long) spares.size() * segmentBytes;
     for (Segment segment : segments.values()) {
-      bytes += segment.file().size();
+      bytes += segment.file().isGivenAway() ? 0 : segment.file().size();
     }
     return bytes;
   }
 
+  /** Files that are given away never come round again, so then the reserve must be in spares. */
   private SegmentFile takeFile() {
+    boolean savesSpares = !diskFull && count(s -> s.file().isGivenAway()) > 0;
     while (diskFull || files() >= filesMax) {
       boolean canReuse = !segments.isEmpty() && segments.firstKey() < pinnedFrom;
-      if (!canReuse || (!diskFull && !spares.isEmpty())) {
+      if (!canReuse || (!diskFull && !savesSpares && !spares.isEmpty())) {
         return spares.remove();
       }
       SegmentFile oldest = segments.pollFirstEntry().getValue().file();
-      if (isWhole(oldest) && files() < filesMax) {
+      boolean reusable = isWhole(oldest) && files() < filesMax;
+      if (reusable && !(savesSpares && spares.size() < RESERVE_FILES)) {
         return oldest;
       }
-      discarded.add(oldest);
+      retired.add(new Retired(oldest, reusable));
+      if (reusable) {
+        spares.add(oldest);
+      }
     }
     return new SegmentFile(disk, ++lastFileNumber);
   }

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A file of the write-ahead log, opened at first use. Only {@link #size} does not block. */
+/** A file of the write-ahead log, opened at first use. Whatever can throw blocks. */
 final class SegmentFile {
   static final String FOLDER = "wal";
 
@@ -20,6 +20,7 @@ final class SegmentFile {
   private final String folder;
   private volatile @Nullable DiskFile file;
   private volatile long size;
+  private volatile boolean givenAway;
 
   SegmentFile(Disk disk, int number) {
     this(disk, FOLDER, number);
@@ -43,10 +44,20 @@ final class SegmentFile {
     return size;
   }
 
+  /** It has, or may soon have, a second name, so what it holds must stay as it is. */
+  boolean isGivenAway() {
+    return givenAway;
+  }
+
+  void giveAway() {
+    givenAway = true;
+  }
+
   void open() throws IOException {
     if (file == null) {
       DiskFile opened = disk.open(name());
       size = opened.size();
+      givenAway = size > 0 && disk.isLinked(name());
       file = opened;
     }
   }

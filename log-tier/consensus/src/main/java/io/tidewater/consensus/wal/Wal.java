@@ -133,6 +133,7 @@ public final class Wal {
     for (GroupStore store : stores.values()) {
       oldest = Math.min(oldest, store.oldestPosition());
     }
+    ring.syncedThrough(durableEnd);
     ring.releaseBefore(oldest);
     mayHaveWork = true;
   }
@@ -216,7 +217,7 @@ public final class Wal {
 
   private void write(Batch batch) {
     Segment target = batcher.segment();
-    List<SegmentFile> discarded = ring.takeDiscarded();
+    List<Ring.Retired> retired = ring.takeRetired();
     long previousEnd = writtenEnd;
     int removalCount = batcher.pendingRemovals();
     boolean uncached =
@@ -229,7 +230,7 @@ public final class Wal {
         .background()
         .run(
             Pool.WAL,
-            () -> writer.write(batch, target, previousEnd, discarded, uncached),
+            () -> writer.write(batch, target, previousEnd, retired, uncached),
             end -> {
               batcher.removalsWritten(removalCount);
               durableEnd = end;

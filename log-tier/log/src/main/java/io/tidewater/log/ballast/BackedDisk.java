@@ -24,6 +24,11 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
   }
 
   @Override
+  public boolean isCached(String name, long position, int length) {
+    return disk.isCached(name, position, length);
+  }
+
+  @Override
   public List<String> list(String folder) throws IOException {
     return disk.list(folder);
   }
@@ -39,6 +44,18 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
   public void rename(String from, String to) throws IOException {
     disk.rename(from, to);
     ballast.level();
+  }
+
+  @Override
+  public boolean link(String existing, String name) throws IOException {
+    boolean[] linked = new boolean[1];
+    ballast.back(0, () -> linked[0] = disk.link(existing, name));
+    return linked[0];
+  }
+
+  @Override
+  public boolean isLinked(String name) throws IOException {
+    return disk.isLinked(name);
   }
 
   @Override

@@ -117,7 +117,7 @@ public final class Ballast {
     synchronized (this) {
       try {
         long bytes = sizeOf(name);
-        if (bytes < BLOCK_BYTES || hasHoles(name)) {
+        if (bytes < BLOCK_BYTES || disk.isLinked(name) || hasHoles(name)) {
           // Its size is no measure of its room, which must still not be left free.
           disk.delete(name);
           level();

@@ -7,6 +7,8 @@ import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class OldFiles {
   private final OldLog log;
   private final boolean logOnly;
   private final Set<Integer> shards = new TreeSet<>();
+  private final Map<String, Set<Integer>> doneBySegment = new HashMap<>();
   private @Nullable Index index;
   private boolean triedIndex;
 
@@ -30,7 +33,7 @@ final class OldFiles {
     log = new OldLog(aside.disk(), aside.folder());
     logOnly = aside.isLogOnly();
     shards.addAll(log.groups());
-    shards.addAll(Remains.shardsIn(aside));
+    shards.addAll(Remains.shardsIn(aside, log));
     shards.remove(CONTROL_GROUP);
     shards.removeAll(aside.done());
     if (shards.isEmpty()) {
@@ -62,7 +65,17 @@ final class OldFiles {
         log,
         index(),
         shard,
-        hash -> range == null || (hash >= range.firstHash() && hash <= range.lastHash()));
+        hash -> range == null || (hash >= range.firstHash() && hash <= range.lastHash()),
+        segment -> doneWith(segment, shard));
+  }
+
+  private synchronized void doneWith(String segment, int shard) throws IOException {
+    Set<Integer> done = doneBySegment.computeIfAbsent(segment, _ -> new TreeSet<>());
+    done.add(shard);
+    if (done.containsAll(shards)) {
+      aside.disk().delete(segment);
+      doneBySegment.remove(segment);
+    }
   }
 
   private synchronized @Nullable Index index() {

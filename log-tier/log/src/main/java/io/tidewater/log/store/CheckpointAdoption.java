@@ -27,7 +27,7 @@ final class CheckpointAdoption {
     this.plan = plan;
     cold = store.cold;
     plan.rewrite().forEach(file -> looseWritten.addAll(store.loose.between(file.first, file.last)));
-    if (!plan.spill().isEmpty()) {
+    if (!plan.spill().isEmpty() && plan.links() == null) {
       looseWritten.addAll(
           store.loose.between(
               plan.spill().getFirst().ref().sequence(), plan.spill().getLast().ref().sequence()));
@@ -43,7 +43,7 @@ final class CheckpointAdoption {
       SpillFile file = touched.file();
       file.unswept.andNot(touched.finished());
       file.withStatus.andNot(touched.finished());
-      file.liveBytes = touched.copy().liveBytes;
+      cold.setLiveBytes(file, touched.copy().liveBytes);
       // A lease that is extended again and again is no sign that the file will empty.
       if (!touched.finished().isEmpty()) {
         file.sweptAtMillis = store.nowMillis();
@@ -74,6 +74,7 @@ final class CheckpointAdoption {
     LOG.debug("shard {} spilled {} jobs", store.shard, plan.spill().size());
     file.sweptAtMillis = store.nowMillis();
     cold.add(file);
+    store.storage.kept().add(store.shard, file);
     Spill spill = plan.spill();
     BitSet lanesSeen = new BitSet();
     for (int i = 0; i < spill.size(); i++) {

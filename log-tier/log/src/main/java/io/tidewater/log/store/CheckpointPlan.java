@@ -1,12 +1,14 @@
 package io.tidewater.log.store;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One checkpoint's work, fixed on the state-machine thread.
  *
  * @param spill hot jobs for one new file
+ * @param links set if they stay in their segments instead
  * @param statuses cold jobs with new statuses
  * @param touched files with finished jobs or new statuses, and those to rewrite
  * @param rewrite neighbouring files to be replaced by one
@@ -14,6 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
 record CheckpointPlan(
     Rows.Shard shard,
     Spill spill,
+    KeptSegments.@Nullable Links links,
     List<JobRef> statuses,
     List<Touched> touched,
     List<SpillFile> rewrite,

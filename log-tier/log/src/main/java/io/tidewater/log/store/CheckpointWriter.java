@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,13 @@ import org.jspecify.annotations.Nullable;
  * The background half of a checkpoint: writes its files, and works out its one atomic index write.
  */
 final class CheckpointWriter {
+  /** The next try will copy the jobs. */
+  static final class CannotLinkException extends IOException {
+    CannotLinkException() {
+      super("the file system made no hard link");
+    }
+  }
+
   final List<Index.Change> changes = new ArrayList<>();
   final ColdLanes.Step lanes;
   final CheckpointPlan plan;
@@ -42,6 +50,9 @@ final class CheckpointWriter {
   }
 
   CheckpointWriter prepare() throws IOException {
+    if (plan.links() != null && !plan.links().make()) {
+      throw new CannotLinkException();
+    }
     for (JobRef job : plan.statuses()) {
       flushStatus(job);
     }
@@ -63,6 +74,11 @@ final class CheckpointWriter {
     plan.ids().write(spilledSlots, spilledIds, changes);
     shardRow = shardRow.next(nextFile, lanes.nextNumber());
     lanes.write(shardRow, changes);
+    shardRow =
+        shardRow.withFileSum(
+            Objects.requireNonNullElse(shardRow.fileSum(), 0L)
+                + LongStream.range(plan.shard().nextFile(), nextFile).sum()
+                - dropped.stream().mapToLong(file -> file.id).sum());
     changes.add(index.put(shardRow));
     return this;
   }
@@ -160,7 +176,7 @@ final class CheckpointWriter {
           slot.enqueuedAtMillis(),
           !file.withStatus.contains(file.bit(slot.sequence())));
     }
-    plan.slots().add(file, writer.write(damaged), changes);
+    plan.slots().add(file, writer.write(damaged), _ -> file.id, changes);
     changes.add(index.put(file.toRow()));
     rewritten = file;
   }
@@ -173,6 +189,7 @@ final class CheckpointWriter {
             jobs.getFirst().ref().sequence(),
             jobs.getLast().ref().sequence(),
             jobs.bytes(),
+            jobs.kept(),
             0);
     SpillWriter writer = new SpillWriter(store, file.id);
     int[] lanesByHotLane = new int[jobs.hotLanes()];
@@ -195,12 +212,13 @@ final class CheckpointWriter {
           ref.enqueuedAtMillis(),
           ref.status() == null);
     }
-    List<Rows.Slot> slots = writer.write(damaged);
+    List<Rows.Slot> slots = file.kept == null ? writer.write(damaged) : writer.leaveInLog();
     for (int i = 0; i < slots.size(); i++) {
 
       count(slots.get(i), slots.get(i).plain() ? null : jobs.get(i).ref().status());
     }
-    plan.slots().add(file, slots, changes);
+    plan.slots()
+        .add(file, slots, file.kept == null ? _ -> file.id : writer::keptSegmentOf, changes);
     changes.add(index.put(file.toRow()));
     spilled = file;
     spilledSlots = slots;

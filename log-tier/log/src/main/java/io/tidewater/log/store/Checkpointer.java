@@ -45,6 +45,7 @@ public final class Checkpointer {
     trimmer = new Trimmer(store);
     chooser = new SpillChooser(store);
     releasedIndex = store.checkpoint().index();
+    store.storage.kept().watch(store);
   }
 
   /** Frees the log through this index. */
@@ -75,6 +76,7 @@ public final class Checkpointer {
   public void stop(Runnable action) {
     afterStop = action;
     trimmer.stop();
+    store.storage.kept().unwatch(store);
     if (!running || retry != null) {
       whenQuiet(action);
     }
@@ -92,7 +94,7 @@ public final class Checkpointer {
     }
     Storage.Space space = store.storage.space();
     Spill spill = chooser.choose(toInstall != null);
-    long spillBytes = spill.bytes();
+    long spillBytes = spill.bytesToCopy();
     outOfSpace = spillBytes > 0 && !chooser.fits(spill);
     if (outOfSpace) {
       spill = Spill.NONE;
@@ -150,24 +152,28 @@ public final class Checkpointer {
             : staysHot == null ? group.applied() : group.checkpointAt(staysHot.addedIndex() - 1);
     Rows.Shard row =
         new Rows.Shard(
-            Rows.FORMAT,
-            place,
-            staysHot == null ? store.nextSequence() : staysHot.ref().sequence(),
-            store.durable.nextFile(),
-            store.durable.nextLane(),
-            store.range(),
-            store.holders(),
-            store.marks().all());
+                store.writesNewestFormat() ? Rows.FORMAT : Rows.FORMAT_MIN,
+                place,
+                staysHot == null ? store.nextSequence() : staysHot.ref().sequence(),
+                store.durable.nextFile(),
+                store.durable.nextLane(),
+                store.range(),
+                store.holders(),
+                store.marks().all(),
+                null)
+            .withFileSum(store.cold.fileSum());
     store.cold.dirty.addAll(rewrite);
     List<CheckpointPlan.Touched> touched =
         store.cold.dirty.stream()
             .map(file -> new CheckpointPlan.Touched(file, file.copy()))
             .toList();
     store.cold.dirty.clear();
+    Rows.Kept kept = spill.kept();
     CheckpointPlan plan =
         new CheckpointPlan(
             row,
             spill,
+            kept == null ? null : store.storage.kept().take(store.shard, kept),
             List.copyOf(store.cold.unflushed.values()),
             touched,
             rewrite,
@@ -183,7 +189,10 @@ public final class Checkpointer {
             new CheckpointWriter(store, plan)::prepare,
             written -> commit(written, () -> adopt(adoption, written, installing)),
             failure -> {
-              noteFull(failure);
+              if (!(failure instanceof CheckpointWriter.CannotLinkException)) {
+                noteFull(failure);
+              }
+              store.storage.kept().endCheckpoint(store.shard);
               touched.forEach(file -> store.cold.dirty.add(file.file()));
               notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
               end();
@@ -222,6 +231,7 @@ public final class Checkpointer {
   private void adopt(
       CheckpointAdoption adoption, CheckpointWriter written, @Nullable Checkpoint installing) {
     adoption.adopt(written);
+    store.storage.kept().endCheckpoint(store.shard);
     trimmer.start();
     long droppedBytes = written.dropped.stream().mapToLong(file -> file.sizeBytes).sum();
     store.writingBytes = 0;
@@ -231,6 +241,7 @@ public final class Checkpointer {
           adoption.forgetLooseRecords();
           store.cold.lanes.trim();
           release(written.shardRow.checkpoint(), installing);
+          written.dropped.forEach(store.storage.kept()::remove);
           if (droppedBytes > 0) {
             delete(written.dropped, droppedBytes);
           }
@@ -245,7 +256,9 @@ public final class Checkpointer {
         Pool.MAINTENANCE,
         () -> {
           for (SpillFile file : files) {
-            platform.disk().delete(SpillFile.name(store.shard, file.id));
+            if (file.kept == null) {
+              platform.disk().delete(SpillFile.name(store.shard, file.id));
+            }
           }
           return bytes;
         },

@@ -22,9 +22,7 @@ final class ColdIds {
     private final List<IdTable> emptied;
     private final @Nullable IdMerge merge;
     private final long spilledId = nextId++;
-    private final boolean byQueue =
-        store.storage.mayWriteNewest().getAsBoolean()
-            || (!tables.isEmpty() && tables.getLast().isByQueue());
+    private final boolean byQueue = store.writesNewestFormat();
     private @Nullable IdTable spilled;
 
     private Step(List<IdTable> emptied, @Nullable IdMerge merge) {

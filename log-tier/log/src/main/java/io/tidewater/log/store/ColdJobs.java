@@ -30,6 +30,8 @@ final class ColdJobs {
   private long[] firsts = new long[8];
 
   private long fileBytes;
+  private long fileSum;
+  private long copiedLiveBytes;
   private long unflushedErrorBytes;
 
   ColdJobs(ColdLanes lanes) {
@@ -77,7 +79,9 @@ final class ColdJobs {
     firsts[at] = file.first;
     ordered.add(at, file);
     filesByFirst.put(file.first, file);
+    fileSum += file.id;
     fileBytes += file.sizeBytes;
+    copiedLiveBytes += file.kept == null ? file.liveBytes : 0;
   }
 
   void remove(SpillFile file) {
@@ -86,7 +90,9 @@ final class ColdJobs {
     System.arraycopy(firsts, at + 1, firsts, at, ordered.size() - at);
     filesByFirst.remove(file.first);
     dirty.remove(file);
+    fileSum -= file.id;
     fileBytes -= file.sizeBytes;
+    copiedLiveBytes -= file.kept == null ? file.liveBytes : 0;
   }
 
   boolean has(SpillFile file) {
@@ -122,6 +128,20 @@ final class ColdJobs {
   /** As of the last checkpoint. */
   Tally total() {
     return lanes.total();
+  }
+
+  /** Of the jobs that lie in the shard's own files, and not in kept segments. */
+  long copiedLiveBytes() {
+    return copiedLiveBytes;
+  }
+
+  void setLiveBytes(SpillFile file, long liveBytes) {
+    copiedLiveBytes += file.kept == null ? liveBytes - file.liveBytes : 0;
+    file.liveBytes = liveBytes;
+  }
+
+  long fileSum() {
+    return fileSum;
   }
 
   long fileBytes() {

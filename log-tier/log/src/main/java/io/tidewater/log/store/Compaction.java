@@ -20,6 +20,10 @@ final class Compaction {
         return List.of(file);
       }
     }
+    List<SpillFile> condemned = store.storage.kept().condemnedIn(store);
+    if (!condemned.isEmpty()) {
+      return condemned;
+    }
     boolean urgent = store.storage.space().needsCompaction();
     int bytesMax = store.storage.fileBytesMax();
     // Each file costs memory, rows and seeks, which counts as this much garbage.
@@ -43,7 +47,10 @@ final class Compaction {
             live > bytesMax
                 || jobs > SpillChooser.JOBS_PER_FILE_MAX
                 || file.last - files.get(from).first >= SpillFile.SPAN_MAX;
-        if (file.sweptAtMillis > quietBefore || file.awaitsTrim() || (tooLarge && to > from)) {
+        if (file.kept != null
+            || file.sweptAtMillis > quietBefore
+            || file.awaitsTrim()
+            || (tooLarge && to > from)) {
           break;
         }
         double ratio = gain / (live + 1.0);
@@ -60,8 +67,8 @@ final class Compaction {
   private static boolean isBloated(ShardStore store) {
     long garbageBytes = 0;
     for (SpillFile file : store.cold.filesByFirst.values()) {
-      garbageBytes += file.awaitsTrim() ? 0 : file.sizeBytes - file.liveBytes;
+      garbageBytes += file.kept != null || file.awaitsTrim() ? 0 : file.sizeBytes - file.liveBytes;
     }
-    return garbageBytes > store.cold.total().bytes() / 2 + store.storage.fileBytesMax();
+    return garbageBytes > store.cold.copiedLiveBytes() / 2 + store.storage.fileBytesMax();
   }
 }

@@ -92,9 +92,9 @@ public final class Damage {
         Background.Pool.MAINTENANCE,
         () ->
             store.index.slots.locate(live).stream()
-                .filter(row -> row.file() == file.id)
+                .filter(row -> file.kept != null ? row.file() < 0 : row.file() == file.id)
                 .map(Extent::of)
-                .sorted(Comparator.comparingLong(Extent::position))
+                .sorted(Extent.BY_PLACE)
                 .toList(),
         extents -> {
           unscrubbed = extents;

@@ -34,7 +34,7 @@ final class FormatOne {
   /** Blocks. The store's files and slot tables have been read, and its ID tables not yet. */
   void upgrade() throws IOException {
     store.index.slots.recover(store.cold.filesByFirst.values());
-    if (store.durable.format() < Rows.FORMAT) {
+    if (store.durable.format() < Rows.FORMAT_MIN) {
       LOG.info(
           "Upgrading the index of shard {}, for {} jobs", store.shard, store.cold.total().jobs());
       store.durable = store.durable.next(store.durable.nextFile(), store.durable.nextLane());
@@ -77,7 +77,7 @@ final class FormatOne {
     int before = slots.size();
     take(Keys.FORMAT_1_SLOTS, file, this::addFormatOne);
     take(Keys.FORMAT_2_SLOTS, file, this::addFormatTwo);
-    tables.add(file, slots.subList(before, slots.size()), changes);
+    tables.add(file, slots.subList(before, slots.size()), _ -> file.id, changes);
   }
 
   private void take(byte kind, SpillFile file, Consumer<byte[]> parser) throws IOException {

@@ -50,7 +50,11 @@ final class HotJobs {
 
   /** Says whether the next oldest job joins a spill. */
   interface Chooser {
-    boolean takes(Spill chosen, long sequence, long addedIndex, int length);
+    boolean takes(Spill chosen, long sequence, long addedIndex, long walPosition, int length);
+  }
+
+  interface PlaceVisitor {
+    boolean goesOn(long walPosition, int length);
   }
 
   final HotLanes lanes = new HotLanes();
@@ -187,7 +191,11 @@ final class HotJobs {
           long sequence = page.get(row, SEQUENCE);
           boolean taken =
               chooser.takes(
-                  spill[0], sequence, page.get(row, ADDED_INDEX), (int) page.get(row, LENGTH));
+                  spill[0],
+                  sequence,
+                  page.get(row, ADDED_INDEX),
+                  page.get(row, WAL_POSITION),
+                  (int) page.get(row, LENGTH));
           if (taken) {
             spill[0] = spill[0].isEmpty() ? new Spill(lanes.copyNames()) : spill[0];
             spill[0].add(page, row, statuses.get(sequence));
@@ -206,6 +214,15 @@ final class HotJobs {
   /** Visits the numbers from one on, in order, while the visitor returns true. */
   void forEachFrom(long from, LongPredicate visitor) {
     visitRowsFrom(from, (page, row) -> visitor.test(page.get(row, SEQUENCE)));
+  }
+
+  /** Visits where the oldest jobs lie, passing over those that came from a peer. */
+  void forEachInLog(PlaceVisitor visitor) {
+    visitRowsFrom(
+        0,
+        (page, row) ->
+            page.get(row, WAL_POSITION) < 0
+                || visitor.goesOn(page.get(row, WAL_POSITION), (int) page.get(row, LENGTH)));
   }
 
   private void visitRowsFrom(long from, RowVisitor visitor) {

@@ -6,6 +6,7 @@ import io.tidewater.protocol.JobKey;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
@@ -28,11 +29,20 @@ final class OldStates {
   private final Roaring64Bitmap finishedInLog = new Roaring64Bitmap();
   private final Map<Long, JobRef> changedInLog = new HashMap<>();
 
+  /** The index is known to list every unfinished job below this number. */
+  private long listedBelow;
+
   OldStates(@Nullable Index oldIndex, int shard) {
     index = oldIndex == null ? null : new ShardIndex(oldIndex, shard);
     try {
       if (index != null) {
         index.forEachFile(row -> filesByFirst.put(row.first(), new SpillFile(row, 0)));
+        Rows.Shard shardRow = index.readShard();
+        long fileSum = filesByFirst.values().stream().mapToLong(file -> file.id).sum();
+        listedBelow =
+            shardRow != null && Objects.equals(shardRow.fileSum(), fileSum)
+                ? shardRow.coldBelow()
+                : 0;
       }
     } catch (IOException e) {
       LOG.warn("Finished jobs of shard {} may run again: {}", shard, e.getMessage());
@@ -57,10 +67,20 @@ final class OldStates {
     return addedInLog.contains(sequence);
   }
 
+  /** A kept segment also has jobs that were since copied, and of spills that have emptied. */
+  boolean mayBeKept(long sequence) {
+    SpillFile file = fileCovering(sequence);
+    return file == null ? sequence >= listedBelow : file.kept != null;
+  }
+
+  private @Nullable SpillFile fileCovering(long sequence) {
+    Map.Entry<Long, SpillFile> before = filesByFirst.floorEntry(sequence);
+    return before == null || sequence > before.getValue().last ? null : before.getValue();
+  }
+
   /** Null if the job had finished. */
   @Nullable Status statusOf(long sequence, Job job) {
-    Map.Entry<Long, SpillFile> before = filesByFirst.floorEntry(sequence);
-    SpillFile file = before == null || sequence > before.getValue().last ? null : before.getValue();
+    SpillFile file = fileCovering(sequence);
     int bit = file == null ? 0 : file.bit(sequence);
     if (finishedInLog.contains(sequence) || (file != null && !file.live.contains(bit))) {
       return null;

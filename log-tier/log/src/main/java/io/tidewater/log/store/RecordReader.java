@@ -5,6 +5,7 @@ import io.tidewater.platform.ReadableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,10 +21,20 @@ final class RecordReader {
 
   private static final int GAP_BYTES_MAX = 16 << 10;
   private static final int SPAN_BYTES_MAX = 1 << 20;
+  private static final int FETCHED_GAP_BYTES_MAX = 48 << 10;
+
+  /** Linux may cut longer advice short. */
+  private static final int FETCHED_SPAN_BYTES_MAX = 256 << 10;
+
+  private static final int FETCHES_MAX = 16;
+  private static final int FETCHING_BYTES_MAX = 2 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(RecordReader.class);
 
-  /** Where a record lies: in a spill file, or {@link #IN_WAL}. */
+  /** Where a record lies: in a spill file, a kept segment (negative), or {@link #IN_WAL}. */
   record Extent(long sequence, long file, long position, int length) {
+    static final Comparator<Extent> BY_PLACE =
+        Comparator.comparingLong(Extent::file).thenComparingLong(Extent::position);
+
     static Extent of(Rows.Stored stored) {
       Rows.Slot slot = stored.slot();
       return new Extent(slot.sequence(), stored.file(), slot.offset(), slot.length());
@@ -72,12 +83,63 @@ final class RecordReader {
     return damaged;
   }
 
+  /**
+   * Brings cold records into the page cache. A busy disk is slow to answer, so several reads are
+   * kept going, but so few that the log's next sync does not wait long behind them.
+   */
+  void fetch(List<Extent> unordered) throws IOException {
+    List<Extent> extents = unordered.stream().sorted(Extent.BY_PLACE).toList();
+    ArrayDeque<Extent> begun = new ArrayDeque<>();
+    long begunBytes = 0;
+    for (int from = 0, to; from < extents.size(); from = to) {
+      to = endOfSpan(extents, from, FETCHED_GAP_BYTES_MAX, FETCHED_SPAN_BYTES_MAX);
+      Extent first = extents.get(from);
+      Extent span =
+          new Extent(
+              0,
+              first.file(),
+              first.position(),
+              (int) (extents.get(to - 1).end() - first.position()));
+      while (begun.size() >= FETCHES_MAX || begunBytes > FETCHING_BYTES_MAX) {
+        begunBytes -= awaitFetch(begun.remove());
+      }
+      try (ReadableFile file = open(SpillFile.name(shard, span.file()))) {
+        file.prefetch(span.position(), span.length());
+      }
+      begun.add(span);
+      begunBytes += span.length();
+    }
+    for (Extent span : begun) {
+      awaitFetch(span);
+    }
+  }
+
+  private int awaitFetch(Extent span) throws IOException {
+    try (ReadableFile file = open(SpillFile.name(shard, span.file()))) {
+      fill(file, span.end() - 1, ByteBuffer.allocate(1));
+    }
+    return span.length();
+  }
+
+  /** Whether the page cache has all but an eighth of these cold records. */
+  boolean areCached(List<Extent> extents) throws IOException {
+    int missing = 0;
+    for (Extent extent : extents) {
+      String name = SpillFile.name(shard, extent.file());
+      if (!storage.platform().disk().isCached(name, extent.position(), extent.length())
+          && ++missing > extents.size() / 8) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private void readFile(long id, List<Extent> extents, Visitor visitor, List<Long> damaged) {
     extents.sort(Comparator.comparingLong(Extent::position));
     try (ReadableFile file = id == IN_WAL ? null : open(SpillFile.name(shard, id))) {
       byte[] span = new byte[0];
       for (int from = 0, to; from < extents.size(); from = to) {
-        to = endOfSpan(extents, from);
+        to = endOfSpan(extents, from, GAP_BYTES_MAX, SPAN_BYTES_MAX);
         long start = extents.get(from).position();
         int length = (int) (extents.get(to - 1).end() - start);
         span = span.length < length ? new byte[length] : span;
@@ -116,11 +178,12 @@ final class RecordReader {
     return into.position();
   }
 
-  private static int endOfSpan(List<Extent> extents, int from) {
+  private static int endOfSpan(List<Extent> extents, int from, int gapBytesMax, int spanBytesMax) {
     int to = from + 1;
     while (to < extents.size()
-        && extents.get(to).position() - extents.get(to - 1).end() <= GAP_BYTES_MAX
-        && extents.get(to).end() - extents.get(from).position() <= SPAN_BYTES_MAX) {
+        && extents.get(to).file() == extents.get(from).file()
+        && extents.get(to).position() - extents.get(to - 1).end() <= gapBytesMax
+        && extents.get(to).end() - extents.get(from).position() <= spanBytesMax) {
       to++;
     }
     return to;

@@ -2,6 +2,7 @@ package io.tidewater.log.store;
 
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.consensus.wal.OldLog.Stretch;
+import io.tidewater.consensus.wal.OldSegment;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Index;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads one shard's unfinished and dead jobs out of set-aside files, oldest first. Blocking. */
 public final class Remains {
   private enum Source {
+    KEPT_SEGMENT,
+    KEPT_ENTRY,
+    END_OF_KEPT_SEGMENT,
     SPILL_FILE,
     LOG_ENTRY,
     DAMAGED_BATCH
@@ -29,7 +33,17 @@ public final class Remains {
 
   private record Part(Source source, Stretch stretch) {}
 
+  /**
+   * Hears of each kept segment whose jobs of this shard are saved. Other shards may still need it.
+   */
+  public interface SegmentListener {
+    void doneWith(String name) throws IOException;
+  }
+
   private final Disk disk;
+  private final int shard;
+  private final SegmentListener segments;
+  private final List<String> readSegments = new ArrayList<>();
   private final String spillFolder;
   private final LongPredicate ownsHash;
   private final OldStates states;
@@ -38,18 +52,22 @@ public final class Remains {
 
   /** {@code ownsHash} picks the shard's jobs out of damaged batches, which name no shard. */
   public Remains(
-      SetAside aside, OldLog log, @Nullable Index index, int shard, LongPredicate ownsHash)
+      SetAside aside,
+      OldLog log,
+      @Nullable Index index,
+      int shard,
+      LongPredicate ownsHash,
+      SegmentListener segments)
       throws IOException {
     this.ownsHash = ownsHash;
     disk = aside.disk();
     spillFolder = spillFolderOf(aside);
     states = new OldStates(index, shard);
 
-    for (String name : filesOf(aside, shard)) {
-      try (DiskFile file = disk.open(name)) {
-        unread.add(new Part(Source.SPILL_FILE, new Stretch(name, 0, file.size())));
-      }
-    }
+    this.segments = segments;
+    this.shard = shard;
+    addWhole(Source.KEPT_SEGMENT, filesStarting(aside, KeptSegments.PREFIX));
+    addWhole(Source.SPILL_FILE, filesOf(aside, shard));
     for (Stretch proposal : log.proposals(shard)) {
       byte[] entry = new byte[(int) (proposal.to() - proposal.from())];
       try (DiskFile file = disk.open(proposal.file())) {
@@ -65,21 +83,40 @@ public final class Remains {
     log.damaged().forEach(stretch -> unread.add(new Part(Source.DAMAGED_BATCH, stretch)));
   }
 
-  /** The shards that have spill files there. */
-  public static Set<Integer> shardsIn(SetAside aside) throws IOException {
+  private void addWhole(Source source, List<String> names) throws IOException {
+    for (String name : names) {
+      try (DiskFile file = disk.open(name)) {
+        unread.add(new Part(source, new Stretch(name, 0, file.size())));
+      }
+    }
+  }
+
+  /**
+   * The shards that have spill files there, and if the log is gone those of its newest kept
+   * segment.
+   */
+  public static Set<Integer> shardsIn(SetAside aside, OldLog log) throws IOException {
     Set<Integer> shards = new TreeSet<>();
     for (String name : aside.disk().list(spillFolderOf(aside))) {
       if (name.matches("[0-9]{1,9}-[0-9]+")) {
         shards.add(Integer.parseInt(name, 0, name.indexOf('-'), 10));
       }
     }
+    List<String> kept = filesStarting(aside, KeptSegments.PREFIX);
+    if (log.groups().isEmpty() && !kept.isEmpty()) {
+      shards.addAll(new OldSegment(aside.disk(), kept.getLast()).groups());
+    }
     return shards;
   }
 
   /** A shard's spill files there, oldest first. */
   public static List<String> filesOf(SetAside aside, int shard) throws IOException {
+    return filesStarting(aside, shard + "-");
+  }
+
+  private static List<String> filesStarting(SetAside aside, String prefix) throws IOException {
     return aside.disk().list(spillFolderOf(aside)).stream()
-        .filter(name -> name.startsWith(shard + "-"))
+        .filter(name -> name.startsWith(prefix))
         .sorted(Comparator.comparingInt(String::length))
         .map(name -> spillFolderOf(aside) + "/" + name)
         .toList();
@@ -98,6 +135,10 @@ public final class Remains {
    * that they came from are deleted, which makes room for these.
    */
   public List<JobView> next(int bytes) throws IOException {
+    for (String name : readSegments) {
+      segments.doneWith(name);
+    }
+    readSegments.clear();
     if (!readFiles.isEmpty()) {
       for (String name : readFiles) {
         disk.delete(name);
@@ -109,6 +150,10 @@ public final class Remains {
     List<JobView> jobs = new ArrayList<>();
     for (long left = bytes; left > 0 && hasNext(); ) {
       Part part = unread.remove();
+      if (part.source() == Source.KEPT_SEGMENT) {
+        unfold(part.stretch());
+        continue;
+      }
       Stretch rest;
       try (DiskFile file = disk.open(part.stretch().file())) {
         rest =
@@ -132,13 +177,27 @@ public final class Remains {
         unread.addFirst(new Part(part.source(), rest));
       } else if (part.source() == Source.SPILL_FILE) {
         readFiles.add(rest.file());
+      } else if (part.source() == Source.END_OF_KEPT_SEGMENT) {
+        readSegments.add(rest.file());
       }
     }
     return jobs;
   }
 
+  /** Puts a kept segment's parts next in line. */
+  private void unfold(Stretch whole) throws IOException {
+    OldSegment segment = new OldSegment(disk, whole.file());
+    unread.addFirst(new Part(Source.END_OF_KEPT_SEGMENT, new Stretch(whole.file(), 0, 0)));
+    segment.damaged().forEach(stretch -> unread.addFirst(new Part(Source.DAMAGED_BATCH, stretch)));
+    for (Stretch proposal : segment.proposals(shard).reversed()) {
+      unread.addFirst(new Part(Source.KEPT_ENTRY, proposal));
+    }
+  }
+
   private boolean isTakenFrom(Source source, JobKey key) {
     return switch (source) {
+      case KEPT_SEGMENT, END_OF_KEPT_SEGMENT -> false;
+      case KEPT_ENTRY -> !states.isInLog(key.sequence()) && states.mayBeKept(key.sequence());
       case SPILL_FILE -> !states.isInLog(key.sequence());
       case LOG_ENTRY -> true;
       case DAMAGED_BATCH -> ownsHash.test(key.hash());

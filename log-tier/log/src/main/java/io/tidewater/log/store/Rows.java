@@ -8,11 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The values that a shard keeps in the index. */
 final class Rows {
-  static final int FORMAT = 3;
+  /** The newest, with kept segments and ID tables by queue. */
+  static final int FORMAT = 4;
+
+  /** What is written until the cluster's format allows the newest. */
+  static final int FORMAT_MIN = 3;
 
   private Rows() {}
 
-  /** Jobs numbered below {@code coldBelow} are cold or finished; the log has the rest. */
+  /**
+   * Jobs numbered below {@code coldBelow} are cold or finished; the log has the rest.
+   *
+   * @param fileSum of the numbers of its spills, which shows whether any row of one is missing
+   */
   record Shard(
       int format,
       Checkpoint checkpoint,
@@ -21,10 +29,33 @@ final class Rows {
       int nextLane,
       Changes.@Nullable Range range,
       List<Changes.Holders> holders,
-      List<Changes.Mark> marks) {
-    /** In the present format, with these numbers yet to be used. */
+      List<Changes.Mark> marks,
+      @Extension(32) @Nullable Long fileSum) {
+    /** With these numbers yet to be used. */
     Shard next(long file, int lane) {
-      return new Shard(FORMAT, checkpoint, coldBelow, file, lane, range, holders, marks);
+      return new Shard(
+          Math.max(format, FORMAT_MIN),
+          checkpoint,
+          coldBelow,
+          file,
+          lane,
+          range,
+          holders,
+          marks,
+          fileSum);
+    }
+
+    Shard withFileSum(long sum) {
+      return new Shard(
+          format,
+          checkpoint,
+          coldBelow,
+          nextFile,
+          nextLane,
+          range,
+          holders,
+          marks,
+          format < FORMAT ? null : sum);
     }
   }
 
@@ -43,7 +74,11 @@ final class Rows {
       byte[] withStatus,
       byte[] dead,
       byte[] remembered,
-      @Extension(91) byte @Nullable [] expiring) {}
+      @Extension(91) byte @Nullable [] expiring,
+      @Extension(31) @Nullable Kept kept) {}
+
+  /** The segments of the log, ascending, in which a spill's jobs lie in place of a file. */
+  record Kept(long[] segments, int segmentBytes) {}
 
   /** Where a job lies in its file. {@code plain}: it had no status when the file was written. */
   record Slot(
@@ -53,10 +88,15 @@ final class Rows {
       int offset,
       int length,
       long enqueuedAtMillis,
-      boolean plain) {}
+      boolean plain) {
+    Slot at(int newOffset) {
+      return new Slot(sequence, hash, lane, newOffset, length, enqueuedAtMillis, plain);
+    }
+  }
 
   /**
    * A job as the index knows it. A status row does not follow its file, so there {@code file} is 0.
+   * A negative one is a kept segment.
    */
   record Stored(Slot slot, long file, @Nullable Status status) {}
 }

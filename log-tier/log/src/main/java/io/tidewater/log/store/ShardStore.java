@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import io.tidewater.consensus.Checkpoint;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Arrays;
@@ -31,11 +32,12 @@ public final class ShardStore {
   final RecordReader reader;
   final ReadAhead readAhead;
   final ColdIds ids = new ColdIds(this);
+  private final SharedScan sharedScan = new SharedScan(this);
   final DueCounts due = new DueCounts(this);
 
   /** As of the last checkpoint. */
   Rows.Shard durable =
-      new Rows.Shard(Rows.FORMAT, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of());
+      new Rows.Shard(Rows.FORMAT_MIN, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of(), null);
 
   volatile @Nullable StoreListener listener;
 
@@ -74,6 +76,9 @@ public final class ShardStore {
     cold.lanes.recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
 
+    if (durable.fileSum() != null && durable.fileSum() != cold.fileSum()) {
+      throw new DamagedIndexException("the index lacks a spill of shard " + shard);
+    }
     new FormatOne(this).upgrade();
     ids.recover();
   }
@@ -273,7 +278,7 @@ public final class ShardStore {
         unspilled.bytes(),
         cold.fileBytes(),
         writingBytes + deletingBytes,
-        cold.fileBytes() - spilled.bytes(),
+        cold.fileBytes() - cold.copiedLiveBytes(),
         unspilled.jobs() + spilled.jobs(),
         ShardIndex.bytesForStatuses(unspilled.jobs() + spilled.plain(), errorBytes),
         cold.lanes.diskBytes() + hot.lanes.diskBytes());
@@ -287,6 +292,11 @@ public final class ShardStore {
   /** Whether errors come faster than checkpoints write them, so that more should wait. */
   public boolean isBehindOnErrors() {
     return cold.unflushedErrorBytes() >= 2L * errorBytesPerWrite() && !storage.space().isFull();
+  }
+
+  /** What a drain consults before it loads cold jobs. */
+  public SharedScan sharedScan() {
+    return sharedScan;
   }
 
   public SenderMarks marks() {
@@ -308,6 +318,11 @@ public final class ShardStore {
 
   public Checkpoint checkpoint() {
     return durable.checkpoint();
+  }
+
+  /** Once it has been written, there is no going back. */
+  boolean writesNewestFormat() {
+    return durable.format() == Rows.FORMAT || storage.mayWriteNewest().getAsBoolean();
   }
 
   long nowMillis() {

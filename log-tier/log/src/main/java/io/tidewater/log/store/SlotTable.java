@@ -89,8 +89,8 @@ final class SlotTable {
     return placeOf(row.isPlainAt(index), row.laneAt(index), row.sequenceAt(index) - first);
   }
 
-  /** The slots ascend by sequence number. */
-  static Encoded encode(SpillFile file, List<Rows.Slot> slots) {
+  /** The slots ascend by sequence number, and {@code files} has the file of each. */
+  static Encoded encode(SpillFile file, List<Rows.Slot> slots, IntToLongFunction files) {
     long[] order = new long[slots.size()];
     Arrays.setAll(order, i -> placeOf(slots.get(i).plain(), slots.get(i).lane(), i));
     Arrays.sort(order);
@@ -116,7 +116,10 @@ final class SlotTable {
             SLOTS_PER_ROW,
             i -> placeOf(placed[i].plain(), placed[i].lane(), placed[i].sequence() - file.first),
             (from, to) ->
-                SlotRow.encode(_ -> file.id, Arrays.asList(placed).subList(from, to), false));
+                SlotRow.encode(
+                    i -> files.applyAsLong((int) (order[from + i] % SpillFile.SPAN_MAX)),
+                    Arrays.asList(placed).subList(from, to),
+                    false));
     byte[] briefRows =
         appendRows(
             blob,

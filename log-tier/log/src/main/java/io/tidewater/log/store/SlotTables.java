@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntIntConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -32,8 +33,12 @@ final class SlotTables {
     }
 
     /** The slots ascend by sequence number. */
-    void add(SpillFile file, List<Rows.Slot> slots, List<Index.Change> changes) {
-      SlotTable.Encoded encoded = SlotTable.encode(file, slots);
+    void add(
+        SpillFile file,
+        List<Rows.Slot> slots,
+        IntToLongFunction files,
+        List<Index.Change> changes) {
+      SlotTable.Encoded encoded = SlotTable.encode(file, slots, files);
       changes.add(
           new Index.Put(keys.of(Keys.SLOT_TABLE, file.id), SUMMARY.encode(encoded.summary())));
       changes.add(new Index.PutBlob(keys.of(Keys.SLOT_BLOB, file.id), encoded.blob()));

@@ -25,6 +25,7 @@ final class Spill extends AbstractList<HotJob> {
   private final List<@Nullable TypeName> namesByLane;
   private long bytes;
   private long errorBytes;
+  private Rows.@Nullable Kept kept;
 
   Spill(List<@Nullable TypeName> namesByLane) {
     this.namesByLane = namesByLane;
@@ -46,6 +47,19 @@ final class Spill extends AbstractList<HotJob> {
 
   long bytes() {
     return bytes;
+  }
+
+  void keepIn(Rows.Kept segments) {
+    kept = segments;
+  }
+
+  /** Null if the jobs are to be copied. */
+  Rows.@Nullable Kept kept() {
+    return kept;
+  }
+
+  long bytesToCopy() {
+    return kept == null ? bytes : 0;
   }
 
   /** One more than the greatest {@link #hotLaneOf}. */

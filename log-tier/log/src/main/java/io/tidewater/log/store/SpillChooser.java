@@ -1,6 +1,9 @@
 package io.tidewater.log.store;
 
-/** Chooses the hot jobs that a shard's next checkpoint copies to a spill file. */
+import io.tidewater.consensus.wal.WalSegments;
+import java.util.TreeSet;
+
+/** Chooses the hot jobs that a shard's next checkpoint turns cold, and whether it copies them. */
 final class SpillChooser {
   static final int JOBS_PER_FILE_MAX = 50_000;
   private static final int SMALL_JOB_BYTES = 512;
@@ -49,7 +52,7 @@ final class SpillChooser {
 
   boolean fits(Spill spill) {
     boolean freesLog = spill.getLast().addedIndex() <= throughIndex;
-    return store.storage.space().canSpill(spill.bytes(), freesLog);
+    return spill.kept() != null || store.storage.space().canSpill(spill.bytes(), freesLog);
   }
 
   /** Small jobs cost about as much to describe in memory as to write out, so they go early. */
@@ -70,15 +73,56 @@ final class SpillChooser {
 
   private Spill oldest(int jobsMax, boolean emptying) {
     boolean all = emptying || isCrowded();
-    return store.hot.choose((chosen, sequence, addedIndex, length) -> {
-      boolean aged = all || addedIndex <= throughIndex || sequence < belowSequence;
-      boolean fits =
-          chosen.isEmpty()
-              || (chosen.bytes() + length <= store.storage.fileBytesMax()
-                  && chosen.size() < jobsMax
-                  && chosen.errorBytes() < store.errorBytesPerWrite()
-                  && sequence - chosen.pages.getFirst().first < SpillFile.SPAN_MAX);
-      return aged && fits;
-    });
+    // Only this shard empties, so a segment would be kept for a part of it.
+    Placement placement = new Placement(!emptying && store.writesNewestFormat());
+    Spill spill =
+        store.hot.choose((chosen, sequence, addedIndex, walPosition, length) -> {
+          boolean aged = all || addedIndex <= throughIndex || sequence < belowSequence;
+          boolean fits =
+              chosen.isEmpty()
+                  || (chosen.bytes() + length <= store.storage.fileBytesMax()
+                      && chosen.size() < jobsMax
+                      && chosen.errorBytes() < store.errorBytesPerWrite()
+                      && sequence - chosen.pages.getFirst().first < SpillFile.SPAN_MAX);
+          return aged && fits && placement.admits(WalSegments.segmentOf(walPosition));
+        });
+    placement.applyTo(spill);
+    return spill;
+  }
+
+  /** A spill's jobs are either all copied, or all stay in one group of segments. */
+  private final class Placement {
+    private final KeptSegments node = store.storage.kept();
+    private final TreeSet<Long> kept = new TreeSet<>();
+    private final boolean mayTakeMore;
+    private long lastSegment = -1;
+
+    Placement(boolean mayTakeMore) {
+      this.mayTakeMore = mayTakeMore;
+    }
+
+    boolean admits(long segment) {
+      if (segment == lastSegment) {
+        return true;
+      }
+      boolean keeps = store.writesNewestFormat() && node.wouldKeep(segment, mayTakeMore);
+      boolean alike =
+          kept.isEmpty() ? !keeps : keeps && node.groupOf(segment) == node.groupOf(lastSegment);
+      if (lastSegment >= 0 && !alike) {
+        return false;
+      }
+      if (keeps) {
+        kept.add(segment);
+      }
+      lastSegment = segment;
+      return true;
+    }
+
+    void applyTo(Spill spill) {
+      if (!kept.isEmpty()) {
+        spill.keepIn(
+            new Rows.Kept(kept.stream().mapToLong(Long::longValue).toArray(), node.segmentBytes()));
+      }
+    }
   }
 }

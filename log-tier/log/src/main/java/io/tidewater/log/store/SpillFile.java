@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -14,6 +15,10 @@ final class SpillFile {
   final long first;
   final long last;
   final long bytes;
+
+  /** Set if no file was written, and the jobs lie where the log put them. */
+  final Rows.@Nullable Kept kept;
+
   final RoaringBitmap live;
   final RoaringBitmap withStatus;
   final RoaringBitmap dead;
@@ -42,13 +47,17 @@ final class SpillFile {
 
   long sweptAtMillis;
 
+  /** How many of its jobs {@link SharedScan} has fetched singly since it last read them all. */
+  int singleReads;
+
   SpillFile(Rows.File row, long nowMillis) {
     id = row.id();
     first = row.first();
     last = row.last();
     bytes = row.bytes();
-    sizeBytes = bytes;
-    liveBytesAtTrim = bytes;
+    kept = row.kept();
+    sizeBytes = kept == null ? bytes : 0;
+    liveBytesAtTrim = sizeBytes;
     liveBytes = row.liveBytes();
     statusIndex = row.statusIndex();
     live = Bitmaps.fromBytes(row.live());
@@ -66,6 +75,7 @@ final class SpillFile {
     first = original.first;
     last = original.last;
     bytes = original.bytes;
+    kept = original.kept;
     liveBytes = original.liveBytes;
     statusIndex = original.statusIndex;
     live = original.live.clone();
@@ -78,9 +88,15 @@ final class SpillFile {
   }
 
   static SpillFile empty(long id, long first, long last, long bytes, long nowMillis) {
+    return empty(id, first, last, bytes, null, nowMillis);
+  }
+
+  static SpillFile empty(
+      long id, long first, long last, long bytes, Rows.@Nullable Kept kept, long nowMillis) {
     byte[] none = Bitmaps.toBytes(new RoaringBitmap());
     return new SpillFile(
-        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none, null), nowMillis);
+        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none, null, kept),
+        nowMillis);
   }
 
   /** For a background task to keep. */
@@ -88,8 +104,9 @@ final class SpillFile {
     return new SpillFile(this);
   }
 
+  /** Of a spill file, or with a negative number of a kept segment. */
   static String name(int shard, long id) {
-    return Storage.SPILL_FOLDER + "/" + shard + "-" + id;
+    return id < 0 ? KeptSegments.nameOf(-id) : Storage.SPILL_FOLDER + "/" + shard + "-" + id;
   }
 
   Rows.File toRow() {
@@ -104,7 +121,8 @@ final class SpillFile {
         Bitmaps.toBytes(withStatus),
         Bitmaps.toBytes(dead),
         Bitmaps.toBytes(remembered),
-        expiring.isEmpty() ? null : Bitmaps.toBytes(expiring));
+        expiring.isEmpty() ? null : Bitmaps.toBytes(expiring),
+        kept);
   }
 
   /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */

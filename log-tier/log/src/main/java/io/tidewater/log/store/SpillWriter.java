@@ -1,5 +1,6 @@
 package io.tidewater.log.store;
 
+import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.RecordReader.Extent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,15 +68,7 @@ final class SpillWriter {
     List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
     for (Rows.Slot slot : unplaced) {
       Run run = Objects.requireNonNull(runs.get(runOf(slot)));
-      slots.add(
-          new Rows.Slot(
-              slot.sequence(),
-              slot.hash(),
-              slot.lane(),
-              run.offset,
-              slot.length(),
-              slot.enqueuedAtMillis(),
-              slot.plain()));
+      slots.add(slot.at(run.offset));
       run.offset += slot.length();
     }
     // Only a leader reads its files. But small jobs are cheap to cache, and slow for the next one
@@ -84,6 +77,20 @@ final class SpillWriter {
     String name = SpillFile.name(store.shard, fileId);
     store.storage.scribe().write(name, size, image -> fill(image, slots, damaged), cached);
     return slots;
+  }
+
+  /** In place of {@link #write}: the slots of the jobs as they lie in the log's segments. */
+  List<Rows.Slot> leaveInLog() {
+    List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
+    for (int i = 0; i < unplaced.size(); i++) {
+      slots.add(unplaced.get(i).at(WalSegments.offsetOf(sources.get(i).position())));
+    }
+    return slots;
+  }
+
+  /** As a slot's file, of the job that was added in this place. */
+  long keptSegmentOf(int index) {
+    return -WalSegments.segmentOf(sources.get(index).position());
   }
 
   private static int runOf(Rows.Slot slot) {

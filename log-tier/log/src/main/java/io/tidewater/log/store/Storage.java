@@ -25,6 +25,7 @@ public record Storage(
     FilterBudget filterBudget,
     NameBudget names,
     Scribe scribe,
+    KeptSegments kept,
     BooleanSupplier mayWriteNewest) {
   static final String SPILL_FOLDER = "spill";
 
@@ -35,6 +36,15 @@ public record Storage(
 
     /** Like {@link #canWrite}, and leaves room for work that matters more. */
     boolean canSpill(long bytes, boolean freesLog);
+
+    /** The most that {@link #canWrite} allows. */
+    long writableBytes();
+
+    /** Whether there is ample room for the log to replace so many bytes of its files. */
+    boolean canKeep(long bytes);
+
+    /** It is full, or nearly. */
+    boolean isShort();
 
     /** Enqueues are waiting or being refused. */
     boolean isFull();
@@ -62,8 +72,10 @@ public record Storage(
       for (SpillFile file : store.cold.filesByFirst.values()) {
         listed.add(SpillFile.name(shard, file.id));
         measure(store, file);
+        kept.add(shard, file);
       }
     }
+    listed.addAll(kept.names());
     for (String name : platform.disk().list(SPILL_FOLDER)) {
       if (!listed.contains(SPILL_FOLDER + "/" + name)) {
         platform.disk().delete(SPILL_FOLDER + "/" + name);
@@ -74,7 +86,7 @@ public record Storage(
 
   /** The index has a file's first size, and not what {@link Trimmer} has freed. */
   private void measure(ShardStore store, SpillFile file) throws IOException {
-    if (file.liveBytes < file.bytes) {
+    if (file.kept == null && file.liveBytes < file.bytes) {
       try (DiskFile open = platform.disk().open(SpillFile.name(store.shard, file.id))) {
         long bytes = open.usedBytes() - SpillWriter.HEADER_BYTES;
         store.cold.shrink(file, Math.clamp(bytes, file.liveBytes, file.bytes));

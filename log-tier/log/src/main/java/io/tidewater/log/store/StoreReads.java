@@ -257,6 +257,9 @@ public final class StoreReads {
         extents.add(Extent.of(store.hot.get(job.sequence())));
       } else if (job.file() != 0) {
         extents.add(new Extent(job.sequence(), job.file(), job.offset(), job.length()));
+        if (job.file() < 0) {
+          store.sharedScan().taken(job);
+        }
       } else {
         unlocated.addLong(job.sequence());
       }

@@ -72,7 +72,7 @@ class SlotTablesTest {
     }
 
     List<Index.Change> changes = new ArrayList<>();
-    new SlotTables(index, new Keys(1)).nextStep().add(file, slots, changes);
+    new SlotTables(index, new Keys(1)).nextStep().add(file, slots, _ -> file.id, changes);
     index.write(changes);
     return file;
   }

@@ -5,13 +5,16 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.ReadableFile;
 import io.tidewater.platform.SetAside;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,6 +191,16 @@ public final class DataDirectory implements Disk, Closeable {
   }
 
   @Override
+  public boolean isCached(String name, long position, int length) {
+    try (FileChannel file = FileChannel.open(root.resolve(name));
+        Arena arena = Arena.ofConfined()) {
+      return file.map(FileChannel.MapMode.READ_ONLY, position, length, arena).isLoaded();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Override
   public List<String> list(String folder) throws IOException {
     Path path = root.resolve(folder);
     return Files.isDirectory(path) ? namesIn(path) : List.of();
@@ -203,7 +216,7 @@ public final class DataDirectory implements Disk, Closeable {
   public void delete(String name) throws IOException {
     shared.forget(name);
     Path path = root.resolve(name);
-    if (path.toFile().length() > FREED_AT_ONCE_BYTES_MAX) {
+    if (path.toFile().length() > FREED_AT_ONCE_BYTES_MAX && !isLinked(name)) {
       try (DiskFile file = new ChannelFile(path)) {
         file.truncate(0);
       }
@@ -221,6 +234,35 @@ public final class DataDirectory implements Disk, Closeable {
     } catch (IOException e) {
       throw FullDisk.explain(target, e);
     }
+  }
+
+  @Override
+  public boolean link(String existing, String name) throws IOException {
+    if (!countsLinks()) {
+      return false;
+    }
+    Path target = root.resolve(name);
+    try {
+      Folders.create(Objects.requireNonNull(target.getParent()));
+      Files.createLink(target, root.resolve(existing));
+      return isLinked(existing);
+    } catch (FileAlreadyExistsException _) {
+      return Files.isSameFile(target, root.resolve(existing));
+    } catch (IOException e) {
+      if (FullDisk.explain(target, e) instanceof DiskFullException full) {
+        throw full;
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public boolean isLinked(String name) throws IOException {
+    return countsLinks() && (int) Files.getAttribute(root.resolve(name), "unix:nlink") > 1;
+  }
+
+  private boolean countsLinks() {
+    return root.getFileSystem().supportedFileAttributeViews().contains("unix");
   }
 
   @Override

@@ -19,6 +19,7 @@ final class Libc {
   static final int SEEK_DATA = 3;
   static final int SEEK_HOLE = 4;
   static final int FADV_RANDOM = 1;
+  static final int FADV_WILLNEED = 3;
 
   private static final int O_CLOEXEC = 0x80000;
   private static final int PUNCH_HOLE_KEEP_SIZE = 3;

@@ -32,6 +32,11 @@ final class OpenFiles {
     }
 
     @Override
+    public void prefetch(long position, int length) {
+      file.prefetch(position, length);
+    }
+
+    @Override
     public void close() throws IOException {
       if (users.decrementAndGet() == 0) {
         file.close();

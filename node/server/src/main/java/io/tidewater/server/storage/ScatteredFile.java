@@ -57,6 +57,11 @@ final class ScatteredFile implements ReadableFile {
   }
 
   @Override
+  public void prefetch(long position, int length) {
+    Libc.fadvise(descriptor, position, length, Libc.FADV_WILLNEED);
+  }
+
+  @Override
   public void close() {
     Libc.close(descriptor);
   }

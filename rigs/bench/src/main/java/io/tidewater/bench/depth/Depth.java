@@ -108,6 +108,8 @@ public final class Depth {
     Long memoryBefore = settledBytes();
     int tenth = (settings.jobs() - shallow) / 10;
     int waiting = shallow + 10 * tenth;
+    Long writtenAtStart = meter.writtenBytes();
+    long enqueuedAtStart = backlog.enqueued();
     Long writtenAtHalf = null;
     for (int part = 1; part <= 10; part++) {
       writtenAtHalf = part == 6 ? meter.writtenBytes() : writtenAtHalf;
@@ -146,6 +148,8 @@ public final class Depth {
       Thread.sleep(settings.hold());
       backlog.repeat(sample, waiting);
     }
+    // What a process has written is known only while it lives.
+    var _ = meter.writtenBytes();
     if (restart != null) {
       say("killing and restarting every node");
       long killedAt = System.nanoTime();
@@ -154,6 +158,13 @@ public final class Depth {
       report.put("restart_s", (System.nanoTime() - killedAt) / 1e9);
     }
     drain("deep_drain", settings.arrivalsPerSecond());
+    Long writtenAtEnd = meter.writtenBytes();
+    if (writtenAtStart != null && writtenAtEnd != null) {
+      long bytes = writtenAtEnd - writtenAtStart;
+      double payloadBytes =
+          (double) (backlog.enqueued() - enqueuedAtStart) * settings.payloadBytes();
+      report.put("written_bytes_from_fill_to_drain", bytes / payloadBytes / inspector.copies());
+    }
     if (settings.arrivalsPerSecond() > 0) {
       report.put("drain_under_arrivals_per_s", drainedUnderArrivals.perSecond());
       report.put("arrivals_per_s", arrivedInDrain.perSecond());

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  * @param repeatShare the share of enqueues that use an ID again
  * @param asIfLarge whether control acts as among hundreds of nodes: with deputies, and few shards
  * @param minorQueues how many further queues, each with a small worker, compete for dispatch memory
+ * @param denseBacklog whether most jobs are large and wait, so that the log's segments are kept
  */
 public record Scenario(
     Weather weather,
@@ -33,7 +34,8 @@ public record Scenario(
     boolean smallFileSystem,
     boolean wideQueues,
     boolean asIfLarge,
-    int minorQueues) {
+    int minorQueues,
+    boolean denseBacklog) {
 
   /** Which faults a run may have. The milder it is, the stricter the checks. */
   public enum Weather {
@@ -87,7 +89,8 @@ public record Scenario(
         random.nextInt(5) == 0,
         random.nextInt(4) == 0,
         random.nextInt(3) == 0,
-        minorQueues);
+        minorQueues,
+        random.nextInt(4) == 0);
   }
 
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */

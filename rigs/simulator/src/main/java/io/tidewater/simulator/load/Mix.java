@@ -66,6 +66,9 @@ final class Mix {
     deal(Kind.SHARING, 6);
     deal(Kind.SHARING_LONG, 2);
     deal(Kind.BEACON, 2);
+    if (scenario.denseBacklog()) {
+      deck.addAll(Collections.nCopies(3 * deck.size(), Kind.BACKLOG));
+    }
   }
 
   Submission next() {
@@ -82,7 +85,10 @@ final class Mix {
     String queue = name != null && world.chance(0.6) ? name.queue : queueFor(kind);
     String id = name != null ? name.id : world.chance(0.2) ? "" : newName(queue, kind);
     long delayMillis = world.chance(0.1) ? world.random().nextLong(1, 5_000) : 0;
-    int payloadBytes = world.random().nextInt(scenario.payloadBytesMax());
+    int payloadBytes =
+        scenario.denseBacklog() && kind == Kind.BACKLOG
+            ? world.random().nextInt(5_000, 12_000)
+            : world.random().nextInt(scenario.payloadBytesMax());
     return history.submit(id, queue, kind, delayMillis, payloadBytes);
   }
 

@@ -1,0 +1,77 @@
+package io.tidewater.consensus.wal;
+
+import io.tidewater.consensus.state.Entry;
+import io.tidewater.consensus.wal.OldLog.Stretch;
+import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Where the proposals lie in one segment that was given away, and later set aside. */
+public final class OldSegment {
+  private final String name;
+  private final Map<Integer, List<Stretch>> proposals = new TreeMap<>();
+  private final List<Stretch> damaged = new ArrayList<>();
+
+  /** Blocking. */
+  public OldSegment(Disk disk, String name) throws IOException {
+    this.name = name;
+    ByteBuffer bytes;
+    try (DiskFile file = disk.open(name)) {
+      bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      file.read(0, bytes);
+    }
+    bytes.flip();
+    BatchHeader first = null;
+    for (int offset = 0, end = 0;
+        offset < bytes.limit();
+        offset = Math.max(end, offset + BatchHeader.BLOCK_BYTES)) {
+      BatchHeader.mend(bytes, offset);
+      BatchHeader header = BatchHeader.read(bytes, offset);
+      first = first != null ? first : header;
+      // Batches with another salt are left from the file's last use.
+      if (header != null && first != null && header.salt() == first.salt()) {
+        if (end < offset) {
+          damaged.add(new Stretch(name, end, offset));
+        }
+        read(bytes, offset + BatchHeader.BYTES, offset + BatchHeader.BYTES + header.recordBytes());
+        end = Segment.offsetOf(header.end());
+      }
+    }
+  }
+
+  private void read(ByteBuffer bytes, int from, int to) {
+    for (int at = from, length; at < to; at += length) {
+      length = WalRecord.verifiedBytes(bytes, at);
+      WalRecord record = length == 0 ? null : WalRecord.outline(bytes, at);
+      if (record == null) {
+        damaged.add(new Stretch(name, at, Math.min(to, bytes.limit())));
+        return;
+      }
+      List<Stretch> ofGroup = proposals.computeIfAbsent(record.group(), _ -> new ArrayList<>());
+      if (record.kind() == Entry.Kind.PROPOSAL) {
+        ofGroup.add(new Stretch(name, (long) at + WalRecord.HEADER_BYTES, (long) at + length));
+      }
+    }
+  }
+
+  /** All that its node had, since a segment opens with the state of each. */
+  public Set<Integer> groups() {
+    return proposals.keySet();
+  }
+
+  /** In order. Some may never have committed. */
+  public List<Stretch> proposals(int group) {
+    return proposals.getOrDefault(group, List.of());
+  }
+
+  /** These may hold parts of any group's proposals. */
+  public List<Stretch> damaged() {
+    return damaged;
+  }
+}

@@ -1,0 +1,26 @@
+package io.tidewater.consensus.wal;
+
+/**
+ * Lets machines keep the log's files instead of copying from them. A file that is given away gets a
+ * second name from its taker, and the log replaces it where it would have written it again. For the
+ * state-machine thread.
+ */
+public interface WalSegments {
+  static long segmentOf(long walPosition) {
+    return Segment.sequenceOf(walPosition);
+  }
+
+  static int offsetOf(long walPosition) {
+    return Segment.offsetOf(walPosition);
+  }
+
+  int segmentBytes();
+
+  /** Whether it is written to its end, and the log could do without its file on a full disk. */
+  boolean canGiveAway(long segment);
+
+  boolean isGivenAway(long segment);
+
+  /** Returns the file's name, which holds until the segment's entries are checkpointed. */
+  String giveAway(long segment);
+}

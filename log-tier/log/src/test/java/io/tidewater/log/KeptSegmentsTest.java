@@ -1,0 +1,144 @@
+package io.tidewater.log;
+
+import static io.tidewater.protocol.EnqueueResult.Status.QUOTA_EXHAUSTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.log.copy.LogMessage;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Host;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class KeptSegmentsTest {
+  private static final long QUOTA_BYTES = 24_000_000;
+  private static final int JOBS = 3_000;
+  private static final String PREFIX = "a-job-of-three-kilobytes-";
+  private static final long PAYLOAD_BYTES =
+      IntStream.range(0, JOBS).mapToLong(i -> LogCluster.payloadOf(PREFIX + i).length).sum();
+
+  private final LogCluster cluster = new LogCluster(1, QUOTA_BYTES);
+  private final Drive drive = cluster.host(2).drive();
+
+  /** Returns the bytes written for each byte of payload. */
+  private double fill() {
+    cluster.world.runFor(1_000);
+    long before = drive.writtenBytes();
+    cluster.enqueueBacklog(PREFIX, JOBS);
+    cluster.world.runFor(2_000);
+    return (double) (drive.writtenBytes() - before) / PAYLOAD_BYTES;
+  }
+
+  private List<String> kept() {
+    return drive.list("spill").stream().filter(name -> name.startsWith("log-")).toList();
+  }
+
+  private void cancel(IntPredicate which) {
+    IntStream.range(0, JOBS).filter(which).forEach(i -> cluster.cancel(PREFIX + i));
+  }
+
+  private void assertIntactAfterAPowerCut(IntPredicate which) {
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    cluster.lead(2);
+    for (int i : IntStream.range(0, JOBS).filter(which).toArray()) {
+      assertThat(cluster.lookUp(PREFIX + i).getFirst().job().payload())
+          .isEqualTo(LogCluster.payloadOf(PREFIX + i));
+    }
+  }
+
+  @Test
+  void aBacklogIsWrittenOnce() {
+    assertThat(fill()).isLessThan(1.35);
+    assertIntactAfterAPowerCut(_ -> true);
+  }
+
+  @Test
+  void theLogNeverWritesOverASegmentThatWasKeptBeforeARestart() {
+    fill();
+    Host<LogNode> node = cluster.host(2);
+    node.crash();
+    node.start();
+    cluster.enqueueBacklog("later-" + PREFIX, 1_000);
+    // With no peer to mend from, its own copies must be whole.
+    cluster.world.network().tap((_, _, message) -> !(message instanceof LogMessage.Fetch));
+    assertIntactAfterAPowerCut(_ -> true);
+  }
+
+  @Test
+  void aBacklogIsCopiedWhereThereAreNoLinks() {
+    drive.refuseLinks();
+    assertThat(fill()).isGreaterThan(1.8);
+    assertIntactAfterAPowerCut(_ -> true);
+  }
+
+  @Test
+  void nothingIsKeptWhileTheLastReleaseMustBeAbleToReadIt() {
+    cluster.setFormat(2);
+    fill();
+    assertThat(kept()).isEmpty();
+  }
+
+  @Test
+  void aBacklogThatDrainsEvenlyIsNotCopied() {
+    fill();
+    List<String> files = kept();
+    for (int part = 0; part < 3; part++) {
+      int remainder = part;
+      cancel(i -> i % 4 == remainder);
+      cluster.world.runFor(2_000);
+      assertThat(kept()).containsAll(files);
+    }
+  }
+
+  @Test
+  void aFewOldJobsPinNoSegments() {
+    fill();
+    cancel(i -> i % 50 != 0);
+    cluster.world.runFor(30_000);
+    assertThat(kept()).isEmpty();
+    assertThat(cluster.spilledBytesOn(2)).isLessThan(PAYLOAD_BYTES / 25);
+    assertIntactAfterAPowerCut(i -> i % 50 == 0);
+  }
+
+  @Test
+  void garbageInKeptSegmentsIsNoReasonToRefuseAJob() {
+    int fitted = 0;
+    while (cluster.enqueue("probe" + fitted) != QUOTA_EXHAUSTED) {
+      cluster.enqueueBacklog(fitted++ + PREFIX, 100);
+    }
+    assertThat(kept()).isNotEmpty();
+    for (int part = 0; part < fitted; part++) {
+      for (int i = 0; i < 100; i += 4) {
+        cluster.cancel(part + PREFIX + i);
+      }
+    }
+    cluster.world.runFor(2_000);
+    long before = cluster.unfinishedOn(2);
+    cluster.enqueueBacklog(PREFIX, fitted * 20);
+    cluster.world.runFor(200);
+    assertThat(cluster.unfinishedOn(2)).isEqualTo(before + fitted * 20L);
+    assertThat(drive.peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+  }
+
+  @Test
+  void aKeptBacklogDrainsFromADiskThatHasSuddenlyFilled() {
+    fill();
+    cluster.hosts.forEach(host -> cluster.keepFull(host.drive()));
+    cancel(_ -> true);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.unfinishedOn(2)).isZero();
+    assertThat(cluster.spilledBytesOn(2)).isZero();
+  }
+
+  @Test
+  void aDamagedJobInAKeptSegmentIsMended() {
+    fill();
+    String name = kept().get(kept().size() / 2);
+    drive.flipBit("spill/" + name, 20_000);
+    cluster.world.runFor(60_000);
+    cluster.world.network().tap((_, _, message) -> !(message instanceof LogMessage.Fetch));
+    assertIntactAfterAPowerCut(_ -> true);
+  }
+}
