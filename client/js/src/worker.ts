@@ -1,3 +1,4 @@
+import { hostname } from 'node:os';
 import { setImmediate as nextTurn, setTimeout as sleep } from 'node:timers/promises';
 import type { Batcher } from './batcher.js';
 import { NotDone } from './errors.js';
@@ -5,9 +6,12 @@ import { mayPass, type Nodes, pauseMs } from './nodes.js';
 import { type Delivery, type Handler, Run } from './run.js';
 
 const WAIT_MS = 15_000;
+const OWN_NAME = `${process.pid}@${hostname()}`.slice(0, 64);
 
 export interface WorkerOptions {
   queue?: string;
+  /** For the list of workers. The default is the process's ID and its host. */
+  name?: string;
   /** Jobs that run at once. The default is 16. */
   slots?: number;
   /** How long a job stays with this worker if it goes silent. The default is the policy's. */
@@ -74,9 +78,9 @@ export class Worker {
   }
 
   async #poll(): Promise<Delivery[]> {
-    const { queue, leaseMs } = this.options;
+    const { queue, leaseMs, name = OWN_NAME } = this.options;
     const types = typeof this.handlers === 'function' ? undefined : Object.keys(this.handlers);
-    const request = { queue, types, max: this.#slots - this.#runs.size, wait_ms: WAIT_MS, lease_ms: leaseMs };
+    const request = { queue, worker: name, types, max: this.#slots - this.#runs.size, wait_ms: WAIT_MS, lease_ms: leaseMs };
     const { jobs = [] } = await this.nodes.post('/v1/leases', JSON.stringify(request), this.#closing.signal);
     return jobs as Delivery[];
   }

@@ -51,7 +51,17 @@ async function bury(type, count) {
 }
 
 const deadOf = async (type) => (await call('GET', `dead?queue=${queue}&type=${type}`)).jobs.length;
-const typeWith = (fields) => ({ queue, waiting: 0, oldest_age_ms: 0, enqueued: 0, completed: 0, failed: 0, dead: 0, ...fields });
+const typeWith = (fields) => ({
+  queue,
+  waiting: 0,
+  delayed: 0,
+  oldest_age_ms: 0,
+  enqueued: 0,
+  completed: 0,
+  failed: 0,
+  dead: 0,
+  ...fields,
+});
 
 test('a cluster that refuses enqueues is not well', async () => {
   await openWith((stats) => Object.assign(stats, { refusing: true, refusal: 'Dead letters hold the disk.' }));
@@ -145,6 +155,27 @@ test("on a phone a type's name stays beside its buttons, which set its limits", 
     document.querySelector('#types').scrollLeft,
   ]);
   assert.ok(scrolled > 0 && left >= 0, `the name is at ${left}, scrolled by ${scrolled}`);
+});
+
+test("a type's counts open its waiting jobs and its workers", async () => {
+  const jobs = ['first', 'second', 'third'].map((id) => ({ id, queue, type: 'listed' }));
+  await call('POST', 'jobs', { jobs });
+  const {
+    jobs: [{ id }],
+  } = await call('POST', 'leases', { queue, worker: '<b>mailer</b>', lease_ms: 600_000 });
+  await openAt('listed');
+  await rowOf('listed').getByRole('button', { name: '1', exact: true }).click();
+  await page
+    .locator('#listing tr', { hasText: '<b>mailer</b>' })
+    .getByText(/^1 listed/)
+    .waitFor();
+  await page.keyboard.press('Escape');
+  await rowOf('listed').getByRole('button', { name: '2', exact: true }).click();
+  await page
+    .locator('#listing')
+    .getByRole('button', { name: id === 'first' ? 'second' : 'first' })
+    .click();
+  await page.locator('#job[open]').getByRole('button', { name: 'Cancel job' }).waitFor();
 });
 
 test('no label of an axis is clipped', async () => {

@@ -1,6 +1,8 @@
 from __future__ import annotations
 
 import base64
+import os
+import socket
 import ssl
 import uuid
 from collections.abc import Mapping, Sequence
@@ -116,18 +118,20 @@ class Tidewater:
         handlers: Handler | Mapping[str, Handler],
         *,
         queue: str = "default",
+        name: str | None = None,
         slots: int = 16,
         lease: float | None = None,
         grace: float = 30,
     ) -> Worker:
         """Starts a worker, with a handler for each of its types or one for every type.
 
+        `name` is for the list of workers, and by default the process's ID and its host.
         `lease` is how long a job stays with this worker if it goes silent, by default the policy's.
         `grace` is how long closing lets running jobs go on before it gives them back.
         """
-        worker = Worker(
-            self._nodes, self._outcomes, handlers, {"queue": queue, "lease_ms": millis(lease)}, slots, grace
-        )
+        own_name = f"{os.getpid()}@{socket.gethostname()}"[:64]
+        demand = {"queue": queue, "worker": name or own_name, "lease_ms": millis(lease)}
+        worker = Worker(self._nodes, self._outcomes, handlers, demand, slots, grace)
         self._workers.append(worker)
         return worker
 

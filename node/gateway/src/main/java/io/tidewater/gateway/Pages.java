@@ -15,8 +15,19 @@ final class Pages {
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
   private static final List<String> SCRIPTS =
       List.of(
-          "api", "chart", "cluster", "dead", "dom", "format", "job", "limits", "main", "summary",
-          "trends", "types");
+          "api",
+          "chart",
+          "cluster",
+          "dead",
+          "dom",
+          "format",
+          "job",
+          "limits",
+          "listings",
+          "main",
+          "summary",
+          "trends",
+          "types");
 
   private Pages() {}
 

@@ -2,6 +2,7 @@ import { showDeadOf } from './dead.js';
 import { $, el, focusedKey, link, pill, redraw, row, typeName } from './dom.js';
 import { count, duration, plural } from './format.js';
 import { editLimits, pause, resume } from './limits.js';
+import { showWaiting, showWorkers } from './listings.js';
 import { isBehind, keyOf } from './trends.js';
 
 const PAGE = 12;
@@ -69,8 +70,8 @@ function rowOf(type) {
     typeName(type),
     cause ? pill(...CAUSES[cause]) : pill('Keeping up', 'good'),
     behind ? el('b', {}, duration(type.oldest_age_ms)) : known(0),
-    known(type.waiting, count),
-    known(type.running, count),
+    known(type.waiting + type.delayed, () => link(count(type.waiting), () => showWaiting(type))),
+    known(type.running, (running) => link(count(running), () => showWorkers(type))),
     known(type.inRate, count),
     known(type.outRate, count),
     known(type.mean_run_us / 1000, duration),
