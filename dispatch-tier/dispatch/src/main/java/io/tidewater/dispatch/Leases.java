@@ -320,7 +320,10 @@ final class Leases {
     agenda.refresh(lease.taker);
   }
 
-  /** A permanent failure or a release says nothing of the worker, or of the type's downstream. */
+  /**
+   * A permanent failure, a release or an SQS hand-back says nothing of the worker, or of the type's
+   * downstream.
+   */
   private void judge(Lease lease, Action action, long now) {
     JobType type = lease.type;
     if (action == Action.COMPLETE) {
@@ -329,7 +332,7 @@ final class Leases {
         agenda.offer(type);
       }
       type.breaker.completed();
-    } else if (action == Action.FAIL) {
+    } else if (action == Action.FAIL && !lease.taker.chargesEachExpiry) {
       faultyWorkers.ran(lease, false, now);
       if (lease.token.attempt() == 1) {
         type.firstAttemptFailed(now);

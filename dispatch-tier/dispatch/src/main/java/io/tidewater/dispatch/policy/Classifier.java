@@ -59,7 +59,12 @@ final class Classifier<D extends Demand> {
       return Tier.BACKLOG;
     }
     boolean prompt = proven && (isVouchedFor(flow, now) || !headroom.isInReserve());
-    return conduct.cost(now) > LONG_RUN ? Tier.LONG : prompt ? Tier.PROMPT : Tier.UNTRIED;
+    if (conduct.cost(now) > LONG_RUN) {
+      // A rare type's habit rests on few jobs, so its first in a clogged pool is a try like any.
+      boolean isFirst = onset != NEVER && conduct.running() == 0 && headroom.keepsSlotsFromTrials();
+      return isFirst ? Tier.UNTRIED : Tier.LONG;
+    }
+    return prompt ? Tier.PROMPT : Tier.UNTRIED;
   }
 
   /** Whether a job of it has come back on time in the present shortage. */

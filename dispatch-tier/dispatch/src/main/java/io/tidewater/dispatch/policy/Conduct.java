@@ -182,7 +182,9 @@ final class Conduct {
    * type is as if untried.
    */
   void excuse(long run, boolean harmless) {
-    if (running == 0 && (harmless || (extraStarts == 0 && run < Times.SECOND))) {
+    if (running == 0
+        && unconfirmedSince != NONE
+        && (harmless || (extraStarts == 0 && run < Times.SECOND))) {
       // The later it was, the less its last good job counts for.
       onTimeAt -= OVERDUE_FACTOR * (long) (run - overdueAfter());
       acquit();

@@ -98,6 +98,11 @@ final class Headroom<D extends Demand> {
     return inSlots(struck) < assuredSlots() && admits(flow, Tier.LONG, now);
   }
 
+  /** Whether untried types leave any slot free, which in a small pool they cannot. */
+  boolean keepsSlotsFromTrials() {
+    return leastReserve() / 2 > 0;
+  }
+
   /** Trials have a few slots of their own, or types that keep up could crowd them out. */
   boolean isOwedTrials(Tier tier) {
     return held(tier) < leastReserve() / 2;
@@ -127,7 +132,8 @@ final class Headroom<D extends Demand> {
     long elapsed = now - reviewedAt;
     reviewedAt = now;
     extra *= Math.max(0, 1 - 4.0 * elapsed / MEMORY);
-    if ((hasWaited(Tier.PROMPT, now) || hasWaited(Tier.UNTRIED, now))
+    if (isInReserve()
+        && (hasWaited(Tier.PROMPT, now) || hasWaited(Tier.UNTRIED, now))
         && running.shared() > running.count() / ASSURED_SHARE) {
       extra = Math.min(extra + slots.size() / 4.0 / RESERVE_SHARE, slots.size() / 2.0);
     }

@@ -1,0 +1,122 @@
+package io.tidewater.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.NodeStats.Cause;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What the statistics say that the controller is doing to a type. */
+class CauseTest {
+  private final Rig rig = new Rig(1, 8_000_000, 1, 1);
+  private final Map<String, Consumer<Consumer<Action>>> handlers = new HashMap<>();
+  private int calls;
+
+  @Test
+  void aTypeWhoseJobsStopComingBackIsHungAndItsNeighbourUnharmed() {
+    run(16, "db", "push");
+    handlers.put("db", _ -> {});
+    rig.runMillis(3_000);
+
+    assertThat(causeOf("db")).isEqualTo(Cause.HUNG);
+    assertThat(causeOf("push")).isEqualTo(Cause.NONE);
+  }
+
+  @Test
+  void aHealthyTypeSaysSoWhenHungJobsHoldEverySlot() {
+    run(1, "db", "push");
+    handlers.put("db", _ -> {});
+    rig.runMillis(3_000);
+
+    assertThat(causeOf("push")).isEqualTo(Cause.SLOTS_HUNG);
+  }
+
+  @Test
+  void aTypeThatTakesFarLongerThanItDidIsSlow() {
+    run(16, "db", "push");
+    handlers.put("db", taking(800));
+    rig.runMillis(3_000);
+
+    assertThat(causeOf("db")).isEqualTo(Cause.SLOW_HANDLERS);
+  }
+
+  @Test
+  void aBacklogWhoseJobsWereAlwaysLongIsOnlyShortOfWorkers() {
+    handlers.put("db", taking(800));
+    run(16, "db", "push");
+
+    assertThat(causeOf("db")).isEqualTo(Cause.WORKERS_BUSY);
+  }
+
+  @Test
+  void aTypeThatGetsLessDoneWithMoreSlotsIsBackedOff() {
+    run(16, "db", "push");
+    handlers.put(
+        "db",
+        done -> {
+          calls++;
+          taking(40 + 10L * calls * calls)
+              .accept(action -> {
+                calls--;
+                done.accept(action);
+              });
+        });
+    rig.runMillis(60_000);
+
+    assertThat(causeOf("db")).isEqualTo(Cause.BACKED_OFF);
+    assertThat(calls).as("the best is 2").isBetween(1, 4);
+  }
+
+  @Test
+  void aTypeIsFailingUntilOneAttemptSucceeds() {
+    run(16, "db", "push");
+    handlers.put("db", done -> done.accept(Action.FAIL));
+    rig.runMillis(3_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.FAILING);
+
+    handlers.put("db", taking(5));
+    rig.runMillis(2_000);
+    assertThat(causeOf("db")).isEqualTo(Cause.NONE);
+  }
+
+  @Test
+  void messagesThatAnSqsConsumerHandsBackAreNoSignOfAnOutage() {
+    var consumer = new Probe(rig);
+    for (int i = 1; i <= 50; i++) {
+      rig.shards.getFirst().enqueue("db", 100, 0);
+      consumer.link.request(
+          new WorkerRequest.Poll(1_000 + i, Rig.QUEUE, List.of(), 1, 100, 0, true));
+      rig.runMillis(10);
+      consumer.report(consumer.leases.getLast(), Action.FAIL);
+    }
+    assertThat(consumer.leases).hasSize(50);
+  }
+
+  /** Each type gets 50 jobs a second. They take 5 ms unless a handler is given. */
+  private void run(int slots, String... types) {
+    FakeWorker.Handler handler =
+        (job, done) -> handlers.getOrDefault(job.type, taking(5)).accept(done);
+    new FakeWorker(rig, List.of(), slots, false, handler);
+    for (String type : types) {
+      rig.every(20 * Nanos.MILLI, () -> rig.shards.getFirst().enqueue(type, 100, 0));
+    }
+    rig.runMillis(5_000);
+  }
+
+  private Consumer<Consumer<Action>> taking(long millis) {
+    return done -> rig.after(millis * Nanos.MILLI, () -> done.accept(Action.COMPLETE));
+  }
+
+  private Cause causeOf(String type) {
+    return rig.node(1).dispatcher.typeStats().stream()
+        .filter(stats -> stats.name().type().equals(type))
+        .findFirst()
+        .orElseThrow()
+        .cause();
+  }
+}

@@ -1,0 +1,1 @@
+# Sharing worker slots by feedback
