@@ -152,7 +152,7 @@ public final class Dispatcher implements Component {
 
   @Override
   public boolean isAtRest() {
-    return sessions.isEmpty() && limiter.isAtRest();
+    return sessions.areIdle() && listings.isEmpty() && limiter.isAtRest();
   }
 
   /** Never above the bound. It includes credit and pulls that relays have yet to use. */

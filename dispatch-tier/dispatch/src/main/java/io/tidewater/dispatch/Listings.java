@@ -155,6 +155,10 @@ final class Listings {
     return true;
   }
 
+  boolean isEmpty() {
+    return listings.isEmpty();
+  }
+
   void tick() {
     stirred = true;
   }
@@ -215,8 +219,11 @@ final class Listings {
     if (sinceCrowded < STARVED_GAP) {
       return null;
     }
-    if (eviction.makeRoom(
-        (listing.openPages + 1L) * count * BYTES_PER_TYPE_MAX, Victims.IDLE, now)) {
+    long bytes = (listing.openPages + 1L) * count * BYTES_PER_TYPE_MAX;
+    // With plenty of jobs here, most types are busy, and the search for idle ones would be long.
+    boolean hasPlenty = memory.bytesOf(Use.BUFFER) > memory.bufferBytesMax() / 2;
+    if (bytes <= memory.recordRoomBytes(Use.TYPES)
+        || (!hasPlenty && eviction.makeRoom(bytes, Victims.IDLE, now))) {
       return Victims.IDLE;
     }
     JobQueue queue = listing.subject.queue();

@@ -140,8 +140,14 @@ final class Sessions {
         (node, beats) -> network.send(node, new RelayMessage.DispatcherHeartbeat(beats)));
   }
 
-  boolean isEmpty() {
-    return table.all().isEmpty();
+  /** Whether no shard has a job here or on its way, so that only heartbeats are due. */
+  boolean areIdle() {
+    for (Session session : table.all()) {
+      if (!session.jobs.isEmpty() || !session.openPulls.isEmpty() || session.inflowBytes > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isAnyInRound() {

@@ -24,6 +24,10 @@ final class ColdAlarms {
     from = from.min(new Position(atMillis, 0));
   }
 
+  long nextMillis() {
+    return from.atMillis();
+  }
+
   void tick(long nowMillis) {
     if (nowMillis < tickedAtMillis) {
       // Jobs that were due before the clock went back will fall due again.

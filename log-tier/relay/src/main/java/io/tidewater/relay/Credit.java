@@ -1,7 +1,6 @@
 package io.tidewater.relay;
 
-import static io.tidewater.platform.Invariants.invariant;
-
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayDeque;
@@ -64,7 +63,7 @@ final class Credit {
 
   /** Follows every word from the dispatcher, also one that grants nothing. */
   void grant(long moreBytes) {
-    invariant(bytes >= 0, "no more is sent than the credit covers");
+    Invariant.check(bytes >= 0, "no more is sent than the credit covers", session);
     bytes += moreBytes;
     peakBytes = Math.max(peakBytes, bytes);
     while (!line.isEmpty() && line.element().bytes() <= bytes) {

@@ -1,9 +1,8 @@
 package io.tidewater.relay;
 
-import static io.tidewater.platform.Invariants.invariant;
-
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Held;
 import java.util.LinkedHashSet;
@@ -44,7 +43,8 @@ final class InFlight {
   }
 
   private Dispatched add(long sequence, Dispatched out) {
-    invariant(bySequence.put(sequence, out) == null, "a job is at one dispatcher at most");
+    Invariant.check(
+        bySequence.put(sequence, out) == null, "a job is at one dispatcher at most", out.session());
     out.session().jobAdded();
     out.queue().countInFlight(1);
     return out;

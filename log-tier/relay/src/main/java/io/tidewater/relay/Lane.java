@@ -1,13 +1,12 @@
 package io.tidewater.relay;
 
-import static io.tidewater.platform.Invariants.invariant;
-
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Position;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.SortedLongs;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.StoreReads.Stretch;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayDeque;
@@ -189,7 +188,7 @@ final class Lane {
 
   /** Reads on from the cursors. The callback must call {@link #advanceTo}. */
   void scan(StoreReads disk, int count, long nowMillis, BiConsumer<Stretch, Stretch> done) {
-    invariant(!reads.isEmpty(), "a lane is read only in its turn");
+    Invariant.check(!reads.isEmpty(), "a lane is read only in its turn", name);
     readAtMillis = nowMillis;
     disk.scan(name, coldPlain.beginRead(), coldTimed.beginRead(), count, done);
   }

@@ -28,6 +28,10 @@ final class LaneAlarms {
     }
   }
 
+  long nextMillis() {
+    return alarms.isEmpty() ? Long.MAX_VALUE : alarms.first().atMillis();
+  }
+
   void ring(long nowMillis) {
     while (!alarms.isEmpty() && alarms.first().atMillis() <= nowMillis) {
       Lane lane = alarms.removeFirst().lane();

@@ -1,10 +1,10 @@
 package io.tidewater.relay;
 
-import static io.tidewater.platform.Invariants.invariant;
-
 import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.platform.Component;
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.TypeName;
@@ -131,8 +131,11 @@ final class Lanes {
     return overflowing;
   }
 
-  boolean isEmpty() {
-    return queues.isEmpty() && !overflowing;
+  /** Whether a late tick would delay no job. */
+  boolean isAtRest() {
+    long nextMillis =
+        Math.min(alarms.nextMillis(), overflowing ? coldAlarms.nextMillis() : Long.MAX_VALUE);
+    return changed.isEmpty() && nextMillis > clock.wallMillis() + Component.RESTING_TICK_MILLIS;
   }
 
   boolean hasDueJobsFor(Session session) {
@@ -239,7 +242,8 @@ final class Lanes {
   }
 
   private void evict(Lane lane, long nowMillis) {
-    invariant(lane.isForgettable(), "only the index stands in for a forgotten lane");
+    Invariant.check(
+        lane.isForgettable(), "only the index stands in for a forgotten lane", lane.name());
     if (lane.nextTimedAtMillis() != Long.MAX_VALUE) {
       // For a due lane, the next pull or list finds the jobs that are due by now.
       long atMillis = lane.nextTimedAtMillis();

@@ -1,7 +1,6 @@
 package io.tidewater.relay;
 
-import static io.tidewater.platform.Invariants.invariant;
-
+import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -64,7 +63,7 @@ final class QueueLanes {
   }
 
   void forget(Lane lane) {
-    invariant(lanes.remove(lane.name().type(), lane), "a lane is forgotten once");
+    Invariant.check(lanes.remove(lane.name().type(), lane), "a lane is forgotten once", name);
     due.remove(lane.name().type());
   }
 
@@ -121,7 +120,7 @@ final class QueueLanes {
 
   void countInFlight(int change) {
     inFlight += change;
-    invariant(inFlight >= 0, "a job leaves its dispatcher once");
+    Invariant.check(inFlight >= 0, "a job leaves its dispatcher once", name);
   }
 
   boolean isUnused() {

@@ -213,7 +213,7 @@ final class Relay implements ShardLeader.Listener {
   }
 
   boolean isAtRest() {
-    return lanes.isEmpty() && sessions.isEmpty() && scanAtMillis == Long.MAX_VALUE;
+    return sessions.areIdle() && lanes.isAtRest() && scanAtMillis == Long.MAX_VALUE;
   }
 
   void topologyChanged() {

@@ -1,10 +1,9 @@
 package io.tidewater.relay;
 
-import static io.tidewater.platform.Invariants.invariant;
-
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.JobRef;
+import io.tidewater.platform.Invariant;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
@@ -140,7 +139,8 @@ final class Session {
         }
       }
     }
-    invariant(jobs == kept.size(), "a round begins with both sides agreed on the jobs held");
+    Invariant.check(
+        jobs == kept.size(), "a round begins with both sides agreed on the jobs held", this);
     hasUnknownJobs = false;
   }
 
@@ -222,7 +222,7 @@ final class Session {
   }
 
   void jobAdded() {
-    invariant(phase == Phase.OPEN, "jobs go only to an open session");
+    Invariant.check(phase == Phase.OPEN, "jobs go only to an open session", this);
     jobs++;
   }
 
@@ -353,5 +353,11 @@ final class Session {
 
   private long now() {
     return platform.clock().monotonicMillis();
+  }
+
+  @Override
+  public String toString() {
+    return "shard %d with node %d: %s in round %d, %d jobs"
+        .formatted(leader.shard(), node(), phase, round, jobs);
   }
 }

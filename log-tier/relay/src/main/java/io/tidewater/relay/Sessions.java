@@ -108,8 +108,14 @@ final class Sessions {
     }
   }
 
-  boolean isEmpty() {
-    return byNode.isEmpty() && oldLists.isEmpty();
+  /** Whether only heartbeats are due. */
+  boolean areIdle() {
+    for (Session session : byNode.values()) {
+      if (!session.isEmpty()) {
+        return false;
+      }
+    }
+    return oldLists.isEmpty();
   }
 
   boolean hasUnknownJobs() {
