@@ -10,14 +10,27 @@ import org.slf4j.LoggerFactory;
 final class FaultyWorkers {
   private static final Logger LOG = LoggerFactory.getLogger(FaultyWorkers.class);
 
-  /** A worker that is faulty for this long is not having a hiccup, and is worth a warning. */
+  /**
+   * A worker that is faulty for this long is not having a hiccup, and is worth a warning. At most
+   * one is logged in this time.
+   */
   private static final long WARN_AFTER = Nanos.SECOND;
 
   private final Agenda agenda;
   private final Set<Worker> resting = new LinkedHashSet<>();
 
+  private long warnedAt = Nanos.NEVER;
+
   FaultyWorkers(Agenda agenda) {
     this.agenda = agenda;
+  }
+
+  /** A pause makes all of a worker's jobs a little late at once, which counts as one. */
+  void completed(Lease lease, long now) {
+    boolean late = lease.run.isOverdue(now);
+    if (!late || !lease.taker.worker.health.hasCountedSince(lease.startedAt)) {
+      ran(lease, !late, now);
+    }
   }
 
   void ran(Lease lease, boolean good, long now) {
@@ -27,13 +40,18 @@ final class FaultyWorkers {
     }
     Worker worker = lease.taker.worker;
     boolean wasFaulty = worker.health.isFaulty();
+    if (!good && !wasFaulty && 2 * resting.size() > lease.taker.pool.takers.size()) {
+      // What ails half of the fleet is not one worker's fault.
+      return;
+    }
     worker.health.ran(lease.type.peerResults, lease.startedAt, good, now);
     if (!wasFaulty && !worker.health.isFaulty()) {
       return;
     }
     if (!wasFaulty) {
       worker.warnAt = now + WARN_AFTER;
-    } else if (worker.health.isFaulty() && now >= worker.warnAt) {
+    } else if (worker.health.isFaulty() && now >= Math.max(worker.warnAt, warnedAt + WARN_AFTER)) {
+      warnedAt = now;
       worker.warnAt = Long.MAX_VALUE;
       LOG.warn(
           "Worker {} at {} fails or stalls on jobs of {}/{} that others complete, so it gets one at a time until it completes one",

@@ -327,7 +327,7 @@ final class Leases {
   private void judge(Lease lease, Action action, long now) {
     JobType type = lease.type;
     if (action == Action.COMPLETE) {
-      faultyWorkers.ran(lease, !lease.run.isOverdue(now), now);
+      faultyWorkers.completed(lease, now);
       if (type.breaker.isOpen()) {
         agenda.offer(type);
       }

@@ -43,6 +43,11 @@ public final class WorkerHealth {
     return now < restsUntil;
   }
 
+  /** Whether a bad run has been held against it since that time. */
+  public boolean hasCountedSince(long time) {
+    return countedAt >= time;
+  }
+
   public void ran(PeerResults type, long startedAt, boolean good, long now) {
     if (chance == 1) {
       // Only a streak's first run counts, or one broken worker would make failure look normal.
