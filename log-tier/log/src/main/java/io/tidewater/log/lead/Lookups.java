@@ -12,6 +12,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +50,7 @@ final class Lookups {
             Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));
             leader.proposals.afterCommit(() -> call.reply(ambiguous));
           } else {
-            replyWithJobs(call, holderAmong(shown), request.id(), new byte[0]);
+            replyWithJobs(call, holderAmong(shown), jobs, request.id(), new byte[0]);
           }
         });
   }
@@ -67,7 +68,7 @@ final class Lookups {
             leader.proposals.finish(cancelled);
             jobs.stream().filter(JobRef::isStandIn).forEach(leader.proposals::finish);
           }
-          replyWithJobs(call, found, request.id(), new byte[0]);
+          replyWithJobs(call, found, jobs, request.id(), new byte[0]);
         });
   }
 
@@ -116,12 +117,18 @@ final class Lookups {
   /**
    * A damaged job sends the client round again, by when a peer has probably mended it. With no peer
    * it is shown as the index describes it, under {@code knownId}.
+   *
+   * @param related other records that the same read found, which may include later payloads
    */
-  void replyWithJobs(Call call, List<JobRef> found, String knownId, byte[] cursor) {
-    leader.reads.load(
+  void replyWithJobs(
+      Call call, List<JobRef> found, List<JobRef> related, String knownId, byte[] cursor) {
+    load(
         found,
+        related,
         loaded -> {
-          if (loaded.size() < found.size() && !leader.isOnlyCopy()) {
+          if (found.stream()
+              .filter(job -> !loaded.containsKey(job.sequence()))
+              .anyMatch(job -> !leader.isOnlyCopy() || hasLostItsVersion(job))) {
             call.redirect();
             return;
           }
@@ -130,6 +137,44 @@ final class Lookups {
           leader.proposals.afterCommit(
               () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
         });
+  }
+
+  /** Takes a later payload from where it is at hand, since the next one may remove it at once. */
+  private void load(List<JobRef> jobs, List<JobRef> related, Consumer<Map<Long, Job>> done) {
+    Map<Long, Job> loaded = new HashMap<>();
+    Map<Long, Long> ownerByRecord = new HashMap<>();
+    List<JobRef> records = new ArrayList<>();
+    for (JobRef job : jobs) {
+      Long version = job.version();
+      Job unapplied = version == null ? null : leader.proposals.unapplied(version);
+      if (unapplied != null) {
+        loaded.put(job.sequence(), unapplied);
+      } else {
+        JobRef record =
+            version == null ? job : Objects.requireNonNullElse(recordOf(version, related), job);
+        records.add(record);
+        ownerByRecord.put(record.sequence(), job.sequence());
+      }
+    }
+    leader.reads.load(
+        records,
+        read -> {
+          read.forEach((record, job) -> loaded.put(ownerByRecord.get(record), job));
+          done.accept(loaded);
+        });
+  }
+
+  private @Nullable JobRef recordOf(long sequence, List<JobRef> related) {
+    return related.stream()
+        .filter(record -> record.sequence() == sequence)
+        .findAny()
+        .orElseGet(() -> leader.store.resident(sequence));
+  }
+
+  /** Its payload was replaced or removed during the read, which is no damage. */
+  private boolean hasLostItsVersion(JobRef job) {
+    Long version = job.version();
+    return version != null && !leader.store.contains(version);
   }
 
   private JobView view(JobRef job, @Nullable Job loaded, String knownId) {

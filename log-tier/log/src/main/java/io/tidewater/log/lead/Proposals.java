@@ -266,11 +266,25 @@ public final class Proposals {
     return addedById.get(new Name(queue, id));
   }
 
+  /** The record with this number, if it is not yet applied. */
+  @Nullable Job unapplied(long sequence) {
+    for (Proposal proposal : unapplied()) {
+      long at = sequence - proposal.firstSequence;
+      if (at >= 0 && at < proposal.jobs.size()) {
+        return proposal.jobs.get((int) at);
+      }
+    }
+    return null;
+  }
+
+  private List<Proposal> unapplied() {
+    return Stream.concat(Stream.ofNullable(open), Stream.concat(unsent.stream(), inFlight.stream()))
+        .toList();
+  }
+
   /** Describes a job that {@link #addedWithId} gave, as the decisions so far leave it. */
   JobRef describe(Job added) {
-    for (Proposal proposal :
-        Stream.concat(Stream.ofNullable(open), Stream.concat(unsent.stream(), inFlight.stream()))
-            .toList()) {
+    for (Proposal proposal : unapplied()) {
       int at = proposal.jobs.indexOf(added);
       if (at >= 0) {
         long sequence = proposal.firstSequence + at;

@@ -173,7 +173,7 @@ final class Sweeps {
   private void act(Call call, Sweep request, List<JobRef> chosen, byte[] cursor) {
     Operation operation = request.operation();
     if (operation.lists() && !request.dryRun()) {
-      lookups.replyWithJobs(call, chosen, "", cursor);
+      lookups.replyWithJobs(call, chosen, List.of(), "", cursor);
     } else if (operation == Operation.REDRIVE) {
       leader.reads.load(chosen, loaded -> redrive(call, request, chosen, loaded, cursor));
     } else {
