@@ -40,4 +40,6 @@ past the one busy dispatcher. The evidence about throughput has to come from rea
   more connections to it. The try now waits 2 s, unless the direct connection is not open at all.
 - A node that had just been restarted was vouched for while the client's last try to connect still hung, so clients went through a witness for 30 s for nothing, and lost
   deliveries when that one was killed (7 of 21,000 simulator seeds). The first good word now starts a fresh direct connection.
+- A probe used to open a second connection, since a node may stop reading a producer's first. So one stall of 100 ms doubled a node's connections. With a witness to ask, the probe can go on the
+  first, and the second is opened only after 600 ms.
 - My first model of a busy host took peers' and clients' events strictly in turn, and flushed after each. That starved the peers as no real node does, and nothing was batched.

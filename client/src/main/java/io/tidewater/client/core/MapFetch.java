@@ -9,7 +9,11 @@ class MapFetch extends Call {
   private final Cluster cluster;
 
   MapFetch(Cluster cluster) {
-    super(Kind.PROMPT);
+    this(Kind.PROMPT, cluster);
+  }
+
+  MapFetch(Kind kind, Cluster cluster) {
+    super(kind);
     this.cluster = cluster;
   }
 

@@ -12,10 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node as this client sees it: up to two connections, and whether it responds.
  *
- * <p>A node that owes an answer and has been quiet is probed with a map fetch, on the connection
- * that it never stops reading. If that goes unanswered too, a {@link Suspicion} finds out why. A
- * node that only this client cannot reach is then reached through another, until the direct way
- * works again.
+ * <p>A node that owes an answer and has been quiet is probed with a map fetch, on a connection that
+ * is there already. If that goes unanswered too, a {@link Suspicion} finds out why. A node that
+ * only this client cannot reach is then reached through another, until the direct way works again.
  */
 final class Peer {
   /** {@code SILENT} keeps its connections; {@code DOWN} has lost one. */
@@ -118,6 +117,10 @@ final class Peer {
     return general.isOpen();
   }
 
+  boolean hasOpenChannel() {
+    return general.isOpen() || bulk.isOpen();
+  }
+
   boolean hasSubscription() {
     return general.hasStream();
   }
@@ -166,8 +169,18 @@ final class Peer {
       return;
     }
     probeNotBeforeMillis = now + PROBE_GAP_MILLIS;
-    probe = new Probe(now);
+    boolean onBulk = health == Health.UP && bulk.isDialled() && !general.isDialled();
+    probe = new Probe(onBulk ? Call.Kind.BULK : Call.Kind.PROMPT, now);
     start(probe);
+  }
+
+  /** A node that holds producers back has stopped reading their connections, but reads this one. */
+  void probeApartFromEnqueues() {
+    if (probe != null && probe.kind == Call.Kind.BULK) {
+      probe.forget();
+      probe = new Probe(Call.Kind.PROMPT, scheduler.now());
+      start(probe);
+    }
   }
 
   void probeIfQuiet() {
@@ -338,8 +351,8 @@ final class Peer {
   private final class Probe extends MapFetch {
     private final long sentAtMillis;
 
-    Probe(long sentAtMillis) {
-      super(cluster);
+    Probe(Call.Kind kind, long sentAtMillis) {
+      super(kind, cluster);
       this.sentAtMillis = sentAtMillis;
     }
 

@@ -117,11 +117,14 @@ final class Suspicion {
       check = null;
       if (reply instanceof Routing.NodeChecked checked && checked.answers()) {
         boolean hasWaited = cluster.scheduler.now() - sinceMillis >= PROXY_AFTER_MILLIS;
-        if (vouchedFor && (hasWaited || !suspect.isConnected())) {
+        if (vouchedFor && (hasWaited || !suspect.hasOpenChannel())) {
           suspect.tryThrough(witness);
-        } else if (!suspect.isConnected()) {
+        } else if (!suspect.hasOpenChannel()) {
           // It may have only just come back, while an earlier try to connect still hangs.
           suspect.tryThrough(null);
+        }
+        if (vouchedFor) {
+          suspect.probeApartFromEnqueues();
         }
         vouchedFor = true;
       } else {

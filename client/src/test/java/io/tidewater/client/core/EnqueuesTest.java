@@ -214,6 +214,18 @@ final class EnqueuesTest {
   }
 
   @Test
+  void aLeaderThatIsSlowForAMomentGetsNoSecondConnection() {
+    cluster.grow(30);
+    cluster.publish(30, Map.of());
+    IntStream.range(0, 300).forEach(i -> enqueue("job-" + i, 10));
+    cluster.run(10);
+    int dials = cluster.dials;
+    cluster.run(2_000);
+    assertThat(cluster.probes).isGreaterThan(30);
+    assertThat(cluster.dials).isEqualTo(dials);
+  }
+
+  @Test
   void atTheDeadlineASentJobIsUnknownAndAnUnsentOneIsNotDone() {
     warmUp();
     enqueue("sent", 10);

@@ -1,0 +1,48 @@
+# Taking work off a slow node
+
+## The problem
+
+Every producer that gives its own IDs enqueues to every shard, so one slow node in thirty is 3% of all jobs, and sets the 99th percentile. On 30 virtual machines four nodes had 86% of the slow enqueues, and all four
+were losing CPU to neighbours. Ten clusters of three on the same machines did better, and nothing moved work.
+
+## What is measured
+
+- **Lag** is the time of an empty message along a worker's path: an I/O thread, the dispatcher's thread and the main one. It counts from when the message was due, at random moments, so a process that a CPU quota freezes shows it too.
+  Late ticks would not do, as the state machine's thread is woken promptly on a starved node ([slow-nodes.md](slow-nodes.md)).
+- **Commit time** also covers a slow disk or link, but a leader with two slow followers looks slow itself.
+
+Only the comparison with the median counts. Where all nodes are busy, moving work gains nothing.
+
+## The thresholds
+
+Thirty servers of four cores, 67,500 small jobs a second, and one warm 15 s window each. In every run one or two machines lost 1.5 to 2 of their cores to neighbours. Other changes to the hot path landed between the rows.
+
+| Design | Enqueue p50, p99, ms | Server cores a node |
+|---|---|---|
+| Ten clusters of three | 10.2, 29 | 0.88 |
+| One shard a node; slow at three times the median for 2.5 s in a row | 13.4, 50 | 0.85 |
+| Three shards a node, likewise | 15.2, 54 | 0.94 |
+| The same, on a later build | 18.0, 76 | 0.95 |
+| **Two shards a node; twice the median; a good second undoes only half a bad one** | 10.7, 27 | 0.90 |
+
+I had guessed that a slow node would stand far out. Logging every node's figures showed a median commit of 7 ms and a median lag of 1 ms, against 12 to 19 ms and 3 to 5 ms at the worst node, with a good second now and then.
+So the first rule fired after 20 s or never.
+
+## Two shards a node
+
+With one, a relieved node's follower leads twice its share. Each further shard a node cost about 5% more CPU at this load, as entries get smaller. Two halve the piece. Three nodes keep one each: that is even already, and it is the size at which CPU a job matters most.
+
+Splitting in half leaves shards of two sizes, which cannot always be shared out evenly: with three a node the busiest leader had up to 1.38 times its share between 4 and 50 nodes. So when nothing else is left to do,
+a leader with over 1.15 times its share has its widest shard split. The worst is then 1.16.
+
+## Not flapping
+
+A relieved node has little to do, and so looks well even if its quota or its neighbour is still there. It gets its work back on trial after 30 s, and waits twice as long after each relapse.
+
+On three machines near the limit of their network, relieving one sent the other two to 186 MB/s, and enqueues took seconds. Their lag hardly rose, and my first guard looked only at that. A node now gets its work back at once
+if the others' median is worse than its own figures were when it was relieved, and keeps it for a while.
+
+## Generated IDs
+
+A client that makes its own IDs can avoid a slow shard sooner than the cluster can. It keeps two home shards and leaves the slower. Homes also change every megabyte or 10 s, or one bulk producer would fill two shards' disks and feed two dispatchers.
+Finding an ID for a shard takes as many hashes as there are shards, so only its last digits are drawn again. The workloads give their own IDs, and no figure here depends on this.
