@@ -10,23 +10,22 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * The kept spills that the page cache holds, and how much it is able to hold. Both are found by
- * asking the system about a sample of each spill's jobs.
+ * The kept spills that the page cache holds, as far as a sample of each one's jobs shows, and how
+ * much may be read ahead of the drain. That allowance grows with each spill that is read, and is
+ * halved when the cache drops one whose jobs had yet to be taken.
  */
 final class CachedSpills {
   private static final int SAMPLES = 16;
-
-  /** Jobs that wait to be taken may fill one part in so many of the cache. */
-  private static final int UNTAKEN_PARTS = 4;
-
   private static final long PROBE_EVERY_MILLIS = 50;
 
   private static final class Spill {
     final List<Extent> sample;
+    final long readBytes;
     long untakenBytes;
 
     Spill(List<Extent> sample, long readBytes) {
       this.sample = sample;
+      this.readBytes = readBytes;
       untakenBytes = readBytes;
     }
   }
@@ -37,7 +36,7 @@ final class CachedSpills {
   private final Map<SpillFile, Spill> spills = new LinkedHashMap<>();
 
   private long untakenBytes;
-  private long capacityBytes;
+  private long allowanceBytes;
   private long probeAtMillis = Long.MIN_VALUE;
   private int probes;
 
@@ -60,6 +59,8 @@ final class CachedSpills {
     forget(file);
     spills.put(file, new Spill(sample, liveBytes));
     untakenBytes += liveBytes;
+    // An allowance that goes unused has not been tested against the cache.
+    allowanceBytes = Math.min(allowanceBytes + liveBytes / 2, 2 * untakenBytes);
   }
 
   void taken(SpillFile file, int bytes) {
@@ -73,36 +74,39 @@ final class CachedSpills {
 
   /** Whether reading another spill is unlikely to push out jobs before they are taken. */
   boolean hasRoom() {
-    return untakenBytes <= Math.max(store.storage.fileBytesMax(), capacityBytes / UNTAKEN_PARTS);
+    return untakenBytes <= store.storage.fileBytesMax() + allowanceBytes;
   }
 
-  /**
-   * To be called while jobs are being taken. It checks the oldest spill and the others by turns.
-   */
+  /** To be called during a drain. It checks the oldest spill and the others by turns. */
   void probeIfDue() {
-    if (store.nowMillis() < probeAtMillis) {
+    if (spills.isEmpty() || store.nowMillis() < probeAtMillis) {
       return;
     }
-    List.copyOf(spills.keySet()).stream()
-        .filter(file -> !store.cold.has(file))
-        .forEach(this::forget);
-    if (spills.isEmpty()) {
-      return;
+    List<SpillFile> files = new ArrayList<>();
+    for (SpillFile file : List.copyOf(spills.keySet())) {
+      if (store.cold.has(file)) {
+        files.add(file);
+      } else {
+        forget(file);
+      }
     }
-    List<SpillFile> files = new ArrayList<>(spills.keySet());
-    SpillFile file = files.get(probes++ % 2 == 0 ? 0 : Math.floorMod(probes / 2, files.size()));
-    List<Extent> sample = Objects.requireNonNull(spills.get(file)).sample;
+    if (!files.isEmpty()) {
+      probe(files.get(probes++ % 2 == 0 ? 0 : Math.floorMod(probes / 2, files.size())));
+    }
+  }
+
+  private void probe(SpillFile file) {
+    Spill spill = Objects.requireNonNull(spills.get(file));
     probeAtMillis = Long.MAX_VALUE;
     store.gate.run(
-        Pool.READ,
-        () -> store.reader.areCached(sample),
+        Pool.PROMPT_READ,
+        () -> store.reader.areCached(spill.sample),
         cached -> {
           probeAtMillis = store.nowMillis() + (cached ? PROBE_EVERY_MILLIS : 0);
           if (!cached) {
+            allowanceBytes /= spill.untakenBytes > spill.readBytes / 8 ? 2 : 1;
             forget(file);
           }
-          long heldBytes = spills.keySet().stream().mapToLong(each -> each.bytes).sum();
-          capacityBytes = cached ? Math.max(capacityBytes, heldBytes) : heldBytes;
         });
   }
 
