@@ -7,13 +7,13 @@ import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.Salvage;
-import io.tidewater.log.store.FilterBudget;
-import io.tidewater.log.store.KeptSegments;
-import io.tidewater.log.store.NameBudget;
-import io.tidewater.log.store.Scribe;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
+import io.tidewater.log.store.files.PacedWriter;
+import io.tidewater.log.store.ids.FilterBudget;
+import io.tidewater.log.store.index.NameBudget;
+import io.tidewater.log.store.kept.KeptSegments;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Component;
@@ -97,7 +97,7 @@ public final class LogTier implements Component {
             quota,
             new FilterBudget(memoryBytes / 2),
             new NameBudget(memoryBytes / 3),
-            new Scribe(platform.disk(), consensus.walReader(), sizes.fileBytes()),
+            new PacedWriter(platform.disk(), consensus.walReader(), sizes.fileBytes()),
             kept,
             () -> policies.topology().map().hasFormat(3));
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
@@ -306,7 +306,9 @@ public final class LogTier implements Component {
   }
 
   private Usage usage() {
-    Usage total = kept.usage();
+    Usage total =
+        new Usage(
+            0, 0, 0, kept.heldBytes(), kept.deletingBytes(), kept.reclaimableBytes(), 0, 0, 0);
     for (Replica replica : replicas.values()) {
       total = total.plus(replica.usage());
     }

@@ -4,9 +4,9 @@ import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.SpaceAdmission;
 import io.tidewater.log.ballast.Ballast;
-import io.tidewater.log.store.JobRecords;
-import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.files.Space;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 /**
  * A node's disk and memory budget. A hot job counts against the disk at once, for its spill copy.
  */
-final class Quota implements Storage.Space, SpaceAdmission {
+final class Quota implements Space, SpaceAdmission {
   private static final long MEASURE_EVERY_MILLIS = 250;
   private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
 

@@ -12,10 +12,10 @@ import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.SalvagerLink;
-import io.tidewater.log.store.Checkpointer;
-import io.tidewater.log.store.EntryBuilder;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
+import io.tidewater.log.store.checkpoint.Checkpointer;
+import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -53,7 +53,7 @@ final class Replica implements StateMachine {
   private final Checkpointer checkpointer;
   private final CatchUp catchUp;
   private final Repair repair;
-  private final Anteroom anteroom;
+  private final PendingRequests pending;
   private @Nullable ShardLeader leader;
   private @Nullable SplitImport splitImport;
   private long appliedAtMillis;
@@ -77,7 +77,7 @@ final class Replica implements StateMachine {
             context.quota());
     group.admitBySpace(context.quota());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
-    anteroom = new Anteroom(group, platform, () -> topology().map().version());
+    pending = new PendingRequests(group, platform, () -> topology().map().version());
   }
 
   @Override
@@ -122,7 +122,7 @@ final class Replica implements StateMachine {
   @Override
   public void stoppedLeading() {
     if (leader != null) {
-      leader.stop(anteroom::addInterrupted);
+      leader.stop(pending::addInterrupted);
     }
     leader = null;
     splitImport = null;
@@ -144,8 +144,8 @@ final class Replica implements StateMachine {
   }
 
   void receive(Link client, ShardRequest request) {
-    anteroom.add(client, request);
-    anteroom.flush(leader);
+    pending.add(client, request);
+    pending.flush(leader);
   }
 
   void receive(int from, LogMessage message) {
@@ -227,7 +227,7 @@ final class Replica implements StateMachine {
   }
 
   void flush() {
-    anteroom.flush(leader);
+    pending.flush(leader);
     if (leader != null) {
       leader.flush();
     }
@@ -239,7 +239,7 @@ final class Replica implements StateMachine {
 
   void stop(Runnable whenIdle) {
     stoppedLeading();
-    anteroom.redirectAll();
+    pending.redirectAll();
     checkpointer.stop(whenIdle);
   }
 

@@ -6,7 +6,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.ShardLeader;
-import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;

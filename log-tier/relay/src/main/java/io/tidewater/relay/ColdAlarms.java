@@ -1,7 +1,7 @@
 package io.tidewater.relay;
 
 import io.tidewater.log.store.LaneReads;
-import io.tidewater.log.store.Position;
+import io.tidewater.log.store.entry.Position;
 import io.tidewater.protocol.TypeName;
 import java.util.function.BiConsumer;
 

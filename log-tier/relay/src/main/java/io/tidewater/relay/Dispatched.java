@@ -1,6 +1,6 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.entry.JobRef;
 import org.jspecify.annotations.Nullable;
 
 /** A job that a dispatcher holds, or is about to be sent. */

@@ -1,7 +1,7 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Held;

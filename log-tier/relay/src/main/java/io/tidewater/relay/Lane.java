@@ -1,11 +1,11 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.Position;
 import io.tidewater.log.store.ShardStore;
-import io.tidewater.log.store.SortedLongs;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.StoreReads.Stretch;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Position;
+import io.tidewater.log.store.resend.SortedLongs;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Waiting;

@@ -1,8 +1,8 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.LaneReads;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;

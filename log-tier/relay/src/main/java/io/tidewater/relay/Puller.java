@@ -1,10 +1,10 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.Position;
-import io.tidewater.log.store.Status;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.StoreReads.Stretch;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Position;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.message.RelayMessage.Pull;

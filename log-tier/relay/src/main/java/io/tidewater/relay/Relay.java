@@ -1,9 +1,9 @@
 package io.tidewater.relay;
 
 import io.tidewater.log.lead.ShardLeader;
-import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.LaneReads;
-import io.tidewater.log.store.Status;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;

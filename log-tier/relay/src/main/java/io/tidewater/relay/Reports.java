@@ -2,7 +2,7 @@ package io.tidewater.relay;
 
 import io.tidewater.log.lead.Settlement;
 import io.tidewater.log.lead.ShardLeader;
-import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Report;

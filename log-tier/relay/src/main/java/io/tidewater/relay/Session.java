@@ -1,8 +1,8 @@
 package io.tidewater.relay;
 
 import io.tidewater.log.lead.ShardLeader;
-import io.tidewater.log.store.Changes;
-import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Invariant;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;

@@ -1,7 +1,7 @@
 package io.tidewater.relay;
 
 import io.tidewater.log.lead.ShardLeader;
-import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.RelayMessage;

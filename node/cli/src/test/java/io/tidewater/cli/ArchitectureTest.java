@@ -74,10 +74,27 @@ class ArchitectureTest {
   @Test
   void raftBuildsOnTheWriteAheadLogAndBothKeepTheirStatePrivate() {
     slices().matching("io.tidewater.consensus.(*)").should().beFreeOfCycles().check(CLASSES);
+    assertFieldsArePrivate("io.tidewater.consensus..");
+  }
+
+  @Test
+  void theStoresPartsDependOneWayAndKeepTheirStatePrivate() {
+    slices()
+        .matching("io.tidewater.log.(**)")
+        .that(
+            DescribedPredicate.describe(
+                "are the store's", slice -> slice.getNamePart(1).startsWith("store")))
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES);
+    assertFieldsArePrivate("io.tidewater.log.store..");
+  }
+
+  private static void assertFieldsArePrivate(String packages) {
     fields()
         .that()
         .areDeclaredInClassesThat()
-        .resideInAPackage("io.tidewater.consensus..")
+        .resideInAPackage(packages)
         .and()
         .areDeclaredInClassesThat()
         .areTopLevelClasses()

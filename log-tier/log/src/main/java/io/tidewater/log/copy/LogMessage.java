@@ -1,8 +1,8 @@
 package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Checkpoint;
-import io.tidewater.log.store.Changes;
-import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Tag;

@@ -2,9 +2,9 @@ package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.copy.LogMessage.Page;
-import io.tidewater.log.store.Bitmaps;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.index.Bitmaps;
 import io.tidewater.platform.Platform;
 import java.util.List;
 import java.util.Objects;

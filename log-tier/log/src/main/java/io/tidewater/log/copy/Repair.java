@@ -2,9 +2,9 @@ package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Group;
 import io.tidewater.log.store.Damage;
-import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,8 +2,8 @@ package io.tidewater.log.copy;
 
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.lead.ShardLeader;
-import io.tidewater.log.store.Changes;
-import io.tidewater.log.store.JobRecords;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.Status;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.TypeName;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.JobRef;
+import io.tidewater.log.store.FilteredScan;
 import io.tidewater.log.store.Sequences;
-import io.tidewater.log.store.Sieve;
-import io.tidewater.log.store.Status;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -109,7 +109,7 @@ public final class Expiry {
       return;
     }
     reading = true;
-    new Sieve(leader.store, walk.kind(), walk.types(), JOBS_PER_STEP)
+    new FilteredScan(leader.store, walk.kind(), walk.types(), JOBS_PER_STEP)
         .list(
             walk.from(),
             walk.to(),

@@ -1,7 +1,7 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.Changes.Range;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import org.jspecify.annotations.Nullable;

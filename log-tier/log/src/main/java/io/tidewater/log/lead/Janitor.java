@@ -1,7 +1,7 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.entry.JobRef;
 import java.util.List;
 import java.util.function.Predicate;
 

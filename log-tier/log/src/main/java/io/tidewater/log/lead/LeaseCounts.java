@@ -1,8 +1,8 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.JobRef;
 import io.tidewater.log.store.Sequences;
-import io.tidewater.log.store.Status;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.TypeName;

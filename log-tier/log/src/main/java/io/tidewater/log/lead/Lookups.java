@@ -2,9 +2,9 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.ScopedId;
-import io.tidewater.log.store.Status;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;

@@ -1,13 +1,13 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
-import io.tidewater.log.store.Changes;
-import io.tidewater.log.store.EntryBuilder;
-import io.tidewater.log.store.JobRecords;
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.SenderMarks;
 import io.tidewater.log.store.ShardStore;
-import io.tidewater.log.store.Status;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;

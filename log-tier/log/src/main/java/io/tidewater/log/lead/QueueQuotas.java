@@ -1,6 +1,6 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.protocol.NewJob;
 import java.util.HashMap;
 import java.util.List;

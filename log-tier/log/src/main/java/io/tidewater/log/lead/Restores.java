@@ -2,11 +2,11 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
-import io.tidewater.log.store.Changes;
 import io.tidewater.log.store.IdMatches;
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.ScopedId;
-import io.tidewater.log.store.Status;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;

@@ -2,10 +2,10 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
 import io.tidewater.cron.Ticks;
-import io.tidewater.log.store.Changes.Range;
-import io.tidewater.log.store.Changes.Ticked;
 import io.tidewater.log.store.IdMatches;
-import io.tidewater.log.store.ScopedId;
+import io.tidewater.log.store.entry.Changes.Range;
+import io.tidewater.log.store.entry.Changes.Ticked;
+import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.NewJob;

@@ -1,10 +1,10 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
-import io.tidewater.log.store.Endings;
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.Status;
-import io.tidewater.log.store.Status.State;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Status.State;
+import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -65,7 +65,7 @@ public final class Settlement {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private final Endings endings;
+  private final RecentOutcomes endings;
   private boolean reading;
 
   Settlement(ShardLeader leader) {
@@ -200,7 +200,7 @@ public final class Settlement {
 
   private boolean mayHaveWorked(Waiting next) {
     return next.source().mayRepeat()
-        && Endings.covers(next.outcome().action())
+        && RecentOutcomes.covers(next.outcome().action())
         && endings.mayHaveForgotten(next.outcome().lease());
   }
 
@@ -326,8 +326,8 @@ public final class Settlement {
       }
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");
     }
-    if (Endings.covers(outcome.action())) {
-      proposals.mark(Endings.markOf(lease, outcome.action()));
+    if (RecentOutcomes.covers(outcome.action())) {
+      proposals.mark(RecentOutcomes.markOf(lease, outcome.action()));
     }
     return true;
   }

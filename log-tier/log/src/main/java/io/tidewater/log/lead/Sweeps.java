@@ -2,14 +2,14 @@ package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
-import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.FilteredScan;
+import io.tidewater.log.store.FilteredScan.Listed;
 import io.tidewater.log.store.IdMatches;
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.ScopedId;
 import io.tidewater.log.store.Sequences;
-import io.tidewater.log.store.Sieve;
-import io.tidewater.log.store.Sieve.Listed;
-import io.tidewater.log.store.Status;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
@@ -119,7 +119,7 @@ final class Sweeps {
           case PURGE, EXPORT, LIST_WAITING -> Sequences.Kind.ALL;
         };
     int count = Math.clamp(request.limit(), JOBS_PER_STEP_MIN, JOBS_PER_STEP_MAX);
-    new Sieve(leader.store, kind, name -> isNamed(selection, name), count)
+    new FilteredScan(leader.store, kind, name -> isNamed(selection, name), count)
         .list(Math.max(0, cursor.from()), cursor.to(), done);
   }
 

@@ -1,7 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.LaneReads;
-import io.tidewater.log.store.Tally;
+import io.tidewater.log.store.entry.Tally;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;

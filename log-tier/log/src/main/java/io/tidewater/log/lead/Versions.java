@@ -1,8 +1,8 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.JobRef;
-import io.tidewater.log.store.Status;
-import io.tidewater.log.store.Status.State;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Status.State;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.LeaseToken;
 import java.util.Objects;

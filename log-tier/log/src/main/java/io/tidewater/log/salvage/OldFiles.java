@@ -1,7 +1,6 @@
 package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.wal.OldLog;
-import io.tidewater.log.store.Remains;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;

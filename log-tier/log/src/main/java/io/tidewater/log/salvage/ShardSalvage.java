@@ -1,7 +1,6 @@
 package io.tidewater.log.salvage;
 
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.log.store.Remains;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;

@@ -1,6 +1,10 @@
 package io.tidewater.log.store;
 
-import io.tidewater.log.store.RecordReader.Extent;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.files.RecordReader;
+import io.tidewater.log.store.files.RecordReader.Extent;
+import io.tidewater.log.store.ids.IdTable;
+import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Background;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,24 +32,25 @@ public final class Damage {
    * Some jobs that need a peer's copy now; none while memory holds as many as one rewrite takes.
    */
   public long[] wanted(int count) {
-    store.damaged.removeIf(
-        sequence -> !store.contains(sequence) || store.loose.get(sequence) != null);
-    return store.loose.bytes() > store.storage.fileBytesMax()
+    store
+        .damaged()
+        .removeIf(sequence -> !store.contains(sequence) || store.loose().get(sequence) != null);
+    return store.loose().bytes() > store.storage().fileBytesMax()
         ? new long[0]
-        : store.damaged.stream().limit(count).mapToLong(Long::longValue).toArray();
+        : store.damaged().stream().limit(count).mapToLong(Long::longValue).toArray();
   }
 
   public int count() {
-    return store.damaged.size();
+    return store.damaged().size();
   }
 
   /** The next checkpoints write the record to a new file. */
   public void mend(byte[] record) {
     long sequence = JobRecords.sequenceAt(record, 0);
     if (JobRecords.isIntact(record, 0, record.length, sequence)
-        && store.damaged.remove(sequence)
+        && store.damaged().remove(sequence)
         && store.contains(sequence)) {
-      store.loose.put(sequence, record);
+      store.loose().put(sequence, record);
     }
   }
 
@@ -54,14 +59,14 @@ public final class Damage {
    * its size. At the end of both it reports 0, and starts again.
    */
   public void scrubNext(LongConsumer done) {
-    Map.Entry<Long, SpillFile> file = store.cold.filesByFirst.ceilingEntry(scrubFrom);
+    Map.Entry<Long, SpillFile> file = store.cold().filesByFirst().ceilingEntry(scrubFrom);
     IdTable table =
-        store.ids.tables().stream()
+        store.ids().tables().stream()
             .filter(each -> each.id() >= scrubTable)
             .min(Comparator.comparingLong(IdTable::id))
             .orElse(null);
     if (!unscrubbed.isEmpty()) {
-      scrubRecords(store.reader, done);
+      scrubRecords(store.reader(), done);
     } else if (file != null) {
       startScrubbing(file.getValue(), done);
     } else if (table != null) {
@@ -80,32 +85,45 @@ public final class Damage {
     boolean last = slice == table.slices() - 1;
     scrubTable = last ? table.id() + 1 : table.id();
     scrubSlice = last ? 0 : slice + 1;
-    store.gate.run(
-        Background.Pool.MAINTENANCE, () -> store.index.ids.verify(table, slice), done::accept);
+    store
+        .gate()
+        .run(
+            Background.Pool.MAINTENANCE,
+            () -> store.ids().rows().verify(table, slice),
+            done::accept);
   }
 
   private void startScrubbing(SpillFile file, LongConsumer done) {
     scrubbing = file;
-    scrubFrom = file.last + 1;
-    long[] live = file.sequencesOf(file.live);
-    store.gate.run(
-        Background.Pool.MAINTENANCE,
-        () ->
-            store.index.slots.locate(live).stream()
-                .filter(row -> file.kept != null ? row.file() < 0 : row.file() == file.id)
-                .map(Extent::of)
-                .sorted(Extent.BY_PLACE)
-                .toList(),
-        extents -> {
-          unscrubbed = extents;
-          // A descriptor that is kept open would hide that the file has been lost.
-          scrubRecords(new RecordReader(store.storage, store.shard, store.loose, false), done);
-        });
+    scrubFrom = file.last() + 1;
+    long[] live = file.sequencesOf(file.live());
+    store
+        .gate()
+        .run(
+            Background.Pool.MAINTENANCE,
+            () ->
+                store.index().slots().locate(live).stream()
+                    .filter(row -> file.kept() != null ? row.file() < 0 : row.file() == file.id())
+                    .map(Extent::of)
+                    .sorted(Extent.BY_PLACE)
+                    .toList(),
+            extents -> {
+              unscrubbed = extents;
+              // A descriptor that is kept open would hide that the file has been lost.
+              scrubRecords(
+                  new RecordReader(
+                      store.storage().platform().disk(),
+                      store.storage().wal(),
+                      store.shard(),
+                      store.loose(),
+                      false),
+                  done);
+            });
   }
 
   /** A whole file at once would hold up the write-ahead log. */
   private void scrubRecords(RecordReader reader, LongConsumer done) {
-    List<Extent> left = scrubbing != null && store.cold.has(scrubbing) ? unscrubbed : List.of();
+    List<Extent> left = scrubbing != null && store.cold().has(scrubbing) ? unscrubbed : List.of();
     List<Extent> slice = new ArrayList<>();
     long bytes = 1;
     int taken = 0;
@@ -117,12 +135,14 @@ public final class Damage {
     }
     unscrubbed = taken == left.size() ? List.of() : left.subList(taken, left.size());
     long sliceBytes = bytes;
-    store.gate.run(
-        Background.Pool.MAINTENANCE,
-        () -> reader.read(slice, (_, _, _) -> {}),
-        damaged -> {
-          store.damaged.addAll(damaged);
-          done.accept(sliceBytes);
-        });
+    store
+        .gate()
+        .run(
+            Background.Pool.MAINTENANCE,
+            () -> reader.read(slice, (_, _, _) -> {}),
+            damaged -> {
+              store.noteDamaged(damaged);
+              done.accept(sliceBytes);
+            });
   }
 }

@@ -1,5 +1,12 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.ids.IdEntries;
+import io.tidewater.log.store.ids.IdTable;
+import io.tidewater.log.store.index.Keys;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.SlotRow;
+import io.tidewater.log.store.index.SlotTables;
+import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Index;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,21 +33,24 @@ final class FormatOne {
 
   FormatOne(ShardStore store) {
     this.store = store;
-    index = store.storage.platform().index();
-    keys = new Keys(store.shard);
-    tables = store.index.slots.nextStep();
+    index = store.storage().platform().index();
+    keys = new Keys(store.shard());
+    tables = store.index().slots().nextStep();
   }
 
   /** Blocks. The store's files and slot tables have been read, and its ID tables not yet. */
   void upgrade() throws IOException {
-    store.index.slots.recover(store.cold.filesByFirst.values());
-    if (store.durable.format() < Rows.FORMAT_MIN) {
+    store.index().slots().recover(store.cold().filesByFirst().values());
+    if (store.durable().format() < Rows.FORMAT_MIN) {
       LOG.info(
-          "Upgrading the index of shard {}, for {} jobs", store.shard, store.cold.total().jobs());
-      store.durable = store.durable.next(store.durable.nextFile(), store.durable.nextLane());
+          "Upgrading the index of shard {}, for {} jobs",
+          store.shard(),
+          store.cold().total().jobs());
+      store.checkpointed(
+          store.durable().next(store.durable().nextFile(), store.durable().nextLane()));
       index.write(
           List.of(
-              store.index.put(store.durable),
+              store.index().put(store.durable()),
               new Index.DeleteRange(keys.of(Keys.FORMAT_1_RUN), keys.after(Keys.FORMAT_1_RUN)),
               new Index.DeleteRange(
                   keys.after(Keys.FORMAT_2_SLOTS), keys.after(Keys.FORMAT_2_LAST))));
@@ -48,8 +58,8 @@ final class FormatOne {
     // No version that reads them opens this index now, and the new tables may need their room.
     index.dropFormatOneIds();
     List<SpillFile> left =
-        store.cold.filesByFirst.values().stream()
-            .filter(file -> !store.index.slots.has(file))
+        store.cold().filesByFirst().values().stream()
+            .filter(file -> !store.index().slots().has(file))
             .toList();
     if (left.isEmpty()) {
       return;
@@ -69,21 +79,21 @@ final class FormatOne {
 
   private void convert(SpillFile file) throws IOException {
     if (!slots.isEmpty()
-        && (slots.size() >= store.ids.entriesPerWrite()
-            || file.last - slots.getFirst().sequence() >= IdTable.SPAN_MAX)) {
+        && (slots.size() >= store.ids().entriesPerWrite()
+            || file.last() - slots.getFirst().sequence() >= IdTable.SPAN_MAX)) {
       commit();
     }
 
     int before = slots.size();
     take(Keys.FORMAT_1_SLOTS, file, this::addFormatOne);
     take(Keys.FORMAT_2_SLOTS, file, this::addFormatTwo);
-    tables.add(file, slots.subList(before, slots.size()), _ -> file.id, changes);
+    tables.add(file, slots.subList(before, slots.size()), _ -> file.id(), changes);
   }
 
   private void take(byte kind, SpillFile file, Consumer<byte[]> parser) throws IOException {
     index.scan(
-        keys.of(kind, file.first),
-        keys.of(kind, file.last + 1),
+        keys.of(kind, file.first()),
+        keys.of(kind, file.last() + 1),
         row -> {
           parser.accept(row.value());
           return changes.add(new Index.Delete(row.key()));
@@ -116,16 +126,19 @@ final class FormatOne {
    * are left out, as finding them would mean reading the whole backlog.
    */
   private void commit() throws IOException {
-    store.index.ids.putTable(
-        slots.getFirst().sequence(),
-        slots,
-        Collections.nCopies(slots.size(), new IdEntries.Listed("", new byte[0])),
-        false,
-        changes);
+    store
+        .ids()
+        .rows()
+        .putTable(
+            slots.getFirst().sequence(),
+            slots,
+            Collections.nCopies(slots.size(), new IdEntries.Listed("", new byte[0])),
+            false,
+            changes);
     index.write(changes);
     tables.publish();
 
-    tables = store.index.slots.nextStep();
+    tables = store.index().slots().nextStep();
     changes.clear();
     slots.clear();
   }

@@ -1,8 +1,15 @@
 package io.tidewater.log.store;
 
-import io.tidewater.log.store.IdFilters.Filtered;
-import io.tidewater.log.store.IdFilters.Probe;
-import io.tidewater.log.store.RecordReader.Extent;
+import io.tidewater.log.store.cold.ColdLanes;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.files.RecordReader.Extent;
+import io.tidewater.log.store.ids.IdEntries;
+import io.tidewater.log.store.ids.IdFilters.Filtered;
+import io.tidewater.log.store.ids.IdFilters.Probe;
+import io.tidewater.log.store.ids.IdTable;
+import io.tidewater.log.store.index.Rows;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.JobKey;
@@ -34,12 +41,12 @@ public final class IdMatches {
 
   private IdMatches(ShardStore store) {
     this.store = store;
-    names = store.cold.lanes.names();
+    names = store.cold().lanes().names();
   }
 
   static void find(ShardStore store, List<ScopedId> ids, Consumer<IdMatches> done) {
     IdMatches matches = new IdMatches(store);
-    List<Probe> probes = probesFor(store.ids.filters.tables(), ids);
+    List<Probe> probes = probesFor(store.ids().filters().tables(), ids);
     if (probes.isEmpty()) {
       done.accept(matches);
     } else {
@@ -50,19 +57,19 @@ public final class IdMatches {
   /** Tries each queue that has jobs here, in the background, where it holds up no enqueue. */
   static void findInEveryQueue(ShardStore store, String id, Consumer<IdMatches> done) {
     IdMatches matches = new IdMatches(store);
-    List<Filtered> tables = store.ids.filters.tables();
+    List<Filtered> tables = store.ids().filters().tables();
     if (tables.isEmpty()) {
       done.accept(matches);
       return;
     }
     // Hot jobs count too, since a table lists them shortly before their lanes turn cold.
-    Set<String> queues = store.hot.queues();
+    Set<String> queues = store.hot().queues();
 
     matches.read(
         Pool.PROMPT_READ,
         () -> {
           long hash = JobKey.hashOf(id);
-          store.index.lanes.forEachQueue(queues::add);
+          store.index().lanes().forEachQueue(queues::add);
           return probesFor(
               tables, queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList());
         },
@@ -76,20 +83,22 @@ public final class IdMatches {
   }
 
   private void read(Pool pool, Background.Task<List<Probe>> probes, Consumer<IdMatches> done) {
-    store.gate.run(
-        pool,
-        () -> {
-          List<Long> unreadable = read(probes.run());
-          names.read(damaged);
-          for (List<Match> matches : coldByHash.values()) {
-            names.read(matches.stream().map(Match::row).toList());
-          }
-          return unreadable;
-        },
-        unreadable -> {
-          store.damaged.addAll(unreadable);
-          done.accept(this);
-        });
+    store
+        .gate()
+        .run(
+            pool,
+            () -> {
+              List<Long> unreadable = read(probes.run());
+              names.read(damaged);
+              for (List<Match> matches : coldByHash.values()) {
+                names.read(matches.stream().map(Match::row).toList());
+              }
+              return unreadable;
+            },
+            unreadable -> {
+              store.noteDamaged(unreadable);
+              done.accept(this);
+            });
   }
 
   /** Blocks. Returns the numbers of the records that are damaged. */
@@ -108,7 +117,10 @@ public final class IdMatches {
     long key = probe.key();
     long hash = probe.hash();
     for (IdEntries run :
-        store.index.ids.read(table, probe.directory(), table.bucketOf(key), table.bucketOf(key))) {
+        store
+            .ids()
+            .rows()
+            .read(table, probe.directory(), table.bucketOf(key), table.bucketOf(key))) {
       for (int entry = 0; entry < run.end(); entry = run.after(entry)) {
         long head = run.headOf(entry);
         if (table.fingerprintOf(head) == table.fingerprintOf(key)) {
@@ -126,19 +138,21 @@ public final class IdMatches {
   private List<Long> readRecords(long[] sequences) throws IOException {
     Map<Long, Rows.Stored> rows = new HashMap<>();
     List<Extent> extents = new ArrayList<>();
-    for (Rows.Stored row : store.index.slots.locate(sequences)) {
+    for (Rows.Stored row : store.index().slots().locate(sequences)) {
       rows.put(row.slot().sequence(), withStatus(row));
       extents.add(Extent.of(row));
     }
 
     List<Long> unreadable =
-        store.reader.read(
-            extents,
-            (extent, bytes, offset) -> {
-              Rows.Stored row = Objects.requireNonNull(rows.get(extent.sequence()));
-              byte[] id = JobRecords.headAt(bytes, offset).id();
-              add(new String(id, StandardCharsets.UTF_8), row.slot().hash(), row);
-            });
+        store
+            .reader()
+            .read(
+                extents,
+                (extent, bytes, offset) -> {
+                  Rows.Stored row = Objects.requireNonNull(rows.get(extent.sequence()));
+                  byte[] id = JobRecords.headAt(bytes, offset).id();
+                  add(new String(id, StandardCharsets.UTF_8), row.slot().hash(), row);
+                });
     unreadable.forEach(sequence -> damaged.add(Objects.requireNonNull(rows.get(sequence))));
     return unreadable;
   }
@@ -146,7 +160,9 @@ public final class IdMatches {
   private Rows.Stored withStatus(Rows.Stored plain) throws IOException {
     long sequence = plain.slot().sequence();
     Rows.Stored changed =
-        store.index.slots.mayHaveStatusRow(sequence) ? store.index.readStatus(sequence) : null;
+        store.index().slots().mayHaveStatusRow(sequence)
+            ? store.index().readStatus(sequence)
+            : null;
     return changed != null ? changed : plain;
   }
 
@@ -156,16 +172,16 @@ public final class IdMatches {
 
   /** IDs are compared whole. */
   public List<JobRef> of(ScopedId id) {
-    return withCold(store.hot.withId(id), id.id(), id.hash(), id.queue()::equals);
+    return withCold(store.hot().withId(id), id.id(), id.hash(), id.queue()::equals);
   }
 
   /** Like {@link #of}, after a search in every queue. */
   public List<JobRef> inEveryQueue(String id, long hash) {
     List<JobRef> hot = new ArrayList<>();
     store
-        .hot
+        .hot()
         .queues()
-        .forEach(queue -> hot.addAll(store.hot.withId(new ScopedId(queue, id, hash))));
+        .forEach(queue -> hot.addAll(store.hot().withId(new ScopedId(queue, id, hash))));
     return withCold(hot, id, hash, _ -> true);
   }
 
@@ -179,7 +195,7 @@ public final class IdMatches {
     for (Match match : matches) {
       JobRef job =
           match.id().equals(id)
-              ? store.cold.current(match.row(), names.of(match.row().slot().lane()))
+              ? store.cold().current(match.row(), names.of(match.row().slot().lane()))
               : null;
       if (job != null && queues.test(job.name().queue())) {
         jobs.add(job);
@@ -202,16 +218,18 @@ public final class IdMatches {
    * can tell are not among {@link #of}.
    */
   public List<JobRef> damagedWith(long hash) {
-    if (store.damaged.isEmpty()) {
+    if (store.damaged().isEmpty()) {
       return List.of();
     }
-    return store.cold.current(
-        Stream.concat(
-                damaged.stream().filter(row -> row.slot().hash() == hash),
-                coldByHash.getOrDefault(hash, List.of()).stream()
-                    .map(Match::row)
-                    .filter(row -> store.damaged.contains(row.slot().sequence())))
-            .toList(),
-        names);
+    return store
+        .cold()
+        .current(
+            Stream.concat(
+                    damaged.stream().filter(row -> row.slot().hash() == hash),
+                    coldByHash.getOrDefault(hash, List.of()).stream()
+                        .map(Match::row)
+                        .filter(row -> store.damaged().contains(row.slot().sequence())))
+                .toList(),
+            names);
   }
 }

@@ -1,5 +1,10 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.cold.ColdLanes;
+import io.tidewater.log.store.entry.Position;
+import io.tidewater.log.store.entry.Tally;
+import io.tidewater.log.store.index.LaneRows;
+import io.tidewater.log.store.index.Rows;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeName;
@@ -27,7 +32,7 @@ public final class LaneReads {
 
   public LaneReads(ShardStore store) {
     this.store = store;
-    rows = store.index.lanes;
+    rows = store.index().lanes();
   }
 
   /** Those of these types that have jobs due. */
@@ -37,32 +42,36 @@ public final class LaneReads {
       return;
     }
     long now = nowMillis();
-    store.gate.run(
-        Pool.PROMPT_READ,
-        () -> {
-          List<TypeName> due = new ArrayList<>();
-          for (TypeName name : names) {
-            addIfDue(rows.read(name), now, due);
-          }
-          return due;
-        },
-        done);
+    store
+        .gate()
+        .run(
+            Pool.PROMPT_READ,
+            () -> {
+              List<TypeName> due = new ArrayList<>();
+              for (TypeName name : names) {
+                addIfDue(rows.read(name), now, due);
+              }
+              return due;
+            },
+            done);
   }
 
   /** Looks at a queue's next types, in an order of the index's own. All follow the empty type. */
   public void listDue(TypeName after, int count, Consumer<Page> done) {
     long now = nowMillis();
-    store.gate.run(
-        Pool.PROMPT_READ,
-        () -> {
-          LaneRows.Page page = rows.listAfter(after, count);
-          List<TypeName> due = new ArrayList<>();
-          for (int number : page.numbers()) {
-            addIfDue(rows.read(number), now, due);
-          }
-          return new Page(due, page.last());
-        },
-        done);
+    store
+        .gate()
+        .run(
+            Pool.PROMPT_READ,
+            () -> {
+              LaneRows.Page page = rows.listAfter(after, count);
+              List<TypeName> due = new ArrayList<>();
+              for (int number : page.numbers()) {
+                addIfDue(rows.read(number), now, due);
+              }
+              return new Page(due, page.last());
+            },
+            done);
   }
 
   /**
@@ -72,28 +81,30 @@ public final class LaneReads {
   public void scanDueTimes(
       Position from, int count, BiConsumer<TypeName, Position> visitor, Consumer<Position> done) {
     long now = nowMillis();
-    ColdLanes.Names names = store.cold.lanes.names();
-    store.gate.run(
-        Pool.PROMPT_READ,
-        () -> {
-          List<LaneRows.Alarm> alarms = rows.readAlarms(from, now, count + 1);
-          for (LaneRows.Alarm alarm : alarms) {
-            names.read(alarm.lane());
-          }
-          return alarms;
-        },
-        alarms -> {
-          int next = 0;
-          for (;
-              next < Math.min(count, alarms.size()) && alarms.get(next).at().atMillis() <= now;
-              next++) {
-            TypeName name = names.of(alarms.get(next).lane());
-            if (name != null) {
-              visitor.accept(name, alarms.get(next).at());
-            }
-          }
-          done.accept(next < alarms.size() ? alarms.get(next).at() : Position.END);
-        });
+    ColdLanes.Names names = store.cold().lanes().names();
+    store
+        .gate()
+        .run(
+            Pool.PROMPT_READ,
+            () -> {
+              List<LaneRows.Alarm> alarms = rows.readAlarms(from, now, count + 1);
+              for (LaneRows.Alarm alarm : alarms) {
+                names.read(alarm.lane());
+              }
+              return alarms;
+            },
+            alarms -> {
+              int next = 0;
+              for (;
+                  next < Math.min(count, alarms.size()) && alarms.get(next).at().atMillis() <= now;
+                  next++) {
+                TypeName name = names.of(alarms.get(next).lane());
+                if (name != null) {
+                  visitor.accept(name, alarms.get(next).at());
+                }
+              }
+              done.accept(next < alarms.size() ? alarms.get(next).at() : Position.END);
+            });
   }
 
   /**
@@ -101,13 +112,13 @@ public final class LaneReads {
    * list come summed, as {@link TypeName#OTHERS}.
    */
   public void tallyUncached(Consumer<Map<TypeName, Tally>> done) {
-    if (store.cold.lanes.isWhole()) {
+    if (store.cold().lanes().isWhole()) {
       done.accept(Map.of());
       return;
     }
-    List<Rows.Lane> cached = store.cold.lanes.cached();
-    Tally total = store.cold.total();
-    store.gate.run(Pool.PROMPT_READ, () -> tallyAllBut(cached, total), done);
+    List<Rows.Lane> cached = store.cold().lanes().cached();
+    Tally total = store.cold().total();
+    store.gate().run(Pool.PROMPT_READ, () -> tallyAllBut(cached, total), done);
   }
 
   private Map<TypeName, Tally> tallyAllBut(List<Rows.Lane> cached, Tally total) throws IOException {
@@ -139,11 +150,11 @@ public final class LaneReads {
 
   private boolean hasTimedDue(Rows.Lane lane, long nowMillis) throws IOException {
     return lane.tally().unfinished() > 0
-        && store.index.readTimed(lane.number(), Position.START, nowMillis, 1).stream()
+        && store.index().readTimed(lane.number(), Position.START, nowMillis, 1).stream()
             .anyMatch(row -> Position.of(row.status(), 0).atMillis() <= nowMillis);
   }
 
   private long nowMillis() {
-    return store.storage.platform().clock().wallMillis();
+    return store.storage().platform().clock().wallMillis();
   }
 }

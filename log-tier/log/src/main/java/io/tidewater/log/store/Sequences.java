@@ -1,5 +1,7 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.index.SpillFile;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -22,13 +24,13 @@ public final class Sequences {
 
     RoaringBitmap in(SpillFile file) {
       return switch (this) {
-        case ALL -> file.live;
-        case WITH_STATUS -> RoaringBitmap.and(file.withStatus, file.live);
-        case NOT_DEAD_WITH_STATUS -> RoaringBitmap.andNot(WITH_STATUS.in(file), file.dead);
-        case MAYBE_LEASED -> file.maybeLeased;
-        case EXPIRING -> file.expiring;
-        case DEAD -> file.dead;
-        case REMEMBERED -> file.remembered;
+        case ALL -> file.live();
+        case WITH_STATUS -> RoaringBitmap.and(file.withStatus(), file.live());
+        case NOT_DEAD_WITH_STATUS -> RoaringBitmap.andNot(WITH_STATUS.in(file), file.dead());
+        case MAYBE_LEASED -> file.maybeLeased();
+        case EXPIRING -> file.expiring();
+        case DEAD -> file.dead();
+        case REMEMBERED -> file.remembered();
       };
     }
 
@@ -63,34 +65,36 @@ public final class Sequences {
 
   private long[] list(Kind kind, long from, long to, int count, long sinceIndex) {
     LongArrayList found = new LongArrayList();
-    for (SpillFile file : store.cold.filesFrom(from)) {
-      if (file.first >= to || found.size() == count) {
+    for (SpillFile file : store.cold().filesFrom(from)) {
+      if (file.first() >= to || found.size() == count) {
         break;
       }
-      if (file.last >= from && file.statusIndex > sinceIndex) {
+      if (file.last() >= from && file.statusIndex() > sinceIndex) {
         var bits = kind.in(file).getIntIterator();
-        bits.advanceIfNeeded(file.bit(Math.max(from, file.first)));
-        while (bits.hasNext() && found.size() < count && file.first + bits.peekNext() < to) {
-          found.addLong(file.first + bits.next());
+        bits.advanceIfNeeded(file.bit(Math.max(from, file.first())));
+        while (bits.hasNext() && found.size() < count && file.first() + bits.peekNext() < to) {
+          found.addLong(file.first() + bits.next());
         }
       }
     }
-    store.hot.forEachFrom(
-        from,
-        sequence -> {
-          boolean goesOn = sequence < to && found.size() < count;
-          if (goesOn && kind.matches(store.hot.statusOf(sequence))) {
-            found.addLong(sequence);
-          }
-          return goesOn;
-        });
+    store
+        .hot()
+        .forEachFrom(
+            from,
+            sequence -> {
+              boolean goesOn = sequence < to && found.size() < count;
+              if (goesOn && kind.matches(store.hot().statusOf(sequence))) {
+                found.addLong(sequence);
+              }
+              return goesOn;
+            });
     return found.toLongArray();
   }
 
   /** An end for a range from here that {@link #bitmap} covers in a millisecond or so. */
   public long endOfStretch(long from) {
     long end = Math.min(store.nextSequence(), from + SpillFile.SPAN_MAX);
-    return store.cold.filesByFirst.tailMap(from, false).keySet().stream()
+    return store.cold().filesByFirst().tailMap(from, false).keySet().stream()
         .skip(FILES_PER_STRETCH_MAX)
         .findFirst()
         .filter(first -> first < end)
@@ -99,21 +103,10 @@ public final class Sequences {
 
   /** The jobs of a range, counted from its start. */
   public RoaringBitmap bitmap(long from, long to) {
-    RoaringBitmap all = new RoaringBitmap();
-    for (SpillFile file : store.cold.filesFrom(from)) {
-      if (file.first >= to) {
-        break;
-      }
-      if (file.last >= from) {
-        all.or(
-            RoaringBitmap.addOffset(
-                file.live.selectRange(
-                    Math.max(0, from - file.first), Math.min(to, file.last + 1) - file.first),
-                file.first - from));
-      }
-    }
-    store.hot.forEachFrom(
-        from, sequence -> sequence < to && all.checkedAdd((int) (sequence - from)));
+    RoaringBitmap all = store.cold().bitmap(from, to);
+    store
+        .hot()
+        .forEachFrom(from, sequence -> sequence < to && all.checkedAdd((int) (sequence - from)));
     return all;
   }
 }

@@ -1,14 +1,42 @@
 package io.tidewater.log.store;
 
+import static io.tidewater.platform.Invariant.check;
+
 import io.tidewater.consensus.Checkpoint;
+import io.tidewater.log.store.cold.ColdJobs;
+import io.tidewater.log.store.cold.ColdLanes;
+import io.tidewater.log.store.cold.DueCounts;
+import io.tidewater.log.store.cold.ReadAhead;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Tally;
+import io.tidewater.log.store.files.LooseRecords;
+import io.tidewater.log.store.files.ReadGate;
+import io.tidewater.log.store.files.RecordReader;
+import io.tidewater.log.store.hot.HotJobs;
+import io.tidewater.log.store.ids.ColdIds;
+import io.tidewater.log.store.ids.IdFilters;
+import io.tidewater.log.store.ids.IdRows;
+import io.tidewater.log.store.index.Keys;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.ShardIndex;
+import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.log.store.kept.SharedScan;
+import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.Platform;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -21,29 +49,29 @@ public final class ShardStore {
   /** Stands for the log position of an entry that came from a peer's state, and is in no log. */
   private static final long NOT_IN_WAL = Long.MIN_VALUE;
 
-  final Storage storage;
-  final int shard;
-  final ShardIndex index;
-  final HotJobs hot;
-  final ColdJobs cold;
-  final LooseRecords loose = new LooseRecords();
-  final TreeSet<Long> damaged = new TreeSet<>();
-  final ReadGate gate;
-  final RecordReader reader;
-  final ReadAhead readAhead;
-  final ColdIds ids = new ColdIds(this);
-  private final SharedScan sharedScan = new SharedScan(this);
-  final DueCounts due = new DueCounts(this);
+  private final Storage storage;
+  private final int shard;
+  private final ShardIndex index;
+  private final HotJobs hot;
+  private final ColdJobs cold;
+  private final LooseRecords loose = new LooseRecords();
+  private final Set<Long> damaged = new TreeSet<>();
+  private final ReadGate gate;
+  private final RecordReader reader;
+  private final ReadAhead readAhead;
+  private final ColdIds ids;
+  private final SharedScan sharedScan;
+  private final DueCounts due;
 
   /** As of the last checkpoint. */
-  Rows.Shard durable =
+  private Rows.Shard durable =
       new Rows.Shard(Rows.FORMAT_MIN, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of(), null);
 
-  volatile @Nullable StoreListener listener;
+  private volatile @Nullable StoreListener listener;
 
   // Spill files that are on their way in or out.
-  long writingBytes;
-  long deletingBytes;
+  private long writingBytes;
+  private long deletingBytes;
 
   private final SenderMarks marks;
   private final Map<String, Changes.Holders> holders = new TreeMap<>();
@@ -54,12 +82,75 @@ public final class ShardStore {
     this.storage = storage;
     this.shard = shard;
     index = new ShardIndex(storage.platform().index(), shard);
-    cold = new ColdJobs(new ColdLanes(index.lanes, storage.names()));
+    cold = new ColdJobs(new ColdLanes(index.lanes(), storage.names()));
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
     marks = new SenderMarks(Math.max(256, storage.fileBytesMax() >> 10));
     gate = new ReadGate(storage.platform().background());
-    reader = new RecordReader(storage, shard, loose, true);
+    reader = new RecordReader(storage.platform().disk(), storage.wal(), shard, loose, true);
     readAhead = new ReadAhead(storage.fileBytesMax() >> 13);
+    Platform platform = storage.platform();
+    IdRows idRows = new IdRows(platform.index(), new Keys(shard));
+    IdFilters filters = new IdFilters(idRows, storage.filterBudget(), platform.background());
+    ids = new ColdIds(idRows, filters, cold, storage.space(), storage.fileBytesMax());
+    due = new DueCounts(index, cold, platform.clock());
+    sharedScan =
+        new SharedScan(index.slots(), cold, gate, reader, platform.clock(), storage.fileBytesMax());
+  }
+
+  public Storage storage() {
+    return storage;
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public ShardIndex index() {
+    return index;
+  }
+
+  public HotJobs hot() {
+    return hot;
+  }
+
+  public ColdJobs cold() {
+    return cold;
+  }
+
+  public LooseRecords loose() {
+    return loose;
+  }
+
+  Set<Long> damaged() {
+    return damaged;
+  }
+
+  public ReadGate gate() {
+    return gate;
+  }
+
+  public RecordReader reader() {
+    return reader;
+  }
+
+  public ReadAhead readAhead() {
+    return readAhead;
+  }
+
+  public ColdIds ids() {
+    return ids;
+  }
+
+  public DueCounts due() {
+    return due;
+  }
+
+  public Rows.Shard durable() {
+    return durable;
+  }
+
+  public @Nullable StoreListener listener() {
+    return listener;
   }
 
   void recover() throws IOException {
@@ -73,7 +164,7 @@ public final class ShardStore {
             durable.range(),
             durable.coldBelow()),
         0);
-    cold.lanes.recover(durable);
+    cold.lanes().recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
 
     if (durable.fileSum() != null && durable.fileSum() != cold.fileSum()) {
@@ -87,7 +178,7 @@ public final class ShardStore {
   public void listen(@Nullable StoreListener newListener) {
     listener = newListener;
     hot.indexIds(newListener != null);
-    ids.filters.want(newListener != null);
+    ids.filters().want(newListener != null);
     due.want(newListener != null);
     readAhead.forget();
   }
@@ -157,7 +248,7 @@ public final class ShardStore {
         return;
       }
       file.setStatus(changed.sequence(), status, logIndex);
-      cold.dirty.add(file);
+      cold.markDirty(file);
       before = cold.putUnflushed(changed);
     }
     if (listener != null) {
@@ -173,7 +264,7 @@ public final class ShardStore {
         return;
       }
       file.finish(sequence);
-      cold.dirty.add(file);
+      cold.markDirty(file);
       before = cold.removeUnflushed(sequence);
     }
     loose.remove(sequence);
@@ -190,11 +281,11 @@ public final class ShardStore {
   /** The job, if memory describes it. */
   public @Nullable JobRef resident(long sequence) {
     JobRef job = hot.ref(sequence);
-    return job != null ? job : cold.unflushed.get(sequence);
+    return job != null ? job : cold.unflushed().get(sequence);
   }
 
   public void forEachResident(Consumer<JobRef> visitor) {
-    cold.unflushed.values().forEach(visitor);
+    cold.unflushed().values().forEach(visitor);
     hot.forEach(visitor);
   }
 
@@ -203,15 +294,15 @@ public final class ShardStore {
    * those that changed last, unless {@link #listsAllColdTypes}.
    */
   public void forEachColdType(BiConsumer<TypeName, Tally> visitor) {
-    cold.lanes.cached().forEach(lane -> visitor.accept(lane.name(), lane.tally()));
+    cold.lanes().cached().forEach(lane -> visitor.accept(lane.name(), lane.tally()));
   }
 
   public boolean listsAllColdTypes() {
-    return cold.lanes.isWhole();
+    return cold.lanes().isWhole();
   }
 
   public long coldTypeCount() {
-    return cold.lanes.count();
+    return cold.lanes().count();
   }
 
   /** The memory for this shard's types. */
@@ -221,11 +312,11 @@ public final class ShardStore {
 
   /** Of the queue's cold jobs. The first call for a queue looks at every type. */
   public long coldBytesOf(String queue) {
-    return cold.lanes.bytesOf(queue);
+    return cold.lanes().bytesOf(queue);
   }
 
   public void forEachHotType(BiConsumer<TypeName, Tally> visitor) {
-    hot.lanes.forEach(visitor);
+    hot.lanes().forEach(visitor);
   }
 
   /**
@@ -248,32 +339,32 @@ public final class ShardStore {
   }
 
   public long unfinishedCount() {
-    return hot.lanes.total().unfinished()
-        + cold.filesByFirst.values().stream()
+    return hot.lanes().total().unfinished()
+        + cold.filesByFirst().values().stream()
             .mapToLong(file ->
-                file.live.getLongCardinality()
-                    - file.dead.getLongCardinality()
-                    - file.remembered.getLongCardinality())
+                file.live().getLongCardinality()
+                    - file.dead().getLongCardinality()
+                    - file.remembered().getLongCardinality())
             .sum();
   }
 
   public long deadCount() {
-    return hot.lanes.total().dead()
-        + cold.filesByFirst.values().stream()
-            .mapToLong(file -> file.dead.getLongCardinality())
+    return hot.lanes().total().dead()
+        + cold.filesByFirst().values().stream()
+            .mapToLong(file -> file.dead().getLongCardinality())
             .sum();
   }
 
   public boolean hasRemembered() {
-    return hot.lanes.total().remembered() + cold.total().remembered() > 0;
+    return hot.lanes().total().remembered() + cold.total().remembered() > 0;
   }
 
   public Usage usage() {
     Tally spilled = cold.total();
-    Tally unspilled = hot.lanes.total();
+    Tally unspilled = hot.lanes().total();
     long errorBytes = hot.errorBytes() + cold.unflushedErrorBytes();
     return new Usage(
-        hot.memoryBytes() + hot.lanes.memoryBytes() + errorBytes,
+        hot.memoryBytes() + hot.lanes().memoryBytes() + errorBytes,
         loose.bytes(),
         unspilled.bytes(),
         cold.fileBytes(),
@@ -281,11 +372,11 @@ public final class ShardStore {
         cold.fileBytes() - cold.copiedLiveBytes(),
         unspilled.jobs() + spilled.jobs(),
         ShardIndex.bytesForStatuses(unspilled.jobs() + spilled.plain(), errorBytes),
-        cold.lanes.diskBytes() + hot.lanes.diskBytes());
+        cold.lanes().diskBytes() + hot.lanes().diskBytes());
   }
 
   /** The index holds a whole write in native memory, several times over. */
-  int errorBytesPerWrite() {
+  public int errorBytesPerWrite() {
     return storage.fileBytesMax() / 8;
   }
 
@@ -320,12 +411,31 @@ public final class ShardStore {
     return durable.checkpoint();
   }
 
+  /** The row is on disk. */
+  public void checkpointed(Rows.Shard row) {
+    check(row.coldBelow() >= durable.coldBelow(), "a cold job never turns hot", shard);
+    check(row.format() >= durable.format(), "the format never goes back", shard);
+    durable = row;
+  }
+
+  public void noteDamaged(Collection<Long> sequences) {
+    damaged.addAll(sequences);
+  }
+
+  public void setWritingBytes(long bytes) {
+    writingBytes = bytes;
+  }
+
+  public void countDeleting(long moreBytes) {
+    deletingBytes += moreBytes;
+  }
+
   /** Once it has been written, there is no going back. */
-  boolean writesNewestFormat() {
+  public boolean writesNewestFormat() {
     return durable.format() == Rows.FORMAT || storage.mayWriteNewest().getAsBoolean();
   }
 
-  long nowMillis() {
+  public long nowMillis() {
     return storage.platform().clock().monotonicMillis();
   }
 }

@@ -1,6 +1,14 @@
 package io.tidewater.log.store;
 
 import io.tidewater.consensus.WalReader;
+import io.tidewater.log.store.files.PacedWriter;
+import io.tidewater.log.store.files.Space;
+import io.tidewater.log.store.ids.FilterBudget;
+import io.tidewater.log.store.index.NameBudget;
+import io.tidewater.log.store.index.ShardIndex;
+import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.log.store.index.SpillNames;
+import io.tidewater.log.store.kept.KeptSegments;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Platform;
 import java.io.IOException;
@@ -24,40 +32,9 @@ public record Storage(
     Space space,
     FilterBudget filterBudget,
     NameBudget names,
-    Scribe scribe,
+    PacedWriter writer,
     KeptSegments kept,
     BooleanSupplier mayWriteNewest) {
-  static final String SPILL_FOLDER = "spill";
-
-  /** The node's disk, as checkpoints need to know it. */
-  public interface Space {
-    /** Whether writing this much more stays within the quota and the file system. */
-    boolean canWrite(long bytes);
-
-    /** Like {@link #canWrite}, and leaves room for work that matters more. */
-    boolean canSpill(long bytes, boolean freesLog);
-
-    /** The most that {@link #canWrite} allows. */
-    long writableBytes();
-
-    /** Whether there is ample room for the log to replace so many bytes of its files. */
-    boolean canKeep(long bytes);
-
-    /** It is full, or nearly. */
-    boolean isShort();
-
-    /** Enqueues are waiting or being refused. */
-    boolean isFull();
-
-    /** It is full, and compaction would change that. */
-    boolean needsCompaction();
-
-    /** The file system has only the room that it takes to keep the write-ahead log moving. */
-    boolean isPinched();
-
-    /** A write found the file system full. */
-    void ranOut();
-  }
 
   /** Reads every shard on disk, and deletes the spill files that a crash left unlisted. Blocks. */
   public Map<Integer, ShardStore> recover() throws IOException {
@@ -69,27 +46,27 @@ public record Storage(
       ShardStore store = new ShardStore(this, shard);
       store.recover();
       stores.put(shard, store);
-      for (SpillFile file : store.cold.filesByFirst.values()) {
-        listed.add(SpillFile.name(shard, file.id));
+      for (SpillFile file : store.cold().filesByFirst().values()) {
+        listed.add(SpillNames.of(shard, file.id()));
         measure(store, file);
         kept.add(shard, file);
       }
     }
     listed.addAll(kept.names());
-    for (String name : platform.disk().list(SPILL_FOLDER)) {
-      if (!listed.contains(SPILL_FOLDER + "/" + name)) {
-        platform.disk().delete(SPILL_FOLDER + "/" + name);
+    for (String name : platform.disk().list(SpillNames.FOLDER)) {
+      if (!listed.contains(SpillNames.FOLDER + "/" + name)) {
+        platform.disk().delete(SpillNames.FOLDER + "/" + name);
       }
     }
     return stores;
   }
 
-  /** The index has a file's first size, and not what {@link Trimmer} has freed. */
+  /** The index has a file's first size, and not what {@code Trimmer} has freed. */
   private void measure(ShardStore store, SpillFile file) throws IOException {
-    if (file.kept == null && file.liveBytes < file.bytes) {
-      try (DiskFile open = platform.disk().open(SpillFile.name(store.shard, file.id))) {
-        long bytes = open.usedBytes() - SpillWriter.HEADER_BYTES;
-        store.cold.shrink(file, Math.clamp(bytes, file.liveBytes, file.bytes));
+    if (file.kept() == null && file.liveBytes() < file.bytes()) {
+      try (DiskFile open = platform.disk().open(SpillNames.of(store.shard(), file.id()))) {
+        long bytes = open.usedBytes() - SpillFile.HEADER_BYTES;
+        store.cold().shrink(file, Math.clamp(bytes, file.liveBytes(), file.bytes()));
       }
     }
   }
@@ -97,9 +74,9 @@ public record Storage(
   /** Removes all that the disk holds of a shard. Blocks. */
   public void erase(int shard) throws IOException {
     platform.index().write(new ShardIndex(platform.index(), shard).deleteAll());
-    for (String name : platform.disk().list(SPILL_FOLDER)) {
+    for (String name : platform.disk().list(SpillNames.FOLDER)) {
       if (name.startsWith(shard + "-")) {
-        platform.disk().delete(SPILL_FOLDER + "/" + name);
+        platform.disk().delete(SpillNames.FOLDER + "/" + name);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.TypeName;
 import org.jspecify.annotations.Nullable;
 

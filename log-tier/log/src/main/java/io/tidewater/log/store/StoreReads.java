@@ -1,6 +1,15 @@
 package io.tidewater.log.store;
 
-import io.tidewater.log.store.RecordReader.Extent;
+import io.tidewater.log.store.cold.ColdLanes;
+import io.tidewater.log.store.cold.ReadAhead;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Position;
+import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.files.RecordReader.Extent;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.SlotRow;
+import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.TypeName;
@@ -53,9 +62,9 @@ public final class StoreReads {
     LongArrayList plain = new LongArrayList();
     LongArrayList withStatus = new LongArrayList();
     for (long sequence : sequences) {
-      SpillFile file = store.cold.fileOf(sequence);
+      SpillFile file = store.cold().fileOf(sequence);
       if (file != null) {
-        (file.withStatus.contains(file.bit(sequence)) ? withStatus : plain).addLong(sequence);
+        (file.withStatus().contains(file.bit(sequence)) ? withStatus : plain).addLong(sequence);
       }
     }
     Map<Long, JobRef> found = new LinkedHashMap<>();
@@ -67,31 +76,33 @@ public final class StoreReads {
     }
     // These may leave memory before the read ends, so it must cover them too.
     long[] residents = found.keySet().stream().mapToLong(Long::longValue).toArray();
-    ColdLanes.Names names = store.cold.lanes.names();
-    store.gate.run(
-        pool,
-        () -> {
-          List<Rows.Stored> rows = new ArrayList<>();
-          for (long[] candidates : List.of(withStatus.toLongArray(), residents)) {
-            for (long sequence : candidates) {
-              Rows.Stored row = store.index.readStatus(sequence);
-              if (row != null) {
-                rows.add(row);
-              } else {
-                plain.addLong(sequence);
+    ColdLanes.Names names = store.cold().lanes().names();
+    store
+        .gate()
+        .run(
+            pool,
+            () -> {
+              List<Rows.Stored> rows = new ArrayList<>();
+              for (long[] candidates : List.of(withStatus.toLongArray(), residents)) {
+                for (long sequence : candidates) {
+                  Rows.Stored row = store.index().readStatus(sequence);
+                  if (row != null) {
+                    rows.add(row);
+                  } else {
+                    plain.addLong(sequence);
+                  }
+                }
               }
-            }
-          }
-          rows.addAll(store.index.slots.locate(sorted(plain)));
-          names.read(rows);
-          return rows;
-        },
-        rows -> {
-          found.clear();
-          store.cold.current(rows, names).forEach(job -> found.put(job.sequence(), job));
-          addResidents(sequences, found);
-          done.accept(found);
-        });
+              rows.addAll(store.index().slots().locate(sorted(plain)));
+              names.read(rows);
+              return rows;
+            },
+            rows -> {
+              found.clear();
+              store.cold().current(rows, names).forEach(job -> found.put(job.sequence(), job));
+              addResidents(sequences, found);
+              done.accept(found);
+            });
   }
 
   private void addResidents(long[] sequences, Map<Long, JobRef> found) {
@@ -118,16 +129,18 @@ public final class StoreReads {
       Position timedFrom,
       int count,
       BiConsumer<Stretch, Stretch> done) {
-    Rows.Lane cached = store.cold.lanes.cached(name);
+    Rows.Lane cached = store.cold().lanes().cached(name);
     if (cached != null
-        || store.cold.lanes.isWhole()
+        || store.cold().lanes().isWhole()
         || plainFrom.min(timedFrom).equals(Position.END)) {
       scan(cached, plainFrom, timedFrom, count, done);
     } else {
-      store.gate.run(
-          pool,
-          () -> Optional.ofNullable(store.index.lanes.read(name)),
-          lane -> scan(lane.orElse(null), plainFrom, timedFrom, count, done));
+      store
+          .gate()
+          .run(
+              pool,
+              () -> Optional.ofNullable(store.index().lanes().read(name)),
+              lane -> scan(lane.orElse(null), plainFrom, timedFrom, count, done));
     }
   }
 
@@ -137,7 +150,7 @@ public final class StoreReads {
       Position timedFrom,
       int count,
       BiConsumer<Stretch, Stretch> done) {
-    long now = store.storage.platform().clock().wallMillis();
+    long now = store.storage().platform().clock().wallMillis();
     boolean readPlain = lane != null && lane.tally().plain() > 0 && !plainFrom.equals(Position.END);
     boolean hasTimed = lane != null && lane.tally().timed() + lane.tally().leased() > 0;
     boolean readTimed = hasTimed && timedFrom.atMillis() <= now;
@@ -149,32 +162,36 @@ public final class StoreReads {
     }
     long from = plainFrom.sequence();
     List<Rows.Stored> ahead =
-        readPlain ? store.readAhead.take(lane.number(), from, count, store.nowMillis()) : null;
+        readPlain ? store.readAhead().take(lane.number(), from, count, store.nowMillis()) : null;
     if (ahead != null && !readTimed) {
       done.accept(stretch(lane.name(), ahead, count, now), noTimed);
       return;
     }
-    int countToRead = readTimed ? count : store.readAhead.countToRead(count);
-    store.gate.run(
-        pool,
-        () -> {
-          List<Rows.Stored> plain =
-              readPlain
-                  ? store.index.slots.readPlain(lane.number(), from, count, countToRead)
-                  : List.of();
-          return new Scanned(
-              plain.subList(0, Math.min(count, plain.size())),
-              readTimed ? store.index.readTimed(lane.number(), timedFrom, now, count) : List.of(),
-              plain.size() > count ? SlotRow.of(plain) : null);
-        },
-        rows -> {
-          if (rows.ahead() != null) {
-            store.readAhead.keep(lane.number(), new ReadAhead.Run(from, rows.ahead()));
-          }
-          done.accept(
-              readPlain ? stretch(lane.name(), rows.plain(), count, now) : noPlain,
-              readTimed ? stretch(lane.name(), rows.timed(), count, now) : noTimed);
-        });
+    int countToRead = readTimed ? count : store.readAhead().countToRead(count);
+    store
+        .gate()
+        .run(
+            pool,
+            () -> {
+              List<Rows.Stored> plain =
+                  readPlain
+                      ? store.index().slots().readPlain(lane.number(), from, count, countToRead)
+                      : List.of();
+              return new Scanned(
+                  plain.subList(0, Math.min(count, plain.size())),
+                  readTimed
+                      ? store.index().readTimed(lane.number(), timedFrom, now, count)
+                      : List.of(),
+                  plain.size() > count ? SlotRow.of(plain) : null);
+            },
+            rows -> {
+              if (rows.ahead() != null) {
+                store.readAhead().keep(lane.number(), new ReadAhead.Run(from, rows.ahead()));
+              }
+              done.accept(
+                  readPlain ? stretch(lane.name(), rows.plain(), count, now) : noPlain,
+                  readTimed ? stretch(lane.name(), rows.timed(), count, now) : noTimed);
+            });
   }
 
   private Stretch stretch(TypeName name, List<Rows.Stored> rows, int count, long nowMillis) {
@@ -186,14 +203,14 @@ public final class StoreReads {
       if (position.atMillis() > nowMillis) {
         return new Stretch(jobs, position);
       }
-      SpillFile file = store.cold.fileOf(sequence);
+      SpillFile file = store.cold().fileOf(sequence);
       boolean belongs =
           file != null
               && (row.status() == null
-                  ? !file.withStatus.contains(file.bit(sequence))
-                  : !store.cold.unflushed.containsKey(sequence));
+                  ? !file.withStatus().contains(file.bit(sequence))
+                  : !store.cold().unflushed().containsKey(sequence));
       if (belongs) {
-        jobs.add(Objects.requireNonNull(store.cold.current(row, name)));
+        jobs.add(Objects.requireNonNull(store.cold().current(row, name)));
       }
       next = new Position(position.atMillis(), sequence + 1);
     }
@@ -253,8 +270,8 @@ public final class StoreReads {
     List<Extent> extents = new ArrayList<>(jobs.size());
     LongArrayList unlocated = new LongArrayList();
     for (JobRef job : jobs) {
-      if (store.hot.contains(job.sequence())) {
-        extents.add(Extent.of(store.hot.get(job.sequence())));
+      if (store.hot().contains(job.sequence())) {
+        extents.add(Extent.of(store.hot().get(job.sequence())));
       } else if (job.file() != 0) {
         extents.add(new Extent(job.sequence(), job.file(), job.offset(), job.length()));
         if (job.file() < 0) {
@@ -264,19 +281,27 @@ public final class StoreReads {
         unlocated.addLong(job.sequence());
       }
     }
-    store.gate.run(
-        pool,
-        () -> {
-          store.index.slots.locate(sorted(unlocated)).forEach(row -> extents.add(Extent.of(row)));
-          return store.reader.read(
-              extents,
-              (extent, bytes, offset) ->
-                  loaded.put(extent.sequence(), parser.parse(bytes, offset)));
-        },
-        damaged -> {
-          store.damaged.addAll(damaged);
-          done.accept(loaded);
-        });
+    store
+        .gate()
+        .run(
+            pool,
+            () -> {
+              store
+                  .index()
+                  .slots()
+                  .locate(sorted(unlocated))
+                  .forEach(row -> extents.add(Extent.of(row)));
+              return store
+                  .reader()
+                  .read(
+                      extents,
+                      (extent, bytes, offset) ->
+                          loaded.put(extent.sequence(), parser.parse(bytes, offset)));
+            },
+            damaged -> {
+              store.noteDamaged(damaged);
+              done.accept(loaded);
+            });
   }
 
   private static long[] sorted(LongArrayList sequences) {

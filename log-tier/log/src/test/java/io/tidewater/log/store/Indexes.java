@@ -1,5 +1,12 @@
 package io.tidewater.log.store;
 
+import io.tidewater.log.store.ids.IdRows;
+import io.tidewater.log.store.ids.IdTable;
+import io.tidewater.log.store.index.Keys;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.ShardIndex;
+import io.tidewater.log.store.index.SlotRow;
+import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Index;
 import io.tidewater.world.World;
 import java.io.IOException;
@@ -17,7 +24,7 @@ public final class Indexes {
 
   private Indexes() {}
 
-  static Index empty() {
+  public static Index empty() {
     return new World(1)
         .addHost(
             1,
@@ -46,12 +53,12 @@ public final class Indexes {
     ShardIndex shard = new ShardIndex(index, 1);
     List<SpillFile> files = new ArrayList<>();
     shard.forEachFile(row -> files.add(new SpillFile(row, 0)));
-    shard.slots.recover(files);
+    shard.slots().recover(files);
 
     List<Index.Change> changes = new ArrayList<>();
     for (SpillFile file : files) {
       for (Rows.Stored stored :
-          shard.slots.locate(LongStream.rangeClosed(file.first, file.last).toArray())) {
+          shard.slots().locate(LongStream.rangeClosed(file.first(), file.last()).toArray())) {
         Rows.Slot slot = stored.slot();
         byte[] row =
             format == 1

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidewater.log.store.Changes;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.LeaseToken;

@@ -1,0 +1,131 @@
+package io.tidewater.log.salvage;
+
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.ShardIndex;
+import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.platform.Index;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a set-aside log and index can still tell of how one shard's jobs stood. Either may be
+ * damaged or behind, so a job counts as finished only if one of them says so. Blocking.
+ */
+final class OldStates {
+  private static final Logger LOG = LoggerFactory.getLogger(OldStates.class);
+  private static final String ERROR_LOST = "salvaged: its last error could not be read";
+  private static final String IN_DOUBT =
+      "salvaged: this may be only the remembered ID of a job that had finished";
+
+  private final @Nullable ShardIndex index;
+  private final TreeMap<Long, SpillFile> filesByFirst = new TreeMap<>();
+  private final Roaring64Bitmap addedInLog = new Roaring64Bitmap();
+  private final Roaring64Bitmap finishedInLog = new Roaring64Bitmap();
+  private final Map<Long, JobRef> changedInLog = new HashMap<>();
+
+  /** The index is known to list every unfinished job below this number. */
+  private long listedBelow;
+
+  OldStates(@Nullable Index oldIndex, int shard) {
+    index = oldIndex == null ? null : new ShardIndex(oldIndex, shard);
+    try {
+      if (index != null) {
+        index.forEachFile(row -> filesByFirst.put(row.first(), new SpillFile(row, 0)));
+        Rows.Shard shardRow = index.readShard();
+        long fileSum = filesByFirst.values().stream().mapToLong(file -> file.id()).sum();
+        listedBelow =
+            shardRow != null && Objects.equals(shardRow.fileSum(), fileSum)
+                ? shardRow.coldBelow()
+                : 0;
+      }
+    } catch (IOException e) {
+      LOG.warn("Finished jobs of shard {} may run again: {}", shard, e.getMessage());
+    }
+  }
+
+  /** Takes the log's entries in order. */
+  void apply(byte[] entry) {
+    int end = EntryBuilder.recordsEnd(entry);
+    for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
+      addedInLog.addLong(JobRecords.sequenceAt(entry, at));
+    }
+    Changes changes = EntryBuilder.changesOf(entry);
+    changes.statuses().forEach(job -> changedInLog.put(job.sequence(), job));
+    for (long sequence : changes.finished()) {
+      finishedInLog.addLong(sequence);
+      changedInLog.remove(sequence);
+    }
+  }
+
+  boolean isInLog(long sequence) {
+    return addedInLog.contains(sequence);
+  }
+
+  /** A kept segment also has jobs that were since copied, and of spills that have emptied. */
+  boolean mayBeKept(long sequence) {
+    SpillFile file = fileCovering(sequence);
+    return file == null ? sequence >= listedBelow : file.kept() != null;
+  }
+
+  private @Nullable SpillFile fileCovering(long sequence) {
+    Map.Entry<Long, SpillFile> before = filesByFirst.floorEntry(sequence);
+    return before == null || sequence > before.getValue().last() ? null : before.getValue();
+  }
+
+  /** Null if the job had finished. */
+  @Nullable Status statusOf(long sequence, Job job) {
+    SpillFile file = fileCovering(sequence);
+    int bit = file == null ? 0 : file.bit(sequence);
+    if (finishedInLog.contains(sequence) || (file != null && !file.live().contains(bit))) {
+      return null;
+    }
+
+    JobRef changed = changedInLog.get(sequence);
+    if (changed != null && changed.hash() == JobKey.hashOf(job.id())) {
+      return changed.status();
+    }
+    Status stored =
+        file == null || file.withStatus().contains(bit) ? storedStatusOf(sequence) : null;
+    if (stored != null) {
+      return stored;
+    }
+
+    if (file != null && file.remembered().contains(bit)) {
+      return null;
+    }
+    if (file != null && file.dead().contains(bit)) {
+      return dead(job, ERROR_LOST);
+    }
+    boolean mayBeStandIn = job.payload().length == 0 && job.headers().isEmpty();
+    return mayBeStandIn && file == null && !isInLog(sequence)
+        ? dead(job, IN_DOUBT)
+        : Status.dueAt(job.dueAtMillis());
+  }
+
+  private static Status dead(Job job, String error) {
+    return new Status(Status.State.DEAD, 0, job.enqueuedAtMillis(), 0, error);
+  }
+
+  private @Nullable Status storedStatusOf(long sequence) {
+    try {
+      Rows.Stored row = index == null ? null : index.readStatus(sequence);
+      return row == null ? null : row.status();
+    } catch (IOException _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.tidewater.log.store.checkpoint;
+
+import static io.tidewater.platform.Invariant.check;
+
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.cold.ColdJobs;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.hot.HotJobs;
+import io.tidewater.log.store.hot.HotJobs.HotJob;
+import io.tidewater.log.store.hot.HotPage;
+import io.tidewater.log.store.hot.Spill;
+import io.tidewater.log.store.index.SpillFile;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings memory in line with a checkpoint that is on disk, keeping what changed while it was
+ * written.
+ */
+@SuppressWarnings("ReferenceEquality") // A changed job has a new JobRef.
+final class CheckpointAdoption {
+  private static final int STATUSES_PER_TURN = 512;
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointAdoption.class);
+
+  private final ShardStore store;
+  private final ColdJobs cold;
+  private final CheckpointPlan plan;
+  private final List<Long> looseWritten = new ArrayList<>();
+
+  CheckpointAdoption(ShardStore store, CheckpointPlan plan) {
+    this.store = store;
+    this.plan = plan;
+    cold = store.cold();
+    plan.rewrite()
+        .forEach(file -> looseWritten.addAll(store.loose().between(file.first(), file.last())));
+    if (!plan.spill().isEmpty() && plan.links() == null) {
+      looseWritten.addAll(
+          store
+              .loose()
+              .between(
+                  plan.spill().getFirst().ref().sequence(),
+                  plan.spill().getLast().ref().sequence()));
+    }
+  }
+
+  void adopt(CheckpointWriter written) {
+    store.checkpointed(written.shardRow());
+    store.noteDamaged(written.damaged());
+    written.lanes().publish();
+    plan.due().publish();
+    for (CheckpointPlan.Touched touched : plan.touched()) {
+      cold.swept(touched.file(), touched.finished(), touched.copy().liveBytes(), store.nowMillis());
+    }
+    written.dropped().forEach(cold::remove);
+    SpillFile rewritten = written.rewritten();
+    if (rewritten != null) {
+      LOG.debug(
+          "shard {} rewrote {} files as one of {} bytes",
+          store.shard(),
+          plan.rewrite().size(),
+          rewritten.bytes());
+      SpillFile merged =
+          SpillFile.empty(
+              rewritten.id(),
+              rewritten.first(),
+              rewritten.last(),
+              rewritten.bytes(),
+              store.nowMillis());
+      plan.rewrite().forEach(merged::absorb);
+      store.readAhead().forget();
+      cold.add(merged);
+      cold.markDirty(merged);
+    }
+    if (written.spilled() != null) {
+      adoptSpilled(written.spilled());
+    }
+    Long fileSum = written.shardRow().fileSum();
+    check(
+        fileSum == null || fileSum == cold.fileSum(),
+        "memory and the index list the same spills",
+        store.shard());
+  }
+
+  private void adoptSpilled(SpillFile file) {
+    LOG.debug("shard {} spilled {} jobs", store.shard(), plan.spill().size());
+    file.markActive(store.nowMillis());
+    cold.add(file);
+    store.storage().kept().add(store.shard(), file);
+    Spill spill = plan.spill();
+    BitSet lanesSeen = new BitSet();
+    for (int i = 0; i < spill.size(); i++) {
+      HotPage page = spill.pages().get(i);
+      int row = spill.rows().getInt(i);
+      long sequence = page.get(row, HotPage.SEQUENCE);
+      if (page.get(row, HotPage.LENGTH) == 0) {
+        file.finish(sequence);
+        cold.markDirty(file);
+        continue;
+      }
+      int lane = (int) page.get(row, HotPage.LANE);
+      if (store.listener() != null && !lanesSeen.get(lane)) {
+        lanesSeen.set(lane);
+        store.listener().spillingPlain(store.hot().nameAt(page, row), file.last());
+      }
+      HotJob withStatus = store.hot().statusOf(sequence) == null ? null : store.hot().get(sequence);
+      store.hot().removeSpilled(page, row);
+      if (withStatus != null) {
+        adoptStatus(file, withStatus, spill.statuses().get(i));
+      }
+    }
+    store.hot().dropEmptyPages(file.last());
+  }
+
+  private void adoptStatus(SpillFile file, HotJob job, HotJobs.@Nullable Changed written) {
+    JobRef ref = job.ref();
+    if (written != null && written.status() == ref.status()) {
+      evicted(ref);
+    } else {
+      file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
+      cold.putUnflushed(ref);
+      cold.markDirty(file);
+    }
+  }
+
+  /**
+   * Lets go of the statuses that the index now has, a few in each turn of this thread. Until then a
+   * job is described twice, which does no harm.
+   */
+  void evictStatuses(int from, Runnable done) {
+    int to = Math.min(plan.statuses().size(), from + STATUSES_PER_TURN);
+    for (JobRef flushed : plan.statuses().subList(from, to)) {
+      if (cold.unflushed().get(flushed.sequence()) == flushed) {
+        cold.removeUnflushed(flushed.sequence());
+        evicted(flushed);
+      }
+    }
+    if (to == plan.statuses().size()) {
+      done.run();
+    } else {
+      store.storage().platform().background().later(() -> evictStatuses(to, done));
+    }
+  }
+
+  void forgetLooseRecords() {
+    looseWritten.forEach(store.loose()::remove);
+  }
+
+  private void evicted(JobRef job) {
+    if (store.listener() != null) {
+      store.listener().evicted(job);
+    }
+  }
+}

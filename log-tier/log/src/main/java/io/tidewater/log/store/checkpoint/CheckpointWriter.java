@@ -1,0 +1,293 @@
+package io.tidewater.log.store.checkpoint;
+
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.cold.ColdLanes;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.files.RecordReader.Extent;
+import io.tidewater.log.store.hot.HotJobs.HotJob;
+import io.tidewater.log.store.hot.Spill;
+import io.tidewater.log.store.ids.IdEntries;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.ShardIndex;
+import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.log.store.index.SpillNames;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Index;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The background half of a checkpoint: writes its files, and works out its one atomic index write.
+ */
+final class CheckpointWriter {
+  /** The next try will copy the jobs. */
+  static final class CannotLinkException extends IOException {
+    CannotLinkException() {
+      super("the file system made no hard link");
+    }
+  }
+
+  private final List<Index.Change> changes = new ArrayList<>();
+  private final ColdLanes.Step lanes;
+  private final CheckpointPlan plan;
+  private final List<SpillFile> dropped = new ArrayList<>();
+  private final List<Long> damaged = new ArrayList<>();
+  private @Nullable SpillFile spilled;
+  private @Nullable SpillFile rewritten;
+  private Rows.Shard shardRow;
+
+  private final ShardStore store;
+  private final ShardIndex index;
+
+  private final List<IdEntries.Listed> spilledIds = new ArrayList<>();
+  private List<Rows.Slot> spilledSlots = List.of();
+  private long nextFile;
+
+  CheckpointWriter(ShardStore store, CheckpointPlan plan) {
+    this.store = store;
+    this.plan = plan;
+    index = store.index();
+    shardRow = plan.shard();
+    nextFile = shardRow.nextFile();
+    lanes = store.cold().lanes().nextStep(shardRow.nextLane());
+  }
+
+  List<Index.Change> changes() {
+    return changes;
+  }
+
+  ColdLanes.Step lanes() {
+    return lanes;
+  }
+
+  CheckpointPlan plan() {
+    return plan;
+  }
+
+  List<SpillFile> dropped() {
+    return dropped;
+  }
+
+  List<Long> damaged() {
+    return damaged;
+  }
+
+  @Nullable SpillFile spilled() {
+    return spilled;
+  }
+
+  @Nullable SpillFile rewritten() {
+    return rewritten;
+  }
+
+  Rows.Shard shardRow() {
+    return shardRow;
+  }
+
+  CheckpointWriter prepare() throws IOException {
+    if (plan.links() != null && !plan.links().make()) {
+      throw new CannotLinkException();
+    }
+    for (JobRef job : plan.statuses()) {
+      flushStatus(job);
+    }
+    List<Rows.Stored> survivors = sweep();
+    try {
+      if (!survivors.isEmpty()) {
+        rewrite(survivors);
+      }
+      if (!plan.spill().isEmpty()) {
+        spill();
+      }
+    } catch (DiskFullException e) {
+      for (long file = shardRow.nextFile(); file < nextFile; file++) {
+        store.storage().platform().disk().delete(SpillNames.of(store.shard(), file));
+      }
+      throw e;
+    }
+    plan.slots().deleteReplaced(changes);
+    plan.ids().write(spilledSlots, spilledIds, changes);
+    shardRow = shardRow.next(nextFile, lanes.nextNumber());
+    lanes.write(shardRow, changes);
+    shardRow =
+        shardRow.withFileSum(
+            Objects.requireNonNullElse(shardRow.fileSum(), 0L)
+                + LongStream.range(plan.shard().nextFile(), nextFile).sum()
+                - dropped.stream().mapToLong(file -> file.id()).sum());
+    changes.add(index.put(shardRow));
+    return this;
+  }
+
+  private void flushStatus(JobRef job) throws IOException {
+    Rows.Slot slot =
+        new Rows.Slot(
+            job.sequence(),
+            job.hash(),
+            lanes.numberOf(job.name()),
+            0,
+            job.length(),
+            job.enqueuedAtMillis(),
+            false);
+    uncount(slot.lane(), slot.length(), index.readStatus(job.sequence()));
+    count(slot, job.status());
+  }
+
+  /** Uncounts the finished jobs. Returns the other jobs of the files that go. */
+  private List<Rows.Stored> sweep() throws IOException {
+    List<CheckpointPlan.Touched> files = new ArrayList<>(plan.touched());
+    files.sort(Comparator.comparingLong(touched -> touched.file().first()));
+    uncountFinished(files.stream().map(CheckpointPlan.Touched::copy).toList());
+    List<Rows.Stored> survivors = new ArrayList<>();
+    for (CheckpointPlan.Touched touched : files) {
+      SpillFile file = touched.copy();
+      if (file.live().isEmpty() || plan.rewrite().contains(touched.file())) {
+        survivors.addAll(index.slots().locate(file.sequencesOf(file.live())));
+        changes.add(index.deleteFile(file.id()));
+        plan.slots().drop(file);
+        dropped.add(touched.file());
+      } else {
+        changes.add(index.put(file.toRow()));
+        plan.slots().update(file);
+      }
+    }
+    return survivors;
+  }
+
+  /** The files are copies, in order. */
+  private void uncountFinished(List<SpillFile> files) throws IOException {
+    long[] finished =
+        files.stream()
+            .flatMapToLong(file -> LongStream.of(file.sequencesOf(file.unswept())))
+            .toArray();
+    LongArrayList withStatus = new LongArrayList();
+    int[] next = {0};
+    index
+        .slots()
+        .visitBrief(
+            finished,
+            (row, at) -> {
+              long sequence = row.sequenceAt(at);
+              while (files.get(next[0]).last() < sequence) {
+                next[0]++;
+              }
+              SpillFile file = files.get(next[0]);
+              file.uncount(row.lengthAt(at));
+              if (file.withStatus().contains(file.bit(sequence))) {
+                withStatus.addLong(sequence);
+              } else {
+                uncount(row.laneAt(at), row.lengthAt(at), null);
+              }
+            });
+    // A job that finished before its first status was flushed has no status row.
+    LongArrayList unflushed = new LongArrayList();
+    for (long sequence : withStatus.toLongArray()) {
+      Rows.Stored row = index.readStatus(sequence);
+      if (row != null) {
+        uncount(row.slot().lane(), row.slot().length(), row);
+      } else {
+        unflushed.addLong(sequence);
+      }
+    }
+    index
+        .slots()
+        .visitBrief(
+            unflushed.toLongArray(), (row, at) -> uncount(row.laneAt(at), row.lengthAt(at), null));
+  }
+
+  private void rewrite(List<Rows.Stored> survivors) throws IOException {
+    survivors.sort(Comparator.comparingLong(stored -> stored.slot().sequence()));
+    long bytes = survivors.stream().mapToLong(stored -> stored.slot().length()).sum();
+    SpillFile file =
+        SpillFile.empty(
+            nextFile++,
+            plan.rewrite().getFirst().first(),
+            plan.rewrite().getLast().last(),
+            bytes,
+            0);
+    for (CheckpointPlan.Touched old : plan.touched()) {
+      if (plan.rewrite().contains(old.file())) {
+        file.absorb(old.copy());
+      }
+    }
+    SpillWriter writer = new SpillWriter(store, file.id());
+    for (Rows.Stored stored : survivors) {
+      Rows.Slot slot = stored.slot();
+      writer.add(
+          Extent.of(stored),
+          slot.hash(),
+          slot.lane(),
+          slot.enqueuedAtMillis(),
+          !file.withStatus().contains(file.bit(slot.sequence())));
+    }
+    plan.slots().add(file, writer.write(damaged), _ -> file.id(), changes);
+    changes.add(index.put(file.toRow()));
+    rewritten = file;
+  }
+
+  private void spill() throws IOException {
+    Spill jobs = plan.spill();
+    SpillFile file =
+        SpillFile.empty(
+            nextFile++,
+            jobs.getFirst().ref().sequence(),
+            jobs.getLast().ref().sequence(),
+            jobs.bytes(),
+            jobs.kept(),
+            0);
+    SpillWriter writer = new SpillWriter(store, file.id());
+    int[] lanesByHotLane = new int[jobs.hotLanes()];
+    for (int i = 0; i < jobs.size(); i++) {
+      HotJob job = jobs.get(i);
+      JobRef ref = job.ref();
+      file.add(ref.sequence());
+      spilledIds.add(new IdEntries.Listed(ref.name().queue(), job.id()));
+      if (ref.status() != null) {
+        file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
+      }
+      int hotLane = jobs.hotLaneOf(i);
+      if (lanesByHotLane[hotLane] == 0) {
+        lanesByHotLane[hotLane] = lanes.numberOf(ref.name());
+      }
+      writer.add(
+          Extent.of(job),
+          ref.hash(),
+          lanesByHotLane[hotLane],
+          ref.enqueuedAtMillis(),
+          ref.status() == null);
+    }
+    List<Rows.Slot> slots = file.kept() == null ? writer.write(damaged) : writer.leaveInLog();
+    for (int i = 0; i < slots.size(); i++) {
+
+      count(slots.get(i), slots.get(i).plain() ? null : jobs.get(i).ref().status());
+    }
+    plan.slots()
+        .add(file, slots, file.kept() == null ? _ -> file.id() : writer::keptSegmentOf, changes);
+    changes.add(index.put(file.toRow()));
+    spilled = file;
+    spilledSlots = slots;
+  }
+
+  private void count(Rows.Slot slot, @Nullable Status status) {
+    lanes.count(slot.lane(), slot.length(), status, 1);
+    if (status != null) {
+      index.putStatus(slot, status, changes);
+      plan.due().note(slot, status, 1);
+    }
+  }
+
+  private void uncount(int lane, int length, Rows.@Nullable Stored statusRow) {
+    Status status = statusRow == null ? null : statusRow.status();
+    lanes.count(lane, length, status, -1);
+    if (statusRow != null && status != null) {
+      index.deleteStatus(statusRow.slot(), status, changes);
+      plan.due().note(statusRow.slot(), status, -1);
+    }
+  }
+}

@@ -1,0 +1,311 @@
+package io.tidewater.log.store.checkpoint;
+
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.Group;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.cold.DueCounts;
+import io.tidewater.log.store.files.ReadGate;
+import io.tidewater.log.store.files.Space;
+import io.tidewater.log.store.hot.HotJobs.HotJob;
+import io.tidewater.log.store.hot.Spill;
+import io.tidewater.log.store.ids.ColdIds;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.SlotTables;
+import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.log.store.index.SpillNames;
+import io.tidewater.platform.Background.Pool;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a store's state to disk, one bounded step at a time: spills aged jobs, sweeps finished ones
+ * out of the index, and rewrites sparse files. The log keeps being applied meanwhile.
+ */
+public final class Checkpointer {
+
+  private static final long INTERVAL_MILLIS = 1_000;
+  private static final long HURRIED_INTERVAL_MILLIS = 50;
+  private static final long RETRY_MILLIS = 200;
+  private static final int UNFLUSHED_MAX = 20_000;
+
+  private final ShardStore store;
+  private final Group group;
+  private final Platform platform;
+  private final ReadGate deletions;
+  private final Trimmer trimmer;
+  private final SpillChooser chooser;
+  private long releasedIndex;
+  private @Nullable Checkpoint toInstall;
+  private boolean running;
+  private boolean outOfSpace;
+  private long notBeforeMillis;
+  private long nextRoutineMillis;
+  private @Nullable Runnable retry;
+  private @Nullable Runnable afterStop;
+
+  public Checkpointer(ShardStore store, Group group) {
+    this.store = store;
+    this.group = group;
+    platform = store.storage().platform();
+    deletions = new ReadGate(platform.background());
+    trimmer = new Trimmer(store);
+    chooser = new SpillChooser(store);
+    releasedIndex = store.checkpoint().index();
+    store.storage().kept().watch(store.hot());
+  }
+
+  /** Frees the log through this index. */
+  public void spillThrough(long logIndex) {
+    chooser.wantThrough(logIndex);
+  }
+
+  /** Frees the memory of the jobs that are hot now. */
+  public void spillAll() {
+    chooser.wantAll();
+  }
+
+  /** Makes a peer's state durable, then moves the log to its place. Null calls that off. */
+  public void install(@Nullable Checkpoint place) {
+    toInstall = place;
+  }
+
+  public boolean isInstalling() {
+    return toInstall != null;
+  }
+
+  /** Jobs should be spilled, and there is no room for them. */
+  public boolean isOutOfSpace() {
+    return outOfSpace;
+  }
+
+  /** Runs the action once nothing more is being read or written. */
+  public void stop(Runnable action) {
+    afterStop = action;
+    trimmer.stop();
+    store.storage().kept().unwatch(store.hot());
+    if (!running || retry != null) {
+      whenQuiet(action);
+    }
+  }
+
+  public void tick() {
+    long now = store.nowMillis();
+    Runnable again = now < notBeforeMillis ? null : retry;
+    if (again != null) {
+      retry = null;
+      again.run();
+    }
+    if (running || afterStop != null || now < notBeforeMillis) {
+      return;
+    }
+    Space space = store.storage().space();
+    Spill spill = chooser.choose(toInstall != null);
+    long spillBytes = spill.bytesToCopy();
+    outOfSpace = spillBytes > 0 && !chooser.fits(spill);
+    if (outOfSpace) {
+      spill = Spill.NONE;
+      spillBytes = 0;
+      notBeforeMillis = now + RETRY_MILLIS;
+    }
+    boolean routine =
+        now >= nextRoutineMillis
+            || store.cold().unflushed().size() >= UNFLUSHED_MAX
+            || store.cold().unflushedErrorBytes() >= store.errorBytesPerWrite()
+            || trimmer.trailsDrain();
+    boolean wanted =
+        !spill.isEmpty() || toInstall != null || chooser.throughIndex() > releasedIndex;
+    if (!wanted && !routine) {
+      return;
+    }
+    List<SpillFile> rewrite = routine ? Compaction.choose(store) : List.of();
+    long rewriteBytes = rewrite.stream().mapToLong(file -> file.liveBytes()).sum();
+    if (rewriteBytes > 0 && !space.canWrite(spillBytes + rewriteBytes)) {
+      rewrite = List.of();
+      rewriteBytes = 0;
+    }
+    if (routine) {
+      trimmer.start();
+      nextRoutineMillis =
+          now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
+    }
+    SlotTables.Step slots = store.index().slots().nextStep();
+    ColdIds.Step ids = store.ids().nextStep(store.writesNewestFormat());
+    DueCounts.Step due = store.due().nextStep();
+    if (wanted
+        || !rewrite.isEmpty()
+        || !store.cold().dirty().isEmpty()
+        || store.cold().lanes().wantsStep()
+        || !slots.isEmpty()
+        || !ids.isEmpty()
+        || !due.isEmpty()) {
+      store.setWritingBytes(spillBytes + rewriteBytes);
+      start(spill, rewrite, slots, ids, due);
+    }
+  }
+
+  private void start(
+      Spill spill,
+      List<SpillFile> rewrite,
+      SlotTables.Step slots,
+      ColdIds.Step ids,
+      DueCounts.Step due) {
+    HotJob staysHot =
+        store.hot().firstFrom(spill.isEmpty() ? 0 : spill.getLast().ref().sequence() + 1);
+    Checkpoint installing = staysHot == null ? toInstall : null;
+    Checkpoint place =
+        installing != null
+            ? installing
+            : staysHot == null ? group.applied() : group.checkpointAt(staysHot.addedIndex() - 1);
+    Rows.Shard row =
+        new Rows.Shard(
+                store.writesNewestFormat() ? Rows.FORMAT : Rows.FORMAT_MIN,
+                place,
+                staysHot == null ? store.nextSequence() : staysHot.ref().sequence(),
+                store.durable().nextFile(),
+                store.durable().nextLane(),
+                store.range(),
+                store.holders(),
+                store.marks().all(),
+                null)
+            .withFileSum(store.cold().fileSum());
+    rewrite.forEach(store.cold()::markDirty);
+    List<CheckpointPlan.Touched> touched =
+        store.cold().takeDirty().entrySet().stream()
+            .map(file -> new CheckpointPlan.Touched(file.getKey(), file.getValue()))
+            .toList();
+    Rows.Kept kept = spill.kept();
+    CheckpointPlan plan =
+        new CheckpointPlan(
+            row,
+            spill,
+            kept == null ? null : store.storage().kept().take(store.shard(), kept),
+            List.copyOf(store.cold().unflushed().values()),
+            touched,
+            rewrite,
+            slots,
+            ids,
+            due);
+    CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
+    running = true;
+    platform
+        .background()
+        .run(
+            Pool.MAINTENANCE,
+            new CheckpointWriter(store, plan)::prepare,
+            written -> commit(written, () -> adopt(adoption, written, installing)),
+            failure -> {
+              if (!(failure instanceof CheckpointWriter.CannotLinkException)) {
+                noteFull(failure);
+              }
+              store.storage().kept().endCheckpoint(store.shard());
+              touched.forEach(file -> store.cold().markDirty(file.file()));
+              notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
+              end();
+            });
+  }
+
+  /** A failed write may yet take effect, so the only safe way on is the same write again. */
+  private void commit(CheckpointWriter written, Runnable done) {
+    platform
+        .background()
+        .run(
+            Pool.MAINTENANCE,
+            () -> {
+              platform.index().write(written.changes());
+              written.plan().due().advance();
+              return written;
+            },
+            _ -> {
+              written.plan().slots().publish();
+              written.plan().ids().publish();
+              store.gate().afterReadsInFlight(done);
+            },
+            failure -> {
+              noteFull(failure);
+              notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
+              retry = () -> commit(written, done);
+              if (afterStop != null) {
+                end();
+              }
+            });
+  }
+
+  /**
+   * Reads that began before the index changed still count on memory; later ones, on the old files.
+   */
+  private void adopt(
+      CheckpointAdoption adoption, CheckpointWriter written, @Nullable Checkpoint installing) {
+    adoption.adopt(written);
+    store.storage().kept().endCheckpoint(store.shard());
+    trimmer.start();
+    long droppedBytes = written.dropped().stream().mapToLong(file -> file.sizeBytes()).sum();
+    store.setWritingBytes(0);
+    store.countDeleting(droppedBytes);
+    Runnable cleanUp =
+        () -> {
+          adoption.forgetLooseRecords();
+          store.cold().lanes().trim();
+          release(written.shardRow().checkpoint(), installing);
+          written.dropped().forEach(store.storage().kept()::remove);
+          if (droppedBytes > 0) {
+            delete(written.dropped(), droppedBytes);
+          }
+          end();
+        };
+    adoption.evictStatuses(0, () -> store.gate().afterReadsInFlight(cleanUp));
+  }
+
+  /** The next checkpoint does not wait for this. Stopping does, as for a read. */
+  private void delete(List<SpillFile> files, long bytes) {
+    deletions.run(
+        Pool.MAINTENANCE,
+        () -> {
+          for (SpillFile file : files) {
+            if (file.kept() == null) {
+              platform.disk().delete(SpillNames.of(store.shard(), file.id()));
+            }
+          }
+          return bytes;
+        },
+        freed -> store.countDeleting(-freed));
+  }
+
+  private void release(Checkpoint place, @Nullable Checkpoint installing) {
+    if (afterStop != null) {
+      return;
+    }
+    if (installing == null) {
+      releasedIndex = place.index();
+      group.checkpointed(releasedIndex);
+    } else if (installing.equals(toInstall)) {
+      toInstall = null;
+      releasedIndex = place.index();
+      group.install(place);
+      // The log may have got there by itself meanwhile, and then ignores the installation.
+      group.checkpointed(releasedIndex);
+    }
+  }
+
+  private void end() {
+    running = false;
+    store.setWritingBytes(0);
+    if (afterStop != null) {
+      whenQuiet(afterStop);
+    }
+  }
+
+  private void whenQuiet(Runnable action) {
+    store.gate().whenIdle(() -> deletions.whenIdle(action));
+  }
+
+  private void noteFull(IOException failure) {
+    if (!(failure instanceof DiskFullException)) {
+      throw new UncheckedIOException(failure);
+    }
+    store.storage().space().ranOut();
+  }
+}

@@ -1,0 +1,136 @@
+package io.tidewater.log.store.checkpoint;
+
+import io.tidewater.consensus.wal.WalSegments;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.Tally;
+import io.tidewater.log.store.hot.Spill;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.log.store.kept.KeptSegments;
+import java.util.TreeSet;
+
+/** Chooses the hot jobs that a shard's next checkpoint turns cold, and whether it copies them. */
+final class SpillChooser {
+  static final int JOBS_PER_FILE_MAX = 50_000;
+  private static final int SMALL_JOB_BYTES = 512;
+  private static final int SMALL_HOT_JOBS_MAX = 60_000;
+
+  private final ShardStore store;
+  private long throughIndex;
+  private long belowSequence;
+  private boolean pinched;
+
+  SpillChooser(ShardStore store) {
+    this.store = store;
+  }
+
+  void wantThrough(long logIndex) {
+    throughIndex = Math.max(throughIndex, logIndex);
+  }
+
+  void wantAll() {
+    belowSequence = store.nextSequence();
+  }
+
+  /** How far the log waits to be freed. */
+  long throughIndex() {
+    return throughIndex;
+  }
+
+  /**
+   * As many as the disk has room for, but at least one if any is wanted.
+   *
+   * @param emptying whether every hot job is wanted
+   */
+  Spill choose(boolean emptying) {
+    boolean pinchedNow = store.storage().space().isPinched();
+    if (pinchedNow && !pinched) {
+      // The log asks again, and for less now that it knows that the disk is full.
+      throughIndex = 0;
+    }
+    pinched = pinchedNow;
+    Spill spill = oldest(nextSpillJobsMax(), emptying);
+    while (spill.size() > 1 && !fits(spill)) {
+      spill = oldest(spill.size() / 2, emptying);
+    }
+    return spill;
+  }
+
+  boolean fits(Spill spill) {
+    boolean freesLog = spill.getLast().addedIndex() <= throughIndex;
+    return spill.kept() != null || store.storage().space().canSpill(spill.bytes(), freesLog);
+  }
+
+  /** Small jobs cost about as much to describe in memory as to write out, so they go early. */
+  private boolean isCrowded() {
+    Tally hot = store.hot().lanes().total();
+    return hot.jobs() >= SMALL_HOT_JOBS_MAX && hot.bytes() / hot.jobs() < SMALL_JOB_BYTES;
+  }
+
+  /**
+   * Shards fill at one rate, so all their replicas would spill at the same moments. A first spill
+   * of random size sets them apart for good.
+   */
+  private int nextSpillJobsMax() {
+    return store.cold().filesByFirst().isEmpty() && isCrowded()
+        ? 1 + store.storage().platform().random().nextInt(JOBS_PER_FILE_MAX)
+        : JOBS_PER_FILE_MAX;
+  }
+
+  private Spill oldest(int jobsMax, boolean emptying) {
+    boolean all = emptying || isCrowded();
+    // Only this shard empties, so a segment would be kept for a part of it.
+    Placement placement = new Placement(!emptying && store.writesNewestFormat());
+    Spill spill =
+        store
+            .hot()
+            .choose((chosen, sequence, addedIndex, walPosition, length) -> {
+              boolean aged = all || addedIndex <= throughIndex || sequence < belowSequence;
+              boolean fits =
+                  chosen.isEmpty()
+                      || (chosen.bytes() + length <= store.storage().fileBytesMax()
+                          && chosen.size() < jobsMax
+                          && chosen.errorBytes() < store.errorBytesPerWrite()
+                          && sequence - chosen.pages().getFirst().first() < SpillFile.SPAN_MAX);
+              return aged && fits && placement.admits(WalSegments.segmentOf(walPosition));
+            });
+    placement.applyTo(spill);
+    return spill;
+  }
+
+  /** A spill's jobs are either all copied, or all stay in one group of segments. */
+  private final class Placement {
+    private final KeptSegments node = store.storage().kept();
+    private final TreeSet<Long> kept = new TreeSet<>();
+    private final boolean mayTakeMore;
+    private long lastSegment = -1;
+
+    Placement(boolean mayTakeMore) {
+      this.mayTakeMore = mayTakeMore;
+    }
+
+    boolean admits(long segment) {
+      if (segment == lastSegment) {
+        return true;
+      }
+      boolean keeps = store.writesNewestFormat() && node.wouldKeep(segment, mayTakeMore);
+      boolean alike =
+          kept.isEmpty() ? !keeps : keeps && node.groupOf(segment) == node.groupOf(lastSegment);
+      if (lastSegment >= 0 && !alike) {
+        return false;
+      }
+      if (keeps) {
+        kept.add(segment);
+      }
+      lastSegment = segment;
+      return true;
+    }
+
+    void applyTo(Spill spill) {
+      if (!kept.isEmpty()) {
+        spill.keepIn(
+            new Rows.Kept(kept.stream().mapToLong(Long::longValue).toArray(), node.segmentBytes()));
+      }
+    }
+  }
+}

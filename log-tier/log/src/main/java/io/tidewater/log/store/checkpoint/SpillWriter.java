@@ -1,0 +1,138 @@
+package io.tidewater.log.store.checkpoint;
+
+import io.tidewater.consensus.wal.WalSegments;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.files.RecordReader.Extent;
+import io.tidewater.log.store.index.Columns;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.log.store.index.SpillNames;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Writes one spill file: a header, then records grouped by type, so that a type drains in runs. The
+ * runs that should finish first come last, for {@link Trimmer}.
+ */
+final class SpillWriter {
+  private static final int MAGIC = 0x54575350; // "TWSP"
+  private static final int VERSION = 1;
+  private static final int SMALL_JOB_BYTES = 1_024;
+
+  /** Jobs with a status are delayed, retried or dead, and may stay for long. */
+  private static final Comparator<Run> LAST_TO_FINISH_FIRST =
+      Comparator.comparing((Run run) -> run.plain).thenComparingLong(run -> -run.jobsToFinish);
+
+  /** A type's jobs with a status, or those without. */
+  private static final class Run {
+    boolean plain;
+    long jobsToFinish;
+    int bytes;
+    int offset;
+  }
+
+  private final ShardStore store;
+  private final long fileId;
+  private final List<Extent> sources = new ArrayList<>();
+  private final List<Rows.Slot> unplaced = new ArrayList<>();
+
+  SpillWriter(ShardStore store, long fileId) {
+    this.store = store;
+    this.fileId = fileId;
+  }
+
+  /** Jobs are added in order of sequence number. */
+  void add(Extent source, long hash, int lane, long enqueuedAtMillis, boolean plain) {
+    sources.add(source);
+    unplaced.add(
+        new Rows.Slot(source.sequence(), hash, lane, 0, source.length(), enqueuedAtMillis, plain));
+  }
+
+  /**
+   * Returns the slots in the order added. A damaged record keeps its place, as zeros, until mended.
+   */
+  List<Rows.Slot> write(List<Long> damaged) throws IOException {
+    Int2ObjectHashMap<Run> runs = new Int2ObjectHashMap<>();
+    for (Rows.Slot slot : unplaced) {
+      Run run = runs.computeIfAbsent(runOf(slot), (int _) -> startRun(slot));
+      run.bytes += slot.length();
+      run.jobsToFinish++;
+    }
+    int size = SpillFile.HEADER_BYTES;
+    for (Run run : runs.values().stream().sorted(LAST_TO_FINISH_FIRST).toList()) {
+      run.offset = size;
+      size += run.bytes;
+    }
+    List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
+    for (Rows.Slot slot : unplaced) {
+      Run run = Objects.requireNonNull(runs.get(runOf(slot)));
+      slots.add(slot.at(run.offset));
+      run.offset += slot.length();
+    }
+    // Only a leader reads its files. But small jobs are cheap to cache, and slow for the next one
+    // to read.
+    boolean cached = store.listener() != null || size / slots.size() < SMALL_JOB_BYTES;
+    String name = SpillNames.of(store.shard(), fileId);
+    store.storage().writer().write(name, size, image -> fill(image, slots, damaged), cached);
+    return slots;
+  }
+
+  /** In place of {@link #write}: the slots of the jobs as they lie in the log's segments. */
+  List<Rows.Slot> leaveInLog() {
+    List<Rows.Slot> slots = new ArrayList<>(unplaced.size());
+    for (int i = 0; i < unplaced.size(); i++) {
+      slots.add(unplaced.get(i).at(WalSegments.offsetOf(sources.get(i).position())));
+    }
+    return slots;
+  }
+
+  /** As a slot's file, of the job that was added in this place. */
+  long keptSegmentOf(int index) {
+    return -WalSegments.segmentOf(sources.get(index).position());
+  }
+
+  private static int runOf(Rows.Slot slot) {
+    return slot.plain() ? slot.lane() : -slot.lane();
+  }
+
+  /** Types share the workers, so one with a longer line ahead of its jobs gets to them later. */
+  private Run startRun(Rows.Slot slot) {
+    Rows.Lane lane = store.cold().lanes().cached(slot.lane());
+    Run run = new Run();
+    run.plain = slot.plain();
+    run.jobsToFinish = lane == null ? 0 : lane.tally().unfinished();
+    return run;
+  }
+
+  private static int offsetOf(long sequence, List<Rows.Slot> slots) {
+    return slots
+        .get(Columns.searchNumbers(slots.size(), i -> slots.get(i).sequence(), sequence))
+        .offset();
+  }
+
+  private void fill(byte[] image, List<Rows.Slot> slots, List<Long> damaged) {
+    ByteBuffer header =
+        ByteBuffer.wrap(image).putInt(MAGIC).putInt(VERSION).putInt(store.shard()).putLong(fileId);
+    CRC32C crc = new CRC32C();
+    crc.update(image, 0, header.position());
+    header.putInt((int) crc.getValue());
+    damaged.addAll(
+        store
+            .reader()
+            .read(
+                sources,
+                (extent, bytes, offset) ->
+                    System.arraycopy(
+                        bytes,
+                        offset,
+                        image,
+                        offsetOf(extent.sequence(), slots),
+                        extent.length())));
+  }
+}

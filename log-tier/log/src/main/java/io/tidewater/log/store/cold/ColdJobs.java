@@ -1,0 +1,250 @@
+package io.tidewater.log.store.cold;
+
+import static io.tidewater.platform.Invariant.check;
+
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Tally;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** What memory holds of a shard's spilled jobs. */
+public final class ColdJobs {
+  private final NavigableMap<Long, SpillFile> filesByFirst = new TreeMap<>();
+
+  /** Files that differ from their rows. */
+  private final Set<SpillFile> dirty = new LinkedHashSet<>();
+
+  /** Statuses that the index does not have yet. Only this class changes it. */
+  private final Map<Long, JobRef> unflushed = new LinkedHashMap<>();
+
+  private final ColdLanes lanes;
+
+  // The same as filesByFirst, for the search that each cold job needs several times.
+  private final List<SpillFile> ordered = new ArrayList<>();
+  private long[] firsts = new long[8];
+
+  private long fileBytes;
+  private long fileSum;
+  private long copiedLiveBytes;
+  private long unflushedErrorBytes;
+
+  public ColdJobs(ColdLanes lanes) {
+    this.lanes = lanes;
+  }
+
+  public NavigableMap<Long, SpillFile> filesByFirst() {
+    return filesByFirst;
+  }
+
+  public Set<SpillFile> dirty() {
+    return dirty;
+  }
+
+  public Map<Long, JobRef> unflushed() {
+    return unflushed;
+  }
+
+  public ColdLanes lanes() {
+    return lanes;
+  }
+
+  /** The file that has this job, unless the job has finished or is not cold. */
+  public @Nullable SpillFile fileOf(long sequence) {
+    int found = Arrays.binarySearch(firsts, 0, ordered.size(), sequence);
+    SpillFile file = found == -1 ? null : ordered.get(found < 0 ? -found - 2 : found);
+    return file != null && sequence <= file.last() && file.live().contains(file.bit(sequence))
+        ? file
+        : null;
+  }
+
+  /** The files that may hold this sequence number or later ones. */
+  public Collection<SpillFile> filesFrom(long sequence) {
+    return filesByFirst
+        .tailMap(Objects.requireNonNullElse(filesByFirst.floorKey(sequence), sequence))
+        .values();
+  }
+
+  /** How many jobs of a range exist. */
+  public long countBetween(long first, long last) {
+    long count = 0;
+    for (SpillFile file : filesFrom(first)) {
+      if (file.first() > last) {
+        break;
+      }
+      count +=
+          file.first() >= first && file.last() <= last
+              ? file.live().getLongCardinality()
+              : file.live()
+                  .rangeCardinality(
+                      Math.max(0, first - file.first()),
+                      Math.min(last, file.last()) + 1 - file.first());
+    }
+    return count;
+  }
+
+  /** The jobs of a range, counted from its start. */
+  public RoaringBitmap bitmap(long from, long to) {
+    RoaringBitmap all = new RoaringBitmap();
+    for (SpillFile file : filesFrom(from)) {
+      if (file.first() >= to) {
+        break;
+      }
+      if (file.last() >= from) {
+        all.or(
+            RoaringBitmap.addOffset(
+                file.live()
+                    .selectRange(
+                        Math.max(0, from - file.first()),
+                        Math.min(to, file.last() + 1) - file.first()),
+                file.first() - from));
+      }
+    }
+    return all;
+  }
+
+  public void add(SpillFile file) {
+    Map.Entry<Long, SpillFile> before = filesByFirst.floorEntry(file.last());
+    check(
+        before == null || before.getValue().last() < file.first(),
+        "a job is in one spill",
+        file.id());
+    int at = ~Arrays.binarySearch(firsts, 0, ordered.size(), file.first());
+    if (firsts.length == ordered.size()) {
+      firsts = Arrays.copyOf(firsts, 2 * firsts.length);
+    }
+    System.arraycopy(firsts, at, firsts, at + 1, ordered.size() - at);
+    firsts[at] = file.first();
+    ordered.add(at, file);
+    filesByFirst.put(file.first(), file);
+    fileSum += file.id();
+    fileBytes += file.sizeBytes();
+    copiedLiveBytes += file.kept() == null ? file.liveBytes() : 0;
+  }
+
+  public void remove(SpillFile file) {
+    check(has(file), "a spill is dropped once", file.id());
+    int at = Arrays.binarySearch(firsts, 0, ordered.size(), file.first());
+    ordered.remove(at);
+    System.arraycopy(firsts, at + 1, firsts, at, ordered.size() - at);
+    filesByFirst.remove(file.first());
+    dirty.remove(file);
+    fileSum -= file.id();
+    fileBytes -= file.sizeBytes();
+    copiedLiveBytes -= file.kept() == null ? file.liveBytes() : 0;
+  }
+
+  public boolean has(SpillFile file) {
+    return file.equals(filesByFirst.get(file.first()));
+  }
+
+  public void shrink(SpillFile file, long sizeBytes) {
+    if (has(file)) {
+      fileBytes -= file.sizeBytes() - sizeBytes;
+      file.shrinkTo(sizeBytes);
+    }
+  }
+
+  /** Returns the one that it replaces. */
+  public @Nullable JobRef putUnflushed(JobRef job) {
+    unflushedErrorBytes += Status.errorBytesOf(job.status());
+    return uncount(unflushed.put(job.sequence(), job));
+  }
+
+  public @Nullable JobRef removeUnflushed(long sequence) {
+    return uncount(unflushed.remove(sequence));
+  }
+
+  private @Nullable JobRef uncount(@Nullable JobRef job) {
+    unflushedErrorBytes -= job == null ? 0 : Status.errorBytesOf(job.status());
+    return job;
+  }
+
+  public long unflushedErrorBytes() {
+    return unflushedErrorBytes;
+  }
+
+  /** As of the last checkpoint. */
+  public Tally total() {
+    return lanes.total();
+  }
+
+  /** Of the jobs that lie in the shard's own files, and not in kept segments. */
+  public long copiedLiveBytes() {
+    return copiedLiveBytes;
+  }
+
+  /** The index no longer has these finished jobs of the file, and the others take so many bytes. */
+  public void swept(SpillFile file, RoaringBitmap finished, long liveBytes, long nowMillis) {
+    copiedLiveBytes += file.kept() == null ? liveBytes - file.liveBytes() : 0;
+    file.swept(finished, liveBytes, nowMillis);
+  }
+
+  /** The next checkpoint must write its row. */
+  public void markDirty(SpillFile file) {
+    dirty.add(file);
+  }
+
+  /** Copies of the dirty files, by their originals, which are then clean. */
+  public Map<SpillFile, SpillFile> takeDirty() {
+    Map<SpillFile, SpillFile> copies = new LinkedHashMap<>();
+    dirty.forEach(file -> copies.put(file, file.copy()));
+    dirty.clear();
+    return copies;
+  }
+
+  public long fileSum() {
+    return fileSum;
+  }
+
+  public long fileBytes() {
+    return fileBytes;
+  }
+
+  public List<JobRef> current(List<Rows.Stored> rows, ColdLanes.Names names) {
+    List<JobRef> jobs = new ArrayList<>(rows.size());
+    for (Rows.Stored row : rows) {
+      JobRef job = current(row, names.of(row.slot().lane()));
+      if (job != null) {
+        jobs.add(job);
+      }
+    }
+    return jobs;
+  }
+
+  /** The job as it stands now, given what the index said during a read; null if it is not cold. */
+  public @Nullable JobRef current(Rows.Stored stored, @Nullable TypeName name) {
+    Rows.Slot slot = stored.slot();
+    if (fileOf(slot.sequence()) == null) {
+      return null;
+    }
+    JobRef newer = unflushed.isEmpty() ? null : unflushed.get(slot.sequence());
+    if (newer != null) {
+      return newer;
+    }
+
+    return new JobRef(
+        slot.sequence(),
+        slot.hash(),
+        Objects.requireNonNull(name),
+        slot.length(),
+        slot.enqueuedAtMillis(),
+        stored.status(),
+        stored.file(),
+        slot.offset());
+  }
+}

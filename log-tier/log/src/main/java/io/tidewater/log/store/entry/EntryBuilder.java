@@ -1,0 +1,78 @@
+package io.tidewater.log.store.entry;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.wire.Codec;
+import java.nio.ByteBuffer;
+import java.util.function.LongPredicate;
+import org.agrona.collections.IntArrayList;
+
+/** Builds a shard's log entry: where its records end, the records, then its {@link Changes}. */
+public final class EntryBuilder {
+  public static final int RECORDS_AT = Integer.BYTES;
+  private static final Codec<Changes> CHANGES = Codec.of(Changes.class);
+  private static final int RETAINED_BYTES_MAX = 2 << 20;
+
+  private ByteBuf bytes = Unpooled.buffer().writeInt(0);
+  private int lastRecordLength;
+
+  public void add(long sequence, Job job) {
+    int start = size();
+    JobRecords.append(bytes, sequence, job);
+    lastRecordLength = size() - start;
+  }
+
+  public int lastRecordLength() {
+    return lastRecordLength;
+  }
+
+  public void addRecord(byte[] record) {
+    bytes.writeBytes(record);
+  }
+
+  public int size() {
+    return bytes.writerIndex();
+  }
+
+  /** Returns the entry, and starts the next. */
+  public byte[] finish(Changes changes) {
+    bytes.setInt(0, bytes.writerIndex());
+    CHANGES.write(bytes, changes);
+    byte[] entry = ByteBufUtil.getBytes(bytes);
+    bytes = (bytes.capacity() > RETAINED_BYTES_MAX ? Unpooled.buffer() : bytes.clear()).writeInt(0);
+    return entry;
+  }
+
+  /** The entry with only some of its jobs. The numbers of the others stay used. */
+  public static byte[] abridge(byte[] entry, LongPredicate isKept) {
+    IntArrayList kept = new IntArrayList();
+    int keptEnd = RECORDS_AT;
+    int end = recordsEnd(entry);
+    long nextSequence = 0;
+    for (int offset = RECORDS_AT, length; offset < end; offset += length) {
+      length = JobRecords.lengthAt(entry, offset);
+      nextSequence = JobRecords.sequenceAt(entry, offset) + 1;
+      if (isKept.test(nextSequence - 1)) {
+        kept.addInt(offset);
+        keptEnd += length;
+      }
+    }
+    if (keptEnd == end) {
+      return entry;
+    }
+    byte[] changes = CHANGES.encode(changesOf(entry).usingUp(nextSequence));
+    ByteBuffer abridged = ByteBuffer.allocate(keptEnd + changes.length).putInt(keptEnd);
+    kept.forEachOrderedInt(at -> abridged.put(entry, at, JobRecords.lengthAt(entry, at)));
+    return abridged.put(changes).array();
+  }
+
+  public static int recordsEnd(byte[] entry) {
+    return ByteBuffer.wrap(entry).getInt(0);
+  }
+
+  public static Changes changesOf(byte[] entry) {
+    return CHANGES.read(Unpooled.wrappedBuffer(entry).readerIndex(recordsEnd(entry)));
+  }
+}

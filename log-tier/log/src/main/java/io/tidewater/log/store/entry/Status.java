@@ -1,0 +1,141 @@
+package io.tidewater.log.store.entry;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.wire.Extension;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that can change about a job. A job that was never delayed, failed or long leased has none.
+ *
+ * @param atMillis when it is due, its lease ends, it died, or its ID is forgotten
+ * @param leaseId the lease that is open or that reported the last failure; else 0
+ * @param sharedLosses how often its lease was lost along with others, which costs no attempt, since
+ *     a worker last reported on it; null for never
+ * @param expiresInMillis a copy of the job's, so that finding it takes no read of the record
+ */
+public record Status(
+    State state,
+    int attempts,
+    long atMillis,
+    long leaseId,
+    String error,
+    @Extension(50) @Nullable Integer sharedLosses,
+    @Extension(88) @Nullable Long expiresInMillis,
+    @Extension(89) @Nullable Version version) {
+  /** The status of a record that is only a later payload of another job, and goes with that job. */
+  public static final Status PAYLOAD = new Status(State.REMEMBERED, 0, Long.MAX_VALUE, 0, "");
+
+  /** {@code REMEMBERED} is a stand-in that holds a finished job's ID, or a {@link #PAYLOAD}. */
+  public enum State {
+    WAITING,
+    LEASED,
+    DEAD,
+    REMEMBERED
+  }
+
+  /**
+   * The record that stands in for the job's own.
+   *
+   * @param rerunAtMillis 0, or the recorded lease runs an older version, and this one is due then
+   */
+  public record Version(long sequence, long rerunAtMillis) {}
+
+  public Status(State state, int attempts, long atMillis, long leaseId, String error) {
+    this(state, attempts, atMillis, leaseId, error, null, null, null);
+  }
+
+  public int losses() {
+    return sharedLosses == null ? 0 : sharedLosses;
+  }
+
+  public Status withLosses(int losses) {
+    return new Status(
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        losses == 0 ? null : losses,
+        expiresInMillis,
+        version);
+  }
+
+  public Status withError(String text) {
+    return new Status(
+        state, attempts, atMillis, leaseId, text, sharedLosses, expiresInMillis, version);
+  }
+
+  public Status withExpiry(@Nullable Long millis) {
+    return new Status(state, attempts, atMillis, leaseId, error, sharedLosses, millis, version);
+  }
+
+  public Status withVersion(long sequence, long rerunAtMillis) {
+    return new Status(
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        new Version(sequence, rerunAtMillis));
+  }
+
+  /** Keeps its options, and what its earlier runs have shown: the error and the losses. */
+  public Status next(State nextState, int nextAttempts, long nextAtMillis, long nextLeaseId) {
+    return new Status(
+        nextState,
+        nextAttempts,
+        nextAtMillis,
+        nextLeaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        version);
+  }
+
+  public boolean isPayload() {
+    return equals(PAYLOAD);
+  }
+
+  /** Whether it waits for its first start, as far as the log knows. Only then can it expire. */
+  public boolean isUnstarted() {
+    return state == State.WAITING && attempts == 0 && sharedLosses == null;
+  }
+
+  public boolean hasOwnDeadline() {
+    return expiresInMillis != null && isUnstarted();
+  }
+
+  public static Status dueAt(long atMillis) {
+    return new Status(State.WAITING, 0, atMillis, 0, "");
+  }
+
+  /** That of a job which is restored. Its lease is void, but it waits for that to end. */
+  public static Status of(JobView view) {
+    State state =
+        switch (view.state()) {
+          case WAITING, DELAYED, DISPATCHED, LEASED -> State.WAITING;
+          case DEAD -> State.DEAD;
+          case REMEMBERED -> State.REMEMBERED;
+        };
+    return new Status(state, view.attempts(), view.atMillis(), 0, view.lastError());
+  }
+
+  /** It shows a job that is delayed or dispatched as waiting. */
+  public JobView viewOf(JobKey key, Job job) {
+    return new JobView(key, job, JobView.State.valueOf(state.name()), attempts, atMillis, error);
+  }
+
+  /** In UTF-8. */
+  public static int errorBytesOf(@Nullable Status status) {
+    return status == null ? 0 : ByteBufUtil.utf8Bytes(status.error);
+  }
+
+  public boolean isUnfinished() {
+    return state == State.WAITING || state == State.LEASED;
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidewater.log.store.entry;
+
+import org.jspecify.annotations.Nullable;
+
+/** Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one. */
+public record Tally(long plain, long timed, long leased, long dead, long remembered, long bytes) {
+  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0);
+
+  Tally plus(@Nullable Status status, int length, int sign) {
+    Status.State state = status == null ? null : status.state();
+    return new Tally(
+        plain + (state == null ? sign : 0),
+        timed + (state == Status.State.WAITING ? sign : 0),
+        leased + (state == Status.State.LEASED ? sign : 0),
+        dead + (state == Status.State.DEAD ? sign : 0),
+        remembered + (state == Status.State.REMEMBERED ? sign : 0),
+        bytes + (long) sign * length);
+  }
+
+  public Tally plus(Tally other) {
+    return new Tally(
+        plain + other.plain,
+        timed + other.timed,
+        leased + other.leased,
+        dead + other.dead,
+        remembered + other.remembered,
+        bytes + other.bytes);
+  }
+
+  public Tally minus(Tally other) {
+    return new Tally(
+        plain - other.plain,
+        timed - other.timed,
+        leased - other.leased,
+        dead - other.dead,
+        remembered - other.remembered,
+        bytes - other.bytes);
+  }
+
+  public long unfinished() {
+    return plain + timed + leased;
+  }
+
+  public long jobs() {
+    return unfinished() + dead + remembered;
+  }
+
+  public boolean isEmpty() {
+    return bytes == 0;
+  }
+}

@@ -1,0 +1,342 @@
+package io.tidewater.log.store.hot;
+
+import static io.tidewater.log.store.hot.HotPage.ADDED_INDEX;
+import static io.tidewater.log.store.hot.HotPage.ENQUEUED_AT;
+import static io.tidewater.log.store.hot.HotPage.HASH;
+import static io.tidewater.log.store.hot.HotPage.LANE;
+import static io.tidewater.log.store.hot.HotPage.LENGTH;
+import static io.tidewater.log.store.hot.HotPage.SEQUENCE;
+import static io.tidewater.log.store.hot.HotPage.WAL_POSITION;
+
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.TypeName;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.ObjIntConsumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs that have not been spilled, in order of sequence number. A job with no status is no
+ * object, so a backlog gives the garbage collector nothing to copy or trace.
+ */
+public final class HotJobs {
+  private static final int BYTES_PER_STATUS = 200;
+  private static final int FEW_JOBS = 60_000;
+
+  /** One job, copied out. */
+  public record HotJob(JobRef ref, byte[] id, long addedIndex, long walPosition, long statusIndex) {
+    static HotJob of(HotPage page, int row, TypeName name, int length, @Nullable Changed changed) {
+      return new HotJob(
+          page.ref(row, name, length, changed == null ? null : changed.status()),
+          page.id(row),
+          page.get(row, ADDED_INDEX),
+          page.get(row, WAL_POSITION),
+          changed == null ? 0 : changed.index());
+    }
+  }
+
+  public record Changed(Status status, long index) {}
+
+  private interface RowVisitor {
+    boolean goesOn(HotPage page, int row);
+  }
+
+  /** Says whether the next oldest job joins a spill. */
+  public interface Chooser {
+    boolean takes(Spill chosen, long sequence, long addedIndex, long walPosition, int length);
+  }
+
+  public interface PlaceVisitor {
+    boolean goesOn(long walPosition, int length);
+  }
+
+  private final HotLanes lanes = new HotLanes();
+
+  private final int rowsPerPage;
+  private final List<HotPage> pages = new ArrayList<>();
+  private final Long2ObjectHashMap<Changed> statuses = new Long2ObjectHashMap<>();
+  private @Nullable HashChains byHash;
+  private long errorBytes;
+
+  public HotJobs(int rowsPerPage) {
+    this.rowsPerPage = rowsPerPage;
+  }
+
+  public HotLanes lanes() {
+    return lanes;
+  }
+
+  public void add(long sequence, JobRecords.Head head, int length, long index, long walPosition) {
+    if (pages.isEmpty() || pages.getLast().isFull()) {
+      pages.add(new HotPage(sequence, rowsPerPage));
+    }
+    HotPage page = pages.getLast();
+    int row = page.append(sequence, head.id());
+    int lane = lanes.numberOf(new TypeName(head.queue(), head.type()));
+    long hash = JobKey.hashOf(head.id());
+    page.set(row, HASH, hash);
+    page.set(row, WAL_POSITION, walPosition);
+    page.set(row, ADDED_INDEX, index);
+    page.set(row, ENQUEUED_AT, head.enqueuedAtMillis());
+    page.set(row, LANE, lane);
+    page.set(row, LENGTH, length);
+    lanes.count(lane, null, length, 1);
+    if (head.dueAtMillis() > head.enqueuedAtMillis()) {
+      setStatus(sequence, Status.dueAt(head.dueAtMillis()), 0);
+    }
+    if (byHash != null) {
+      byHash.add(ScopedId.keyOf(head.queue(), hash), sequence);
+    }
+  }
+
+  /** The job must be here. */
+  public void setStatus(long sequence, Status status, long index) {
+    HotPage page = pages.get(pageOf(sequence));
+    int row = page.rowOf(sequence);
+    Changed before = statuses.get(sequence);
+    count(page, row, before, -1);
+    Changed after = new Changed(status, Math.max(index, before == null ? 0 : before.index()));
+    statuses.put(sequence, after);
+    count(page, row, after, 1);
+  }
+
+  /** Returns whether the job was here. */
+  public boolean remove(long sequence) {
+    int at = pageOf(sequence);
+    int row = at < 0 ? -1 : pages.get(at).rowOf(sequence);
+    if (row < 0) {
+      return false;
+    }
+    HotPage page = pages.get(at);
+    if (byHash != null) {
+      byHash.remove(idKeyAt(page, row), sequence);
+    }
+    clear(page, row);
+    if (page.live() == 0 && page.isFull()) {
+      pages.remove(at);
+    }
+    return true;
+  }
+
+  /** Like {@link #remove}, for one of a spill's many jobs. {@link #dropEmptyPages} follows them. */
+  public void removeSpilled(HotPage page, int row) {
+    if (byHash != null) {
+      byHash.removeLater(idKeyAt(page, row), page.get(row, SEQUENCE));
+    }
+    clear(page, row);
+  }
+
+  public void dropEmptyPages(long throughSequence) {
+    pages
+        .subList(0, pageOf(throughSequence) + 1)
+        .removeIf(page -> page.live() == 0 && page.isFull());
+    // Once spilling has caught up with a burst, a new index is quick to make and far smaller.
+    if (byHash != null && byHash.peakSize() > 4 * FEW_JOBS && lanes.total().jobs() <= FEW_JOBS) {
+      indexIds(true);
+    }
+  }
+
+  private void clear(HotPage page, int row) {
+    count(page, row, statuses.remove(page.get(row, SEQUENCE)), -1);
+    page.remove(row);
+  }
+
+  private void count(HotPage page, int row, @Nullable Changed changed, int sign) {
+    Status status = changed == null ? null : changed.status();
+    lanes.count((int) page.get(row, LANE), status, (int) page.get(row, LENGTH), sign);
+    errorBytes += (long) sign * Status.errorBytesOf(status);
+  }
+
+  public boolean contains(long sequence) {
+    int at = pageOf(sequence);
+    return at >= 0 && pages.get(at).rowOf(sequence) >= 0;
+  }
+
+  public @Nullable JobRef ref(long sequence) {
+    int at = pageOf(sequence);
+    int row = at < 0 ? -1 : pages.get(at).rowOf(sequence);
+    return row < 0 ? null : ref(pages.get(at), row);
+  }
+
+  private JobRef ref(HotPage page, int row) {
+    return page.ref(
+        row, nameAt(page, row), (int) page.get(row, LENGTH), statusOf(page.get(row, SEQUENCE)));
+  }
+
+  public TypeName nameAt(HotPage page, int row) {
+    return lanes.nameOf((int) page.get(row, LANE));
+  }
+
+  public @Nullable Status statusOf(long sequence) {
+    Changed changed = statuses.get(sequence);
+    return changed == null ? null : changed.status();
+  }
+
+  /** The job must be here. */
+  public HotJob get(long sequence) {
+    HotPage page = pages.get(pageOf(sequence));
+    int row = page.rowOf(sequence);
+    return HotJob.of(
+        page, row, nameAt(page, row), (int) page.get(row, LENGTH), statuses.get(sequence));
+  }
+
+  /** The oldest jobs, for as long as the chooser takes them. */
+  public Spill choose(Chooser chooser) {
+    Spill[] spill = {Spill.NONE};
+    visitRowsFrom(
+        0,
+        (page, row) -> {
+          long sequence = page.get(row, SEQUENCE);
+          boolean taken =
+              chooser.takes(
+                  spill[0],
+                  sequence,
+                  page.get(row, ADDED_INDEX),
+                  page.get(row, WAL_POSITION),
+                  (int) page.get(row, LENGTH));
+          if (taken) {
+            spill[0] = spill[0].isEmpty() ? new Spill(lanes.copyNames()) : spill[0];
+            spill[0].add(page, row, statuses.get(sequence));
+          }
+          return taken;
+        });
+    return spill[0];
+  }
+
+  public @Nullable HotJob firstFrom(long from) {
+    List<HotJob> found = new ArrayList<>(1);
+    forEachFrom(from, sequence -> !found.add(get(sequence)));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** Visits the numbers from one on, in order, while the visitor returns true. */
+  public void forEachFrom(long from, LongPredicate visitor) {
+    visitRowsFrom(from, (page, row) -> visitor.test(page.get(row, SEQUENCE)));
+  }
+
+  /** Visits where the oldest jobs lie, passing over those that came from a peer. */
+  public void forEachInLog(PlaceVisitor visitor) {
+    visitRowsFrom(
+        0,
+        (page, row) ->
+            page.get(row, WAL_POSITION) < 0
+                || visitor.goesOn(page.get(row, WAL_POSITION), (int) page.get(row, LENGTH)));
+  }
+
+  private void visitRowsFrom(long from, RowVisitor visitor) {
+    for (HotPage page : pages.subList(Math.max(0, pageOf(from)), pages.size())) {
+      for (int row = 0; row < page.rows(); row++) {
+        if (page.get(row, SEQUENCE) >= from
+            && page.get(row, LENGTH) != 0
+            && !visitor.goesOn(page, row)) {
+          return;
+        }
+      }
+    }
+  }
+
+  public void forEach(Consumer<JobRef> visitor) {
+    forEachRow((page, row) -> visitor.accept(ref(page, row)));
+  }
+
+  /** A new leader does this twice while enqueues wait, so it looks nothing up. */
+  private void forEachRow(ObjIntConsumer<HotPage> visitor) {
+    visitRowsFrom(
+        0,
+        (page, row) -> {
+          visitor.accept(page, row);
+          return true;
+        });
+  }
+
+  /** Only a leader looks jobs up by ID, so only a leader pays for the index. */
+  public void indexIds(boolean indexed) {
+    HashChains chains =
+        indexed ? new HashChains(pages.stream().mapToInt(page -> page.live()).sum()) : null;
+    if (chains != null) {
+      forEachRow((page, row) -> chains.add(idKeyAt(page, row), page.get(row, SEQUENCE)));
+    }
+    byHash = chains;
+  }
+
+  private long idKeyAt(HotPage page, int row) {
+    return ScopedId.keyOf(nameAt(page, row).queue(), page.get(row, HASH));
+  }
+
+  /** The caller may keep and change the set. */
+  public Set<String> queues() {
+    Set<String> queues = new LinkedHashSet<>();
+    lanes.forEach((name, _) -> queues.add(name.queue()));
+    return queues;
+  }
+
+  public List<JobRef> withId(ScopedId id) {
+    long[] sequences =
+        byHash == null ? HashChains.NONE : byHash.get(ScopedId.keyOf(id.queue(), id.hash()));
+    if (sequences.length == 0) {
+      return List.of();
+    }
+    byte[] idBytes = id.id().getBytes(StandardCharsets.UTF_8);
+    return Arrays.stream(sequences)
+        .filter(this::contains)
+        .mapToObj(this::get)
+        .filter(
+            job -> Arrays.equals(job.id(), idBytes) && job.ref().name().queue().equals(id.queue()))
+        .map(HotJob::ref)
+        .toList();
+  }
+
+  /** Visits the type of each job that waits with a status, and is due. */
+  public void forEachDue(long nowMillis, Consumer<TypeName> visitor) {
+    statuses.forEachLong((sequence, changed) -> {
+      if (changed.status().state() == Status.State.WAITING
+          && changed.status().atMillis() <= nowMillis) {
+        HotPage page = pages.get(pageOf(sequence));
+        visitor.accept(nameAt(page, page.rowOf(sequence)));
+      }
+    });
+  }
+
+  public long errorBytes() {
+    return errorBytes;
+  }
+
+  /** All but the errors. */
+  public long memoryBytes() {
+    long rows =
+        pages.isEmpty() || (pages.size() == 1 && pages.getFirst().live() == 0)
+            ? 0
+            : (pages.size() - 1L) * rowsPerPage + pages.getLast().rows();
+    return rows * HotPage.BYTES_PER_ROW + (long) statuses.size() * BYTES_PER_STATUS;
+  }
+
+  /**
+   * The last page that starts at or before the number, or -1. Most numbers asked for are recent.
+   */
+  private int pageOf(long sequence) {
+    if (pages.isEmpty() || sequence < pages.getFirst().first()) {
+      return -1;
+    }
+    int low = 0;
+    int high = pages.size() - 1;
+    for (int probe = Math.max(0, high - 4); low < high; probe = (low + high + 1) >> 1) {
+      if (pages.get(probe).first() <= sequence) {
+        low = probe;
+      } else {
+        high = probe - 1;
+      }
+    }
+    return low;
+  }
+}

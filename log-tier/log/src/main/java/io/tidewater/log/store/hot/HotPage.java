@@ -1,0 +1,122 @@
+package io.tidewater.log.store.hot;
+
+import static io.tidewater.platform.Invariant.check;
+
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.TypeName;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run of hot jobs in order of sequence number, as rows of numbers that the collector need not
+ * trace.
+ */
+public final class HotPage {
+  /** The row, a typical ID, and the leader's entries for the job. */
+  static final int BYTES_PER_ROW = 160;
+
+  public static final int SEQUENCE = 0;
+  static final int HASH = 1;
+  static final int WAL_POSITION = 2;
+  static final int ADDED_INDEX = 3;
+  static final int ENQUEUED_AT = 4;
+  public static final int LANE = 5;
+
+  /** Zero once the job has left. */
+  public static final int LENGTH = 6;
+
+  private static final int ID_END = 7;
+  private static final int COLUMNS = 8;
+
+  private final long first;
+  private int rows;
+  private int live;
+
+  private final long[] cells;
+
+  /** A spill reads old rows from another thread while new ones arrive. */
+  private volatile byte[] ids;
+
+  HotPage(long first, int capacity) {
+    this.first = first;
+    cells = new long[capacity * COLUMNS];
+    ids = new byte[capacity * 36];
+  }
+
+  public long first() {
+    return first;
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  int live() {
+    return live;
+  }
+
+  boolean isFull() {
+    return rows * COLUMNS == cells.length;
+  }
+
+  /** Returns the new row, whose other cells the caller fills. */
+  int append(long sequence, byte[] id) {
+    check(rows == 0 || get(rows - 1, SEQUENCE) < sequence, "hot jobs ascend", this);
+    int idStart = idStart(rows);
+    if (idStart + id.length > ids.length) {
+      byte[] old = ids;
+      ids = Arrays.copyOf(old, 2 * old.length + id.length);
+    }
+    System.arraycopy(id, 0, ids, idStart, id.length);
+    set(rows, SEQUENCE, sequence);
+    set(rows, ID_END, (long) idStart + id.length);
+    live++;
+    return rows++;
+  }
+
+  void remove(int row) {
+    set(row, LENGTH, 0);
+    live--;
+  }
+
+  public long get(int row, int column) {
+    return cells[row * COLUMNS + column];
+  }
+
+  void set(int row, int column, long value) {
+    cells[row * COLUMNS + column] = value;
+  }
+
+  JobRef ref(int row, TypeName name, int length, @Nullable Status status) {
+    return new JobRef(
+        get(row, SEQUENCE), get(row, HASH), name, length, get(row, ENQUEUED_AT), status, 0, 0);
+  }
+
+  byte[] id(int row) {
+    return Arrays.copyOfRange(ids, idStart(row), idStart(row + 1));
+  }
+
+  /** The job's row, or -1. Numbers have gaps only where jobs came from a peer. */
+  int rowOf(long sequence) {
+    int high = (int) Math.min(rows - 1, sequence - first);
+    for (int low = 0; low < high && get(high, SEQUENCE) != sequence; ) {
+      int middle = (low + high) >>> 1;
+      if (get(middle, SEQUENCE) < sequence) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return get(high, SEQUENCE) == sequence && get(high, LENGTH) != 0 ? high : -1;
+  }
+
+  @Override
+  public String toString() {
+    return rows + " hot jobs from " + first;
+  }
+
+  private int idStart(int row) {
+    return row == 0 ? 0 : (int) get(row - 1, ID_END);
+  }
+}

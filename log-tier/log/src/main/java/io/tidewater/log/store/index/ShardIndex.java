@@ -1,0 +1,152 @@
+package io.tidewater.log.store.index;
+
+import io.netty.buffer.Unpooled;
+import io.tidewater.log.store.entry.Position;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.platform.Index;
+import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Varints;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's rows in the node's index. Its reads block, so only background tasks make them. */
+public final class ShardIndex {
+  private static final Codec<Rows.Shard> SHARD_ROW = Codec.of(Rows.Shard.class);
+
+  private static final Codec<Rows.File> FILE_ROW = Codec.of(Rows.File.class);
+  private static final Codec<Rows.Stored> STORED_ROW = Codec.of(Rows.Stored.class);
+  private static final long STATUS_ROW_BYTES = 80;
+  private static final long ALARM_ROW_BYTES = 32;
+
+  private final LaneRows lanes;
+  private final SlotTables slots;
+
+  private final Index index;
+  private final Keys keys;
+
+  public ShardIndex(Index index, int shard) {
+    this.index = index;
+    keys = new Keys(shard);
+    lanes = new LaneRows(index, keys);
+    slots = new SlotTables(index, keys);
+  }
+
+  public LaneRows lanes() {
+    return lanes;
+  }
+
+  public SlotTables slots() {
+    return slots;
+  }
+
+  public static List<Integer> shardsIn(Index index) throws IOException {
+    List<Integer> shards = new ArrayList<>();
+    for (int found = -1; found < shards.size(); ) {
+      found = shards.size();
+      index.scan(
+          new Keys(found == 0 ? 0 : shards.getLast() + 1).start(),
+          new Keys(-1).start(),
+          row -> !shards.add(ByteBuffer.wrap(row.key()).getInt()));
+    }
+    return shards;
+  }
+
+  /** What the rows of so many statuses take, when their errors have so many bytes in all. */
+  public static long bytesForStatuses(long count, long errorBytes) {
+    return 2 * (count * STATUS_ROW_BYTES + errorBytes) + count * ALARM_ROW_BYTES;
+  }
+
+  public Rows.@Nullable Shard readShard() throws IOException {
+    byte[] value = index.get(keys.of(Keys.SHARD));
+    long format = value == null ? Rows.FORMAT : Varints.read(Unpooled.wrappedBuffer(value));
+    if (format > Rows.FORMAT) {
+      throw new IOException(
+          "shard "
+              + keys.shard()
+              + " is stored in format "
+              + format
+              + ", and this version reads format "
+              + Rows.FORMAT);
+    }
+    return value == null ? null : SHARD_ROW.decode(value);
+  }
+
+  public void forEachFile(Consumer<Rows.File> visitor) throws IOException {
+    scanAll(Keys.FILE, FILE_ROW, visitor);
+  }
+
+  public Rows.@Nullable Stored readStatus(long sequence) throws IOException {
+    byte[] value = index.get(keys.of(Keys.STATUS, sequence));
+    return value == null ? null : STORED_ROW.decode(value);
+  }
+
+  /**
+   * Up to {@code count} of a lane's jobs by due time, ending with the first that is not yet due.
+   */
+  public List<Rows.Stored> readTimed(int lane, Position from, long nowMillis, int count)
+      throws IOException {
+    List<Rows.Stored> found = new ArrayList<>();
+    index.scan(
+        keys.of(Keys.DUE, lane, from.atMillis(), from.sequence()),
+        keys.of(Keys.DUE, lane + 1L),
+        row -> {
+          found.add(STORED_ROW.decode(row.value()));
+          return found.size() < count
+              && Objects.requireNonNull(found.getLast().status()).atMillis() <= nowMillis;
+        });
+    return found;
+  }
+
+  public Index.Change put(Rows.Shard row) {
+    return new Index.Put(keys.of(Keys.SHARD), SHARD_ROW.encode(row));
+  }
+
+  public Index.Change put(Rows.File row) {
+    return new Index.Put(keys.of(Keys.FILE, row.id()), FILE_ROW.encode(row));
+  }
+
+  public void putStatus(Rows.Slot slot, Status status, List<Index.Change> changes) {
+    byte[] value = STORED_ROW.encode(new Rows.Stored(slot, 0, status));
+    statusKeys(slot, status).forEach(key -> changes.add(new Index.Put(key, value)));
+    if (status.isUnfinished()) {
+      changes.add(lanes.putAlarm(LaneRows.Alarm.of(slot, status)));
+    }
+  }
+
+  public void deleteStatus(Rows.Slot slot, Status status, List<Index.Change> changes) {
+    statusKeys(slot, status).forEach(key -> changes.add(new Index.Delete(key)));
+    if (status.isUnfinished()) {
+      changes.add(lanes.deleteAlarm(LaneRows.Alarm.of(slot, status)));
+    }
+  }
+
+  public Index.Change deleteFile(long file) {
+    return new Index.Delete(keys.of(Keys.FILE, file));
+  }
+
+  public List<Index.Change> deleteAll() {
+    return List.of(new Index.DeleteRange(keys.start(), new Keys(keys.shard() + 1).start()));
+  }
+
+  private List<byte[]> statusKeys(Rows.Slot slot, Status status) {
+    byte[] bySequence = keys.of(Keys.STATUS, slot.sequence());
+    return status.isUnfinished()
+        ? List.of(bySequence, keys.of(Keys.DUE, slot.lane(), status.atMillis(), slot.sequence()))
+        : List.of(bySequence);
+  }
+
+  private <T> void scanAll(byte kind, Codec<T> codec, Consumer<T> visitor) throws IOException {
+    index.scan(
+        keys.of(kind),
+        keys.after(kind),
+        row -> {
+          visitor.accept(codec.decode(row.value()));
+          return true;
+        });
+  }
+}

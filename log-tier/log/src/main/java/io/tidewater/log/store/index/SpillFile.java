@@ -1,0 +1,311 @@
+package io.tidewater.log.store.index;
+
+import static io.tidewater.platform.Invariant.check;
+
+import io.tidewater.log.store.entry.Status;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The few bits of memory for each job of one spill file, which covers a range of sequence numbers.
+ */
+public final class SpillFile {
+  /** Bitmaps count from a file's first job, in ints. */
+  public static final long SPAN_MAX = 1L << 30;
+
+  public static final int HEADER_BYTES = 24;
+
+  private final long id;
+  private final long first;
+  private final long last;
+  private final long bytes;
+
+  /** Set if no file was written, and the jobs lie where the log put them. */
+  private final Rows.@Nullable Kept kept;
+
+  private final RoaringBitmap live;
+  private final RoaringBitmap withStatus;
+  private final RoaringBitmap dead;
+  private final RoaringBitmap remembered;
+
+  private final RoaringBitmap expiring;
+
+  /** It is not stored, so it starts as every job that waits or runs with a status. */
+  private final RoaringBitmap maybeLeased;
+
+  /** Finished jobs that the index, and {@link #liveBytes}, still count. */
+  private final RoaringBitmap unswept = new RoaringBitmap();
+
+  private long liveBytes;
+
+  /** What is left of {@link #bytes}, as far as {@code Trimmer} has found. */
+  private long sizeBytes;
+
+  private long liveBytesAtTrim;
+
+  /** The blocks that {@code Trimmer} knows to be freed. A background task may hold on to it. */
+  private RoaringBitmap holes = new RoaringBitmap();
+
+  /** No status here was set by a later log entry, so catch-up can pass over the file. */
+  private long statusIndex;
+
+  private long sweptAtMillis;
+
+  /** How many of its jobs {@code SharedScan} has fetched singly since it last read them all. */
+  private int singleReads;
+
+  public SpillFile(Rows.File row, long nowMillis) {
+    id = row.id();
+    first = row.first();
+    last = row.last();
+    bytes = row.bytes();
+    kept = row.kept();
+    sizeBytes = kept == null ? bytes : 0;
+    liveBytesAtTrim = sizeBytes;
+    liveBytes = row.liveBytes();
+    statusIndex = row.statusIndex();
+    live = Bitmaps.fromBytes(row.live());
+    withStatus = Bitmaps.fromBytes(row.withStatus());
+    withStatus.and(live);
+    dead = Bitmaps.fromBytes(row.dead());
+    remembered = Bitmaps.fromBytes(row.remembered());
+    expiring = row.expiring() == null ? new RoaringBitmap() : Bitmaps.fromBytes(row.expiring());
+    maybeLeased = RoaringBitmap.andNot(withStatus, RoaringBitmap.or(dead, remembered));
+    sweptAtMillis = nowMillis;
+  }
+
+  private SpillFile(SpillFile original) {
+    id = original.id;
+    first = original.first;
+    last = original.last;
+    bytes = original.bytes;
+    kept = original.kept;
+    liveBytes = original.liveBytes;
+    statusIndex = original.statusIndex;
+    live = original.live.clone();
+    withStatus = original.withStatus.clone();
+    dead = original.dead.clone();
+    remembered = original.remembered.clone();
+    expiring = original.expiring.clone();
+    maybeLeased = original.maybeLeased.clone();
+    unswept.or(original.unswept);
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public long first() {
+    return first;
+  }
+
+  public long last() {
+    return last;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public Rows.@Nullable Kept kept() {
+    return kept;
+  }
+
+  public RoaringBitmap live() {
+    return live;
+  }
+
+  public RoaringBitmap withStatus() {
+    return withStatus;
+  }
+
+  public RoaringBitmap dead() {
+    return dead;
+  }
+
+  public RoaringBitmap remembered() {
+    return remembered;
+  }
+
+  public RoaringBitmap expiring() {
+    return expiring;
+  }
+
+  public RoaringBitmap maybeLeased() {
+    return maybeLeased;
+  }
+
+  public RoaringBitmap unswept() {
+    return unswept;
+  }
+
+  public long liveBytes() {
+    return liveBytes;
+  }
+
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
+  public RoaringBitmap holes() {
+    return holes;
+  }
+
+  public long statusIndex() {
+    return statusIndex;
+  }
+
+  public long sweptAtMillis() {
+    return sweptAtMillis;
+  }
+
+  public int singleReads() {
+    return singleReads;
+  }
+
+  public static SpillFile empty(long id, long first, long last, long bytes, long nowMillis) {
+    return empty(id, first, last, bytes, null, nowMillis);
+  }
+
+  public static SpillFile empty(
+      long id, long first, long last, long bytes, Rows.@Nullable Kept kept, long nowMillis) {
+    byte[] none = Bitmaps.toBytes(new RoaringBitmap());
+    return new SpillFile(
+        new Rows.File(id, first, last, bytes, bytes, 0, none, none, none, none, null, kept),
+        nowMillis);
+  }
+
+  /** For a background task to keep. */
+  public SpillFile copy() {
+    return new SpillFile(this);
+  }
+
+  public Rows.File toRow() {
+    return new Rows.File(
+        id,
+        first,
+        last,
+        bytes,
+        liveBytes,
+        statusIndex,
+        Bitmaps.toBytes(live),
+        Bitmaps.toBytes(withStatus),
+        Bitmaps.toBytes(dead),
+        Bitmaps.toBytes(remembered),
+        expiring.isEmpty() ? null : Bitmaps.toBytes(expiring),
+        kept);
+  }
+
+  /** Looking costs a read of its slots, so it waits until an eighth of its jobs have gone. */
+  public boolean awaitsTrim() {
+    return liveBytes < liveBytesAtTrim / 8 * 7;
+  }
+
+  public void beginTrim() {
+    liveBytesAtTrim = liveBytes;
+  }
+
+  public void setHoles(RoaringBitmap blocks) {
+    holes = blocks;
+  }
+
+  public void shrinkTo(long bytesLeft) {
+    sizeBytes = bytesLeft;
+  }
+
+  /** On a copy, for a finished job that a checkpoint takes out of the index. */
+  public void uncount(int length) {
+    liveBytes -= length;
+    check(liveBytes >= 0, "a job's bytes are uncounted once", this);
+  }
+
+  /** Follows the checkpoint that did so. */
+  public void swept(RoaringBitmap finished, long bytesLeft, long nowMillis) {
+    unswept.andNot(finished);
+    withStatus.andNot(finished);
+    liveBytes = bytesLeft;
+    // A lease that is extended again and again is no sign that the file will empty.
+    if (!finished.isEmpty()) {
+      markActive(nowMillis);
+    }
+  }
+
+  public void markActive(long nowMillis) {
+    sweptAtMillis = nowMillis;
+  }
+
+  public void countSingleRead() {
+    singleReads++;
+  }
+
+  public void forgetSingleReads() {
+    singleReads = 0;
+  }
+
+  public int bit(long sequence) {
+    return (int) (sequence - first);
+  }
+
+  public void add(long sequence) {
+    live.add(bit(sequence));
+  }
+
+  public void finish(long sequence) {
+    int bit = bit(sequence);
+    if (unswept.isEmpty()) {
+      // Runs suit a file that waits. With scattered holes they are larger than bits, and slower.
+      live.removeRunCompression();
+    }
+    check(live.checkedRemove(bit), "a job finishes once", this);
+    dead.remove(bit);
+    remembered.remove(bit);
+    expiring.remove(bit);
+    maybeLeased.remove(bit);
+    unswept.add(bit);
+  }
+
+  public void setStatus(long sequence, Status status, long index) {
+    Status.State state = status.state();
+    int bit = bit(sequence);
+    withStatus.add(bit);
+    set(dead, bit, state == Status.State.DEAD);
+    set(remembered, bit, state == Status.State.REMEMBERED);
+    set(expiring, bit, status.hasOwnDeadline());
+    set(maybeLeased, bit, state == Status.State.LEASED);
+    statusIndex = Math.max(statusIndex, index);
+  }
+
+  /** Takes over the jobs of a file that this one replaces. */
+  public void absorb(SpillFile old) {
+    long shift = old.first - first;
+    live.or(RoaringBitmap.addOffset(old.live, shift));
+    withStatus.or(RoaringBitmap.addOffset(old.withStatus, shift));
+    dead.or(RoaringBitmap.addOffset(old.dead, shift));
+    remembered.or(RoaringBitmap.addOffset(old.remembered, shift));
+    expiring.or(RoaringBitmap.addOffset(old.expiring, shift));
+    maybeLeased.or(RoaringBitmap.addOffset(old.maybeLeased, shift));
+    unswept.or(RoaringBitmap.addOffset(old.unswept, shift));
+    statusIndex = Math.max(statusIndex, old.statusIndex);
+  }
+
+  public long[] sequencesOf(RoaringBitmap bits) {
+    int[] members = bits.toArray();
+    long[] sequences = new long[members.length];
+    Arrays.setAll(sequences, i -> first + members[i]);
+    return sequences;
+  }
+
+  @Override
+  public String toString() {
+    return "spill " + id + " of jobs " + first + " to " + last;
+  }
+
+  private static void set(RoaringBitmap bitmap, int bit, boolean value) {
+    if (value) {
+      bitmap.add(bit);
+    } else {
+      bitmap.remove(bit);
+    }
+  }
+}

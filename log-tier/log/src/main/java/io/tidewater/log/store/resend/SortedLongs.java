@@ -1,0 +1,80 @@
+package io.tidewater.log.store.resend;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/** An ordered set of longs for numbers that mostly join at the end and leave from the front. */
+public final class SortedLongs {
+  private static final int CAPACITY_MIN = 4;
+
+  private long[] values = new long[CAPACITY_MIN];
+  private int start;
+  private int end;
+
+  public boolean isEmpty() {
+    return start == end;
+  }
+
+  public long first() {
+    return values[Objects.checkIndex(start, end)];
+  }
+
+  public boolean contains(long value) {
+    return indexOf(value) >= 0;
+  }
+
+  public void add(long value) {
+    if (end == values.length) {
+      resize();
+    }
+    int at = ~indexOf(value);
+    if (at >= 0 && start > 0 && at - start < end - at) {
+      System.arraycopy(values, start, values, start - 1, at - start);
+      start--;
+      values[at - 1] = value;
+    } else if (at >= 0) {
+      System.arraycopy(values, at, values, at + 1, end - at);
+      end++;
+      values[at] = value;
+    }
+  }
+
+  public boolean remove(long value) {
+    int at = indexOf(value);
+    if (at < 0) {
+      return false;
+    }
+    System.arraycopy(values, start, values, start + 1, at - start);
+    startAt(start + 1);
+    return true;
+  }
+
+  public void removeThrough(long value) {
+    int at = indexOf(value);
+    startAt(at < 0 ? ~at : at + 1);
+  }
+
+  private void startAt(int index) {
+    start = index;
+    if (values.length > 16 * (end - start + CAPACITY_MIN)) {
+      resize();
+    }
+  }
+
+  long[] toArray() {
+    return Arrays.copyOfRange(values, start, end);
+  }
+
+  private int indexOf(long value) {
+    if (start == end || value > values[end - 1]) {
+      return ~end;
+    }
+    return value == values[start] ? start : Arrays.binarySearch(values, start, end, value);
+  }
+
+  private void resize() {
+    values = Arrays.copyOfRange(values, start, start + 2 * (end - start) + CAPACITY_MIN);
+    end -= start;
+    start = 0;
+  }
+}
