@@ -29,6 +29,8 @@ then costs an attempt. For jobs of a millisecond most slots are in that state at
 Instead the job is delivered at once, and the client extends the lease before it starts the handler. That is an ordinary outcome, which already has a final answer through any failover:
 `ok`, and the job runs, or `stale`, and nobody recorded it. No stored format changed, nor did the relay. It costs a limited job one round trip and one commit.
 
+In `LimitFailoverTest`, where work takes no time, a node that stands still stops a limited type for up to 0.7 s.
+
 ## Wrong guesses
 
 - A dispatcher gave a slot back when a shard refused to record a lease, since its worker would not start it. But a split has leases recorded a second time, and refuses that for jobs that run.

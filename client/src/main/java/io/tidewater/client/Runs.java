@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -159,6 +160,12 @@ final class Runs implements Subscription.Listener {
 
   /** On whichever thread the handler ended. */
   private void ended(Lease lease, Run run, @Nullable Throwable thrown) {
+    // The application may shut its executor down before it closes the worker.
+    if (executor instanceof ExecutorService pool
+        && pool.isShutdown()
+        && thrown instanceof InterruptedException) {
+      run.cut(Run.Cut.SHUTDOWN);
+    }
     JobFailure failure = thrown == null ? null : run.failureOf(thrown);
     engine.run(() -> {
       if (runs.remove(lease) == null) {

@@ -72,6 +72,16 @@ final class HandlersTest {
   }
 
   @Test
+  void soDoesTheShutdownOfItsExecutor() throws Exception {
+    enqueue("t");
+    var threads = Executors.newCachedThreadPool();
+    worker().executor(threads).onAny(job -> start(job).get()).start();
+    ran.take();
+    threads.shutdownNow();
+    assertThat(confirmed.take()).isEqualTo("RELEASE OK");
+  }
+
+  @Test
   void anExecutorThatRefusesCostsNoAttempt() throws Exception {
     String id = enqueue("t");
     worker()

@@ -118,6 +118,11 @@ final class Catalog {
     return queues.get(queue);
   }
 
+  /** Whether jobs of the queue are being fetched, or wait only for their first permits. */
+  boolean expectsJobsSoon(JobQueue queue) {
+    return queue.openPulls > 0 || limiter.awaitsPermits(queue.name);
+  }
+
   void forEachType(Consumer<JobType> action) {
     queues.values().forEach(queue -> queue.types.values().forEach(action));
   }

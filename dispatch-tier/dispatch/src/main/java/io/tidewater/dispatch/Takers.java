@@ -106,7 +106,7 @@ final class Takers {
   void tick(long now) {
     while (!polls.isEmpty() && polls.first().deadline <= now) {
       Taker poll = polls.removeFirst();
-      if (poll.pool.queue.openPulls > 0 && now < poll.deadlineMax) {
+      if (now < poll.deadlineMax && catalog.expectsJobsSoon(poll.pool.queue)) {
         poll.deadline = now + 1;
         polls.add(poll);
       } else {

@@ -44,9 +44,14 @@ public sealed interface LimitMessage extends Message {
       List<Want> wants)
       implements ToLeader {}
 
-  /** Has a permit for each want, in order. */
+  /**
+   * Has a permit for each want, in order.
+   *
+   * @param counting no slots can be given yet, since the epoch's leases are still being counted
+   */
   @Tag(191)
-  record PermitsGranted(String queue, long holder, long number, Epoch epoch, List<Permit> permits)
+  record PermitsGranted(
+      String queue, long holder, long number, Epoch epoch, boolean counting, List<Permit> permits)
       implements LimitMessage {}
 
   /**

@@ -111,6 +111,9 @@ final class Gate {
     running += change;
     if (change > 0 && limitsConcurrency()) {
       permits.use(this);
+    } else if (change < 0 && limitsConcurrency() && running >= runningMax) {
+      // The slot is no longer this dispatcher's, and another may be waiting for it.
+      permits.askSoon();
     }
   }
 

@@ -90,6 +90,12 @@ public final class Limiter {
     urgent.clear();
   }
 
+  /** Whether the queue has jobs that may well start once the issuer has answered. */
+  public boolean awaitsPermits(String queue) {
+    QueuePermits permits = queues.get(queue);
+    return permits != null && permits.isUndecided();
+  }
+
   public boolean isAtRest() {
     return active.isEmpty();
   }

@@ -43,6 +43,9 @@ final class QueuePermits {
   private boolean hasNews;
   private boolean lostTrack;
 
+  /** Whether a gate is shut only because the issuer has yet to decide. */
+  private boolean undecided;
+
   /** Whether the issuer may believe that something is held here. */
   private boolean onAccount;
 
@@ -68,6 +71,7 @@ final class QueuePermits {
 
   void use(Gate gate) {
     if (inUse.add(gate)) {
+      undecided = true;
       askSoon();
     }
   }
@@ -82,6 +86,10 @@ final class QueuePermits {
   void loseTrack() {
     lostTrack = true;
     askSoon();
+  }
+
+  boolean isUndecided() {
+    return undecided;
   }
 
   boolean hasNoGates() {
@@ -121,6 +129,7 @@ final class QueuePermits {
     }
     request = null;
     issuer = from;
+    undecided = granted.counting() || answered.gates().size() < inUse.size();
     onAccount = !answered.wants().isEmpty();
     if (!granted.epoch().equals(epoch)) {
       epoch = granted.epoch();
@@ -154,7 +163,7 @@ final class QueuePermits {
         ++requests, epoch, lostTrack, listed, listed.stream().map(gate -> gate.want(now)).toList());
   }
 
-  private void askSoon() {
+  void askSoon() {
     hasNews = true;
     limiter.hasNews(this);
   }

@@ -100,7 +100,9 @@ final class QueueAccount {
     if (needsCensus) {
       census.ask(topology, now);
     }
-    holder.answer = new PermitsGranted(queue, holder.id, wanted.number(), census.epoch, permits);
+    boolean counting = needsCensus && !(current && census.isComplete());
+    holder.answer =
+        new PermitsGranted(queue, holder.id, wanted.number(), census.epoch, counting, permits);
     return holder.answer;
   }
 

@@ -8,6 +8,8 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -19,6 +21,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class LimitFailoverTest {
   private static final String QUEUE = "default";
   private static final int RATE = 200;
+  private static final Policy RATE_LIMIT =
+      new Policy(null, null, null, null, (double) RATE, null, null, null, null);
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 2));
@@ -51,11 +55,47 @@ final class LimitFailoverTest {
   @MethodSource("seeds")
   void aRateIsKeptAndSoonReachedAgainAsEachNodeStandsStill(long seed) {
     SmallCluster cluster = new SmallCluster(seed);
-    Traffic traffic =
-        start(
-            cluster, new Policy(null, null, null, null, (double) RATE, null, null, null, null), 0);
+    Traffic traffic = start(cluster, RATE_LIMIT, 0);
     pauseEachNode(cluster, traffic, RATE * 9 / 10);
-    for (long from = 0; from < cluster.world.nowMillis(); from += 100) {
+    assertRateHeld(traffic);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void noPartitionMakesTwoIssuersOfARate(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    Traffic traffic = start(cluster, RATE_LIMIT, 0);
+    for (int round = 0; round < 9; round++) {
+      int alone = 1 + round % 3;
+      List<Integer> others =
+          IntStream.rangeClosed(1, 3).filter(node -> node != alone).boxed().toList();
+      cluster.world.network().partition(List.of(alone), others);
+      cluster.world.runFor(cluster.world.random().nextInt(300, 2_500));
+      cluster.world.network().heal();
+      cluster.world.runFor(cluster.world.random().nextInt(300, 1_000));
+    }
+    assertThat(traffic.startMillis).hasSizeGreaterThan(5 * RATE);
+    assertRateHeld(traffic);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aPollThatDoesNotWaitGetsTheFirstLimitedJob(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    var change = new PolicyChange(concurrency(1), List.of());
+    cluster.ask(
+        1, new ControlRequest.ChangePolicy(1, new TypeName(SmallCluster.QUEUE, "a"), change));
+    cluster.enqueue("first");
+    cluster.world.runFor(1_000);
+    cluster.world.network().setLatencyMicros(8_000);
+    int dispatcher = topology(cluster).dispatchersOf(SmallCluster.QUEUE, 0).getFirst();
+    var reply =
+        cluster.ask(dispatcher, new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 0, 0));
+    assertThat(((WorkerReply.Deliveries) reply).jobs()).hasSize(1);
+  }
+
+  private static void assertRateHeld(Traffic traffic) {
+    for (long from = 0; from < traffic.startMillis.getLast(); from += 100) {
       assertThat(startsIn(traffic, from, from + 1_000)).isLessThanOrEqualTo(RATE * 12 / 10);
     }
   }
@@ -75,8 +115,10 @@ final class LimitFailoverTest {
         .isNotEqualTo(before.dispatchersOf(QUEUE, 0).getFirst());
     assertThat(homeIn(after)).isNotEqualTo(homeIn(before));
     assertThat(traffic.runningPeak).isEqualTo(5);
-    long now = cluster.world.nowMillis();
-    assertThat(startsIn(traffic, now - 3_000, now)).isGreaterThanOrEqualTo(20);
+    // No slot may have been lost. The count of starts cannot tell, as the slot policy tries fewer.
+    traffic.runningPeak = 0;
+    cluster.world.runFor(3_000);
+    assertThat(traffic.runningPeak).isEqualTo(5);
   }
 
   private static void pauseEachNode(SmallCluster cluster, Traffic traffic, int startsPerSecond) {
@@ -86,7 +128,7 @@ final class LimitFailoverTest {
       cluster.world.runFor(5_000);
       cluster.host(node).resume();
       cluster.world.runFor(5_000 + cluster.world.random().nextInt(100));
-      assertThat(startsIn(traffic, from + 3_000, from + 5_000)).isGreaterThan(2L * startsPerSecond);
+      assertThat(startsIn(traffic, from + 1_000, from + 2_000)).isGreaterThan(startsPerSecond);
     }
   }
 

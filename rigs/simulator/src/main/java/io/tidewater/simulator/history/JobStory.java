@@ -21,8 +21,11 @@ final class JobStory {
 
     boolean releaseConfirmed;
 
-    /** Whether a worker has been told that the lease is on record. */
-    boolean extended;
+    /** Whether its handler has started. */
+    boolean started;
+
+    /** Whether its job was delivered again with no fault, so that it must never start. */
+    boolean superseded;
 
     Run(LeaseToken lease, long sentAt, long endsAt) {
       this.lease = lease;

@@ -22,6 +22,9 @@ public final class LimitAudit {
 
   public void started(LeaseToken lease) {
     JobStory story = Objects.requireNonNull(history.storyOf(lease.key()));
+    Run run = Objects.requireNonNull(story.runOf(lease));
+    Check.NO_NEEDLESS_RERUN.require(!run.superseded, () -> run + " starts after all: " + story);
+    run.started = true;
     Kind kind = story.submission.kind;
     Integer own = kind.concurrency();
     if (own == null && !kind.sharesLimit()) {

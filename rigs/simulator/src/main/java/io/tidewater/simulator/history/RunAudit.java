@@ -90,10 +90,7 @@ public final class RunAudit {
     switch (outcome.action()) {
       case COMPLETE -> story.finishedBy = Math.min(story.finishedBy, history.now());
       case RELEASE -> run.releaseConfirmed = true;
-      case EXTEND -> {
-        run.endsAt = heardAt + outcome.millis() * History.MILLI;
-        run.extended = true;
-      }
+      case EXTEND -> run.endsAt = heardAt + outcome.millis() * History.MILLI;
       case FAIL, FAIL_PERMANENTLY, EXPIRE -> {}
     }
   }
@@ -140,7 +137,8 @@ public final class RunAudit {
     if (last.givenBackAt <= now || last.endsAt - history.clockToleranceNanos() <= now) {
       return;
     }
-    if (last.lease.epoch() != null && !last.extended) {
+    if (last.lease.epoch() != null && !last.started) {
+      last.superseded = !rerunsAllowed && !dispatcherLosses.containsKey(last.lease.dispatcher());
       world.count("limited job delivered again, unstarted");
       return;
     }
