@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
  * dispatcher allows that only while it has slots to spare, and a lone job never waits.
  */
 final class HeldOutcomes {
-  private record Held(Lease lease, Outcome outcome) {}
+  private record Held(Lease lease, Outcome outcome, long sinceMillis) {}
 
   private final Scheduler scheduler;
   private final BiConsumer<Lease, Outcome> report;
@@ -26,20 +26,25 @@ final class HeldOutcomes {
 
   /** Reports the outcome, now or by the end of its lease's slack. */
   void add(Lease lease, Outcome outcome, Collection<Lease> running) {
-    held.add(new Held(lease, outcome));
     long now = scheduler.now();
     if (outcome.action() == Outcome.Action.COMPLETE
         && lease.slackEndsAtMillis > now
         && anyHasSlack(running, now)) {
+      held.add(new Held(lease, outcome, now));
       alarm.ringBy(lease.slackEndsAtMillis);
     } else {
       release();
+      report.accept(lease, outcome);
     }
   }
 
   void release() {
     alarm.cancel();
-    held.forEach(each -> report.accept(each.lease, each.outcome));
+    for (Held each : held) {
+      long millis = scheduler.now() - each.sinceMillis;
+      report.accept(
+          each.lease, new Outcome(each.outcome.lease(), Outcome.Action.COMPLETE, "", millis));
+    }
     held.clear();
   }
 

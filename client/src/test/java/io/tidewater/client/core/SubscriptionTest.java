@@ -74,7 +74,9 @@ final class SubscriptionTest implements Subscription.Listener {
     cluster.run(10);
     assertThat(cluster.take(Report.class)).isEmpty();
     complete(started.get(1));
-    assertThat(cluster.expect(Report.class, 1).message().outcomes()).hasSize(2);
+    assertThat(cluster.expect(Report.class, 1).message().outcomes())
+        .extracting(Outcome::millis)
+        .containsExactly(10L, Outcome.BY_POLICY);
   }
 
   @Test

@@ -5,7 +5,8 @@ package io.tidewater.protocol;
  *
  * @param error is shortened to {@link Limits#ERROR_CHARS_MAX}
  * @param millis the new lease length for {@code EXTEND}, the wait that replaces the policy's for
- *     {@code FAIL}, or a snooze for {@code RELEASE}; {@link #BY_POLICY} leaves it to the policy
+ *     {@code FAIL}, or a snooze for {@code RELEASE}; {@link #BY_POLICY} leaves it to the policy.
+ *     For {@code COMPLETE}, how long the worker has held this outcome back
  */
 public record Outcome(LeaseToken lease, Action action, String error, long millis) {
   public static final long BY_POLICY = -1;

@@ -251,6 +251,9 @@ final class Leases {
       runs.add((now - lease.startedAt) / Nanos.MILLI, 1);
     }
     judge(lease, outcome.action(), now);
+    if (outcome.action() == Action.COMPLETE) {
+      lease.run.wasHeldBack(Math.clamp(outcome.millis(), 0, Slack.MILLIS_MAX) * Nanos.MILLI);
+    }
     stop(lease, outcome.action() == Action.COMPLETE, now);
     uncount(lease, now);
     lease.taker.busy--;

@@ -8,7 +8,7 @@ import java.util.List;
  * Little's law a delay takes as many slots as jobs start within it.
  */
 final class Slack {
-  private static final int MILLIS_MAX = 35;
+  static final int MILLIS_MAX = 35;
 
   /** Below this rate there is little to save, and nothing waits. */
   private static final long STARTS_PER_SECOND_MIN = 2_000;
@@ -22,15 +22,20 @@ final class Slack {
 
   static int millisOf(Taker taker, List<Delivery> jobs) {
     Pool pool = taker.pool;
-    long startsPerSecond = pool.queue.startsPerSecond;
-    if (startsPerSecond < STARTS_PER_SECOND_MIN || pool.key.polled() || taker.hasLimitedJob) {
+    if (pool.key.polled() || taker.hasLimitedJob) {
       return 0;
     }
-    int slots = pool.freeSlots / FREE_SLOTS_PER_SPENT + pool.running / BUSY_SLOTS_PER_SPENT;
-    long millis = 1_000L * slots / startsPerSecond;
+    long millis = millisOf(pool.queue.startsPerSecond, pool.freeSlots, pool.running);
     for (Delivery job : jobs) {
       millis = Math.min(millis, Math.min(job.leaseMillis(), job.maxRunMillis()) / 20);
     }
-    return (int) Math.min(millis, MILLIS_MAX);
+    return (int) millis;
+  }
+
+  static long millisOf(long startsPerSecond, int freeSlots, int busySlots) {
+    int slots = freeSlots / FREE_SLOTS_PER_SPENT + busySlots / BUSY_SLOTS_PER_SPENT;
+    return startsPerSecond < STARTS_PER_SECOND_MIN
+        ? 0
+        : Math.min(1_000L * slots / startsPerSecond, MILLIS_MAX);
   }
 }

@@ -76,7 +76,7 @@ final class Classifier<D extends Demand> {
   boolean finished(Run<D> run, boolean completed, long now) {
     Flow<D> flow = run.flow;
     Conduct conduct = flow.conduct;
-    long took = now - run.startedAt;
+    long took = run.took(now);
     boolean onTime = !run.isOverdue(now) || overtook(run, now);
     boolean behind = run.wasBehind || flow.demand.waitedFor(now) > BEHIND;
     double sluggishRun = SLUGGISH_FACTOR * conduct.habit();
@@ -104,7 +104,7 @@ final class Classifier<D extends Demand> {
       conduct.learn(took, now);
       setSluggish(flow, false, now);
     }
-    conduct.finished(run.startedAt, onTime, flow.demand.canStart(now), now);
+    conduct.finished(run.startedAt, took, onTime, flow.demand.canStart(now), now);
     if (!onTime && !behind) {
       conduct.excuse(took, shortSince(now) == NEVER);
     }

@@ -136,7 +136,7 @@ final class Conduct {
     startTimesSum += now;
   }
 
-  void finished(long start, boolean onTime, boolean wantsMore, long now) {
+  void finished(long start, long took, boolean onTime, boolean wantsMore, long now) {
     if (onTime) {
       // As in TCP's slow start, each completion earns its own slot again and one more.
       window =
@@ -150,7 +150,7 @@ final class Conduct {
     startTimesSum -= start;
     jobsFinished = Math.min(jobsFinished + 1, RECENT_JOBS);
     recentRun +=
-        (now - start - recentRun)
+        (took - recentRun)
             * Math.max(1.0 / jobsFinished, weightByTime(now - heardOfAt, Times.SECOND));
     startsSinceFinish = 0;
     heardOfAt = now;

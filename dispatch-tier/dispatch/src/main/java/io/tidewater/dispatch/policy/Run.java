@@ -11,6 +11,8 @@ public final class Run<D extends Demand> {
   final boolean caughtUp;
   final double heldTimeAtStart;
 
+  private long heldBackNanos;
+
   // Kept by RunningJobs.
   long finishesBefore;
   @Nullable Run<D> older;
@@ -31,8 +33,17 @@ public final class Run<D extends Demand> {
     this.caughtUp = caughtUp;
   }
 
+  /** Its worker kept the outcome for this long, which says nothing about the job. */
+  public void wasHeldBack(long nanos) {
+    heldBackNanos = nanos;
+  }
+
+  long took(long now) {
+    return Math.max(0, now - startedAt - heldBackNanos);
+  }
+
   /** Whether it has been out for longer than its type's habit explains. */
   public boolean isOverdue(long now) {
-    return now - startedAt > flow.conduct.overdueAfter();
+    return took(now) > flow.conduct.overdueAfter();
   }
 }
