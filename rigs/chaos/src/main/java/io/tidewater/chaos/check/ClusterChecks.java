@@ -2,6 +2,7 @@ package io.tidewater.chaos.check;
 
 import static io.tidewater.chaos.history.Promise.AVAILABLE;
 import static io.tidewater.chaos.history.Promise.BOUNDS;
+import static io.tidewater.chaos.history.Promise.DETOUR;
 import static io.tidewater.chaos.history.Promise.OLD_DISK;
 import static io.tidewater.chaos.history.Promise.REFUSAL;
 
@@ -12,15 +13,21 @@ import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Event.LookUp;
 import io.tidewater.chaos.history.Event.Outage;
+import io.tidewater.chaos.history.Event.Refusing;
 import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Usage;
 import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Checks when the cluster refused, when it answered, and how much room it took. */
 record ClusterChecks(History history, Verdict verdict) {
@@ -29,6 +36,9 @@ record ClusterChecks(History history, Verdict verdict) {
 
   /** A serving node tries for 15 s before it answers 503. */
   private static final long GATEWAY_GAVE_UP = 14 * Faults.SECOND;
+
+  /** Time to find another way, and for a lease that was lost on the old one to run out. */
+  private static final long DETOUR_WITHIN = 6 * Faults.SECOND + 1_000 * Kind.LEASE_MILLIS;
 
   void run() {
     for (Breach breach : history.all(Breach.class)) {
@@ -47,6 +57,10 @@ record ClusterChecks(History history, Verdict verdict) {
           () -> List.of(usage));
     }
     checkRefusals();
+    checkRefusingIsShown();
+    history.faults.all.stream()
+        .filter(fault -> fault.kind().equals(Fault.UNREACHABLE))
+        .forEach(this::checkDetour);
     history.all(Outage.class).forEach(this::checkSilence);
     for (Send send : history.sends.values()) {
       if (!send.message().startsWith(Send.NO_REPLY)) {
@@ -81,22 +95,67 @@ record ClusterChecks(History history, Verdict verdict) {
         verdict.expect(
             REFUSAL, false, "a sound job was refused, and not for quota", () -> List.of(send));
       } else if (send.answer() == Answer.QUOTA) {
-        Map.Entry<Long, Long> then = held.floorEntry(send.start() / Faults.SECOND);
-        long bytes =
-            held
-                .subMap(send.start() / Faults.SECOND, true, send.end() / Faults.SECOND, true)
-                .values()
-                .stream()
-                .reduce(then == null ? 0 : then.getValue(), Math::max);
-        boolean full =
-            history.faults.during(send.start() - RESUME, send.end()).stream()
-                .anyMatch(
-                    fault -> fault.kind().equals(Fault.FULL_DISK) && fault.nodes().size() > 1);
+        expectFull(held, quota, send, send.start(), send.end());
+      }
+    }
+    for (Refusing said : history.all(Refusing.class)) {
+      if (said.refusing()) {
+        expectFull(held, quota, said, said.start(), said.end());
+      }
+    }
+  }
+
+  private void expectFull(
+      NavigableMap<Long, Long> held, long quota, Event refusal, long start, long end) {
+    Map.Entry<Long, Long> then = held.floorEntry(start / Faults.SECOND);
+    long bytes =
+        held.subMap(start / Faults.SECOND, true, end / Faults.SECOND, true).values().stream()
+            .reduce(then == null ? 0 : then.getValue(), Math::max);
+    boolean full =
+        history.faults.during(start - RESUME, end).stream()
+            .anyMatch(fault -> fault.kind().equals(Fault.FULL_DISK) && fault.nodes().size() > 1);
+    verdict.expect(
+        REFUSAL,
+        full || bytes >= quota / 2,
+        "jobs were refused, or said to be, while payloads filled under half the quota",
+        () -> List.of(refusal, bytes + " bytes of payloads, quota " + quota));
+  }
+
+  /** Statistics may lag by a second, so only those in the midst of refusals are judged. */
+  private void checkRefusingIsShown() {
+    NavigableSet<Long> refusals =
+        history.sends.values().stream()
+            .filter(send -> send.answer() == Answer.QUOTA)
+            .map(Send::end)
+            .collect(Collectors.toCollection(TreeSet::new));
+    long step = Faults.SECOND / 4;
+    for (Refusing said : history.all(Refusing.class)) {
+      if (LongStream.iterate(
+              said.start() - Faults.SECOND - step,
+              time -> time <= said.end() + step,
+              time -> time + step)
+          .noneMatch(time -> refusals.subSet(time, time + step).isEmpty())) {
         verdict.expect(
             REFUSAL,
-            full || bytes >= quota / 2,
-            "a job was refused while payloads filled under half the quota",
-            () -> List.of(send, bytes + " bytes of payloads, quota " + quota));
+            said.refusing(),
+            "statistics hid that jobs were being refused",
+            () -> List.of(said));
+      }
+    }
+  }
+
+  /** Jobs that are sent early in the fault must be saved and run before it ends. */
+  private void checkDetour(Fault cut) {
+    for (Job job : history.jobs.values()) {
+      Send send = job.send;
+      if (send.kind() == Kind.PROBE
+          && send.start() > cut.start()
+          && send.start() < cut.end() - DETOUR_WITHIN) {
+        verdict.expect(
+            DETOUR,
+            Math.max(send.end(), job.removedBy()) < cut.end() - Faults.SECOND,
+            "a job waited for a node that only its clients could not reach",
+            history.id(send.id()));
       }
     }
   }

@@ -12,6 +12,7 @@ import io.tidewater.chaos.history.Event.Redrive;
 import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Event.SeenLeased;
 import io.tidewater.chaos.history.Event.Send;
+import io.tidewater.chaos.history.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,11 +46,27 @@ final class History {
     }
   }
 
+  private record Batch(long start, long end) {
+    static Batch of(Delivery delivery) {
+      return new Batch(delivery.start(), delivery.end());
+    }
+  }
+
+  /** Both lists are in order of time. */
+  record Edited(List<Send> sends, List<Job.Run> runs) {}
+
   final Map<Long, Send> sends = new HashMap<>();
   final Map<String, Id> ids = new LinkedHashMap<>();
   final Map<String, Job> jobs = new LinkedHashMap<>();
+
+  /**
+   * Jobs with {@code run_again}, by ID. They change their payload, so they have rules of their own.
+   */
+  final Map<String, Edited> edited = new LinkedHashMap<>();
+
   final List<Copy> copies = new ArrayList<>();
   final Faults faults;
+  private final Map<Batch, List<Job.Run>> batches = new HashMap<>();
   private final Map<Class<?>, List<Event>> byClass = new HashMap<>();
 
   History(List<Event> events, long skewMicros) {
@@ -58,14 +75,27 @@ final class History {
     faults = new Faults(all(Fault.class), skewMicros);
     for (Send send : all(Send.class)) {
       sends.put(send.send(), send);
-      id(send.id()).sends.add(send);
+      if (send.kind() == Kind.EDITED) {
+        edited
+            .computeIfAbsent(send.id(), id -> new Edited(new ArrayList<>(), new ArrayList<>()))
+            .sends()
+            .add(send);
+      } else {
+        id(send.id()).sends.add(send);
+      }
     }
     Map<Long, Job.Run> runs = new HashMap<>();
     for (Delivery delivery :
         all(Delivery.class).stream().sorted(Comparator.comparingLong(Delivery::end)).toList()) {
       Job.Run run = new Job.Run(delivery, new ArrayList<>());
       runs.put(delivery.delivery(), run);
-      seen(delivery.job(), delivery.end()).ifPresent(job -> job.runs.add(run));
+      Edited edits = edited.get(delivery.job().id());
+      if (edits != null) {
+        edits.runs().add(run);
+      } else {
+        seen(delivery.job(), delivery.end()).ifPresent(job -> job.runs.add(run));
+      }
+      batches.computeIfAbsent(Batch.of(delivery), batch -> new ArrayList<>()).add(run);
     }
     for (Report report : all(Report.class)) {
       Objects.requireNonNull(runs.get(report.delivery()), "a report's delivery")
@@ -96,6 +126,11 @@ final class History {
 
   <T extends Event> List<T> all(Class<T> type) {
     return byClass.getOrDefault(type, List.of()).stream().map(type::cast).toList();
+  }
+
+  /** The leases that came in one reply with this one, which is among them. */
+  List<Job.Run> batchOf(Delivery delivery) {
+    return Objects.requireNonNull(batches.get(Batch.of(delivery)));
   }
 
   Id id(String id) {

@@ -70,7 +70,7 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
       int attempt = run.delivery().attempt();
       verdict.expect(
           ATTEMPTS,
-          attempt >= 1 && (attempt <= most || mayFollowSqs(job, run.delivery())),
+          attempt >= 1 && (attempt <= most || mayPassLast(job, attempt, run.delivery().end())),
           "an attempt is outside what the policy allows",
           id);
     }
@@ -83,14 +83,26 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
           id);
     }
     if (job.said(Action.FAIL_PERMANENTLY).findAny().isEmpty()) {
-      job.deaths.forEach(dead ->
-          verdict.expect(
-              ATTEMPTS,
-              dead.attempts() == most
-                  || (dead.attempts() > most
-                      && job.runs.stream().anyMatch(run -> run.delivery().via() == Via.SQS)),
-              "a job died with attempts left",
-              id));
+      job.deaths.stream()
+          .filter(dead -> !dead.expired())
+          .forEach(dead ->
+              verdict.expect(
+                  ATTEMPTS,
+                  dead.attempts() == most
+                      || (dead.attempts() > most && mayPassLast(job, dead.attempts(), dead.time())),
+                  "a job died with attempts left, or after too many",
+                  id));
+    }
+    for (Run run : job.runs) {
+      if (run.delivery().via() == Via.SQS
+          && job.said(Action.FAIL_PERMANENTLY).findAny().isEmpty()
+          && run.confirmed(Action.FAIL).findAny().isPresent()) {
+        verdict.expect(
+            ATTEMPTS,
+            job.deaths.stream().noneMatch(dead -> dead.attempts() == run.delivery().attempt()),
+            "a job died of being handed back through SQS",
+            id);
+      }
     }
     // A complete is never too late, unless the job has ended in some other way.
     if (job.deaths.isEmpty() && id.cancels.isEmpty()) {
@@ -104,17 +116,19 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
     }
   }
 
-  /** An SQS receive is never a job's last attempt. In a fault, its reply may have been lost. */
-  private boolean mayFollowSqs(Job job, Delivery later) {
+  /**
+   * Neither an SQS receive nor a lease that is lost with its dispatcher is a job's last attempt.
+   */
+  private boolean mayPassLast(Job job, int attempt, long seenAt) {
     List<Run> before =
-        job.runs.stream().filter(run -> run.delivery().attempt() == later.attempt() - 1).toList();
+        job.runs.stream().filter(run -> run.delivery().attempt() == attempt - 1).toList();
     if (before.stream()
         .anyMatch(run ->
             run.delivery().via() != Via.SQS && run.confirmed(Action.FAIL).findAny().isPresent())) {
       return false;
     }
     return before.stream().anyMatch(run -> run.delivery().via() == Via.SQS)
-        || !faults.isCalm(job.send.start(), later.end());
+        || !faults.isCalm(job.send.start(), seenAt);
   }
 
   private void checkPair(History.Id id, Run earlier, Delivery later) {
@@ -130,6 +144,17 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
             later.end() + faults.skew(failure.start(), later.end())
                 >= failure.start() + 1_000 * failure.millis(),
             "a retry ran before its wait was over",
+            id);
+      }
+    }
+    for (Report snooze :
+        earlier.confirmed(Action.RELEASE).filter(report -> report.millis() > 0).toList()) {
+      if (faults.leasedAfter(later) > snooze.end() || faults.isCalm(first.start(), later.end())) {
+        verdict.expect(
+            NOTHING_EARLY,
+            later.end() + faults.skew(snooze.start(), later.end())
+                >= snooze.start() + 1_000 * snooze.millis(),
+            "a job ran before its snooze was over",
             id);
       }
     }

@@ -34,7 +34,9 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
     }
     for (Limit limit : history.all(Limit.class)) {
       List<Run> runs =
-          byType.getOrDefault(new Type(limit.queue(), limit.kind()), List.of()).stream()
+          limit.kinds().stream()
+              .flatMap(
+                  kind -> byType.getOrDefault(new Type(limit.queue(), kind), List.of()).stream())
               .flatMap(job -> job.runs.stream())
               .sorted(Comparator.comparingLong(run -> run.delivery().end()))
               .toList();
@@ -83,20 +85,18 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
     return run.reports().stream().mapToLong(Report::start).reduce(expiry, Math::min);
   }
 
-  /** Any three seconds' worth of starts must take two seconds at least. */
+  /** Any three seconds' worth of starts must take two seconds at least, whatever the faults. */
   private void checkRate(Limit limit, List<Delivery> starts) {
     int count = 3 * limit.ratePerSecond();
     for (int end = count; end <= starts.size(); end++) {
       List<Delivery> window = starts.subList(end - count, end);
       long since = window.stream().mapToLong(faults::leasedAfter).min().orElseThrow();
       long until = window.getLast().end();
-      if (faults.isCalm(since, until)) {
-        verdict.expect(
-            LIMITS_HOLD,
-            until - since >= 2 * SECOND,
-            "jobs started faster than their rate",
-            () -> List.of(limit, window.getFirst(), window.getLast()));
-      }
+      verdict.expect(
+          LIMITS_HOLD,
+          until - since >= 2 * SECOND,
+          "jobs started faster than their rate",
+          () -> List.of(limit, window.getFirst(), window.getLast()));
     }
   }
 }

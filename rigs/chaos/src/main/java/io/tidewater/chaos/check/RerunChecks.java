@@ -28,6 +28,9 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
   private static final Set<String> LOSSES =
       Set.of("kill", "pause", "cut-off", "isolate", "deposed", "wipe", "old-disk", "power");
 
+  /** After so many losses in company, a job is charged regardless. */
+  private static final int SHARED_LOSSES_MAX = 8;
+
   RerunChecks(History history, Verdict verdict) {
     this(history, verdict, history.faults);
   }
@@ -70,13 +73,41 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
             : "a job ran again though its lease had time left and its dispatcher was not lost",
         id);
     if (calm) {
-      int cost = previous.confirmed(Action.RELEASE).findAny().isPresent() ? 0 : 1;
       verdict.expect(
           ATTEMPTS,
-          next.attempt() == last.attempt() + cost,
-          "a failure or expiry did not cost one attempt, or a release cost one",
+          costsOf(job, previous).contains(next.attempt() - last.attempt()),
+          "a job's own failure did not cost one attempt, or something else cost one",
           id);
     }
+  }
+
+  /** The attempts that the end of this lease may cost. Two values mean that clients cannot tell. */
+  private Set<Integer> costsOf(Job job, Run run) {
+    if (run.said(Action.RELEASE).anyMatch(report -> report.status() != Status.STALE)) {
+      return Set.of(0);
+    }
+    if (run.confirmed(Action.FAIL).findAny().isPresent() || run.delivery().via() == Via.SQS) {
+      return Set.of(1);
+    }
+    // It expired. That is free if the poller seems to have died with other jobs too.
+    long end = deadline(run, false);
+    List<Run> company =
+        history.batchOf(run.delivery()).stream()
+            .filter(other ->
+                other.delivery().delivery() != run.delivery().delivery()
+                    && other
+                        .confirmed(
+                            Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE)
+                        .noneMatch(report -> report.end() < end))
+            .toList();
+    if (company.isEmpty()) {
+      return Set.of(1);
+    }
+    boolean lostTogether =
+        run.reports().isEmpty()
+            && company.stream().anyMatch(other -> other.reports().isEmpty())
+            && job.runs.indexOf(run) < SHARED_LOSSES_MAX;
+    return lostTogether ? Set.of(0) : Set.of(0, 1);
   }
 
   /** A dispatcher that has just been lost may still start a job that it had buffered. */

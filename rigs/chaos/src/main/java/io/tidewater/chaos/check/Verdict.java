@@ -44,6 +44,10 @@ public final class Verdict {
     new LeaseChecks(history, verdict).run();
     new RerunChecks(history, verdict).run();
     new PolicyChecks(history, verdict).run();
+    new ExpiryChecks(history, verdict).run();
+    new RunAgainChecks(history, verdict).run();
+    new TickChecks(history, verdict).run();
+    new BackupChecks(history, verdict).run();
     new ClusterChecks(history, verdict).run();
     return verdict;
   }
@@ -65,12 +69,15 @@ public final class Verdict {
     return Arrays.stream(Promise.values()).filter(promise -> !cases.containsKey(promise));
   }
 
-  /** Two promises have cases only in one fault each, which a run may leave out. */
+  /** Some promises have cases only in one fault, which a run may leave out. */
   private boolean isOwed(Promise promise) {
     return !waived.contains(promise)
         && switch (promise) {
           case REFUSAL -> hadFault(FaultKind.QUOTA.label());
-          case OLD_DISK -> hadFault(FaultKind.OLD_MAJORITY.label());
+          case OLD_DISK ->
+              hadFault(FaultKind.OLD_MAJORITY.label()) || hadFault(FaultKind.LOST_MAJORITY.label());
+          case DETOUR -> hadFault(FaultKind.UNREACHABLE.label());
+          case BACKUP -> hadFault(FaultKind.BACKUP.label());
           default -> true;
         };
   }

@@ -9,6 +9,7 @@ import io.tidewater.protocol.ClusterMap;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class Cluster implements AutoCloseable {
   private final Thread starvation;
   private final Path directory;
   private final Recorder history;
+  private List<String> program = List.of();
   private int nextPort;
 
   public Cluster(Path directory, int firstPort, Recorder history) {
@@ -51,6 +53,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Founds the cluster. {@code program} is the java binary and then what runs the command line. */
   public void found(List<String> program, int copies) throws IOException, InterruptedException {
+    this.program = program;
     serverCommand.addAll(program);
     serverCommand.addAll(SERVER);
     List<String> ask = new ArrayList<>(serverCommand);
@@ -77,6 +80,22 @@ public final class Cluster implements AutoCloseable {
     if (!awaitReady()) {
       throw new IOException("the cluster did not become ready; its logs are in " + directory);
     }
+  }
+
+  /** Another cluster, of one node. */
+  Cluster foundSpare() throws IOException, InterruptedException {
+    Cluster spare = new Cluster(Files.createTempDirectory(directory, "spare"), nextPort, history);
+    try {
+      spare.found(program, 1);
+    } catch (IOException e) {
+      spare.close();
+      throw e;
+    }
+    return spare;
+  }
+
+  Path backupFile() {
+    return directory.resolve("backup");
   }
 
   public List<String> addresses() {

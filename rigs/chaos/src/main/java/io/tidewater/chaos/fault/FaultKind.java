@@ -15,13 +15,16 @@ public enum FaultKind {
   ONE_WAY,
   ONE_LINK,
   REFUSE,
+  UNREACHABLE,
   DAMAGE,
   WIPE,
   OLD_DISK,
   OLD_MAJORITY,
+  LOST_MAJORITY,
   KILL_ALL,
   FLURRY,
   QUOTA,
+  BACKUP,
   RESIZE,
   REPLACE;
 

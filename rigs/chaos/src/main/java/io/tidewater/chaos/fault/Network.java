@@ -30,6 +30,8 @@ final class Network implements AutoCloseable {
   private final Map<Integer, ServerSocket> listeners = new ConcurrentHashMap<>();
   private volatile Cut cut = (from, to) -> false;
   private volatile boolean heldNodes;
+  private volatile int hidden = CLIENT;
+  private volatile boolean heldLoad;
 
   void front(int node, int port, int nodePort) throws IOException {
     fronts.put(node, new Front(port, nodePort, ConcurrentHashMap.newKeySet()));
@@ -70,7 +72,18 @@ final class Network implements AutoCloseable {
     return heldNodes;
   }
 
+  /** Cuts the load's connections to the node, and leaves those that other nodes make for it. */
+  void hideFromLoad(int node) {
+    heldLoad = false;
+    hidden = node;
+  }
+
+  boolean heldLoad() {
+    return heldLoad;
+  }
+
   void heal() {
+    hidden = CLIENT;
     cut = (from, to) -> false;
   }
 
@@ -97,11 +110,12 @@ final class Network implements AutoCloseable {
       if (dialler == CLIENT) {
         front.clients().add(caller);
       }
-      awaitOpen(dialler, node);
+      Caller who = new Caller(caller.getPort(), front.port());
+      awaitOpen(dialler, node, who);
       callee.getOutputStream().write(header);
       callee.getOutputStream().write(hello);
-      Thread.startVirtualThread(() -> pump(caller, callee, dialler, node));
-      pump(callee, caller, node, dialler);
+      Thread.startVirtualThread(() -> pump(caller, callee, dialler, node, who));
+      pump(callee, caller, node, dialler, who);
     } catch (IOException | InterruptedException e) {
       // The node is down, and the caller sees its connection close.
     } finally {
@@ -109,20 +123,24 @@ final class Network implements AutoCloseable {
     }
   }
 
-  private void pump(Socket source, Socket sink, int from, int to) {
+  private void pump(Socket source, Socket sink, int from, int to, Caller who) {
     byte[] buffer = new byte[64 << 10];
     try (sink) {
       for (int count = 0; count >= 0; ) {
         sink.getOutputStream().write(buffer, 0, count);
         count = source.getInputStream().read(buffer);
-        awaitOpen(from, to);
+        awaitOpen(from, to, who);
       }
     } catch (IOException | InterruptedException e) {
       // One side has gone, and closing the sink tells the other.
     }
   }
 
-  private void awaitOpen(int from, int to) throws InterruptedException {
+  private void awaitOpen(int from, int to, Caller who) throws IOException, InterruptedException {
+    while (Math.min(from, to) == CLIENT && Math.max(from, to) == hidden && who.isLoad()) {
+      heldLoad = true;
+      Thread.sleep(10);
+    }
     while (cut.blocks(from, to)) {
       if (from != CLIENT && to != CLIENT && from != to) {
         heldNodes = true;

@@ -172,6 +172,11 @@ final class Node {
     }
   }
 
+  /** Leaves the node with no data, until {@link #restoreDisk}. */
+  void unplugDisk() throws IOException {
+    Files.move(data, copy);
+  }
+
   void restoreDisk() throws IOException {
     delete(data);
     Files.move(copy, data);
@@ -179,6 +184,10 @@ final class Node {
 
   void wipe() throws IOException {
     delete(data);
+    discardCopy();
+  }
+
+  void discardCopy() throws IOException {
     delete(copy);
   }
 

@@ -1,16 +1,22 @@
 package io.tidewater.chaos.fault;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tidewater.chaos.history.Event;
+import io.tidewater.chaos.history.Kind;
 import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
+import io.tidewater.chaos.load.Backup;
 import io.tidewater.chaos.load.Load;
 import io.tidewater.chaos.load.Sleeper;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -86,6 +92,7 @@ public final class Schedule {
               List.of(nodes.getFirst(), nodes.getLast()),
               (from, to) -> (from == one && to == other) || (from == other && to == one));
       case REFUSE -> refuse(nodes);
+      case UNREACHABLE -> hideFromClients(nodes.getFirst());
       case DAMAGE ->
           bounce(nodes.subList(0, 1), Node::kill, node -> node.damage(random.nextLong()));
       case OLD_DISK -> {
@@ -94,6 +101,8 @@ public final class Schedule {
         yield bounce(nodes.subList(0, 1), Node::kill, Node::restoreDisk);
       }
       case OLD_MAJORITY -> oldMajority(nodes);
+      case LOST_MAJORITY -> lostMajority(nodes);
+      case BACKUP -> backUp(nodes.getFirst());
       case FLURRY -> flurry(nodes);
       case QUOTA -> quota(nodes);
       case RESIZE -> replace(nodes.getFirst(), List.of());
@@ -179,8 +188,29 @@ public final class Schedule {
     rest(3_000, 4_000);
     each(holders, Node::kill);
     rolledBack.kill();
-    long start = history.now();
     rolledBack.restoreDisk();
+    expectOutage(returning);
+    each(holders, cluster::start);
+    return nodes;
+  }
+
+  /** A majority returns with empty disks. Then all but a minority get their own back. */
+  private List<Node> lostMajority(List<Node> nodes) throws IOException, InterruptedException {
+    List<Node> emptied = nodes.subList(0, nodes.size() / 2 + 1);
+    each(emptied, Node::kill);
+    each(emptied, Node::unplugDisk);
+    if (random.nextBoolean()) {
+      bounce(nodes.subList(emptied.size(), nodes.size()), Node::kill, node -> {});
+    }
+    expectOutage(emptied);
+    bounce(emptied.subList(0, 1), Node::kill, Node::restoreDisk);
+    each(emptied.subList(1, emptied.size()), Node::discardCopy);
+    return nodes;
+  }
+
+  /** Starts nodes that must then serve nothing. */
+  private void expectOutage(List<Node> returning) throws IOException, InterruptedException {
+    long start = history.now();
     each(returning, cluster::start);
     for (int probe = 0; probe < 40; probe++) {
       Thread.sleep(200);
@@ -192,8 +222,34 @@ public final class Schedule {
                   "node " + node.id + " was ready while every holder of some jobs was down"));
     }
     history.add(new Event.Outage(start, history.now()));
-    each(holders, cluster::start);
-    return nodes;
+  }
+
+  /** Long enough for a lease that was lost on the way to run out, and the job to come again. */
+  private List<Node> hideFromClients(Node node) throws InterruptedException {
+    cluster.network.hideFromLoad(node.id);
+    rest(17_000, 19_000);
+    if (!cluster.network.heldLoad()) {
+      throw new IllegalStateException("no client was cut off, so the fault tested nothing");
+    }
+    cluster.network.heal();
+    return List.of(node);
+  }
+
+  /** A node is killed as the backup starts, or during it. */
+  private List<Node> backUp(Node victim) throws IOException, InterruptedException {
+    CompletableFuture<Void> killed =
+        CompletableFuture.runAsync(
+            victim::kill, CompletableFuture.delayedExecutor(random.nextInt(200), MILLISECONDS));
+    Backup backup = load.backUp(cluster.backupFile());
+    killed.join();
+    cluster.start(victim);
+    try (Cluster spare = cluster.foundSpare()) {
+      Thread.sleep(Kind.LEASE_MILLIS); // A job is listed only once its lease has run out.
+      history.add(backup.restore(spare.addresses()));
+      spare.discardData();
+    }
+    Files.delete(backup.file());
+    return List.of(victim);
   }
 
   /** Faults that overlap, and that strike while the last is still being mended. */

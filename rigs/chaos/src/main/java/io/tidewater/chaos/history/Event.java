@@ -2,6 +2,7 @@ package io.tidewater.chaos.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,10 @@ public sealed interface Event {
     UNKNOWN
   }
 
-  /** A job as the cluster showed it. Its payload names the one send that it came from. */
+  /**
+   * A job as the cluster showed it. Its payload names the one send that it came from. Here and in
+   * every event, an ID that several queues use has its queue in front.
+   */
   record Copy(String id, String key, long send, long digest) {}
 
   record Send(
@@ -86,7 +90,8 @@ public sealed interface Event {
   record SeenLeased(Copy job, long until, long start, long end) implements Event {}
 
   /**
-   * Spans all tries of one outcome. {@code millis} is the new lease, or the wait before a retry.
+   * Spans all tries of one outcome. {@code millis} is the new lease, the wait before a retry, or a
+   * snooze.
    */
   record Report(long delivery, Action action, long millis, long start, long end, Status status)
       implements Event {}
@@ -103,13 +108,32 @@ public sealed interface Event {
   record Deletion(Copy job, boolean answered, long time) implements Event {}
 
   /** {@code atEnd} marks the listing made after the drain. */
-  record DeadLetter(Copy job, int attempts, boolean atEnd, long time) implements Event {}
+  record DeadLetter(Copy job, int attempts, boolean expired, boolean atEnd, long time)
+      implements Event {}
 
   /** From the confirmation of a pause to the call that lifts it. */
   record Paused(String queue, Kind kind, long start, long end) implements Event {}
 
-  /** Holds for the whole run. Zero means none. */
-  record Limit(String queue, Kind kind, int concurrency, int ratePerSecond) implements Event {}
+  /** Holds for these types together, for the whole run. Zero means none. */
+  record Limit(String queue, List<Kind> kinds, int concurrency, int ratePerSecond)
+      implements Event {}
+
+  /** A schedule stood for at least this span. */
+  record Scheduled(long everyMillis, long start, long end) implements Event {
+    public LongStream ticks() {
+      long period = 1_000 * everyMillis;
+      return LongStream.rangeClosed(start / period + 1, end / period).map(count -> count * period);
+    }
+  }
+
+  /** A worker got the job of the schedule's tick at {@code due}. */
+  record Tick(long due, String key, long time) implements Event {}
+
+  /** The jobs that a backup of this span gave a new cluster. */
+  record Restored(List<Copy> jobs, long start, long end) implements Event {}
+
+  /** What statistics that covered every shard said. */
+  record Refusing(boolean refusing, long start, long end) implements Event {}
 
   record Usage(
       int node, long dispatchBytes, long dispatchLimit, long diskBytes, long diskQuota, long time)
@@ -124,6 +148,7 @@ public sealed interface Event {
     public static final String STALL = "stall";
 
     public static final String GRACEFUL = "restart";
+    public static final String UNREACHABLE = "unreachable";
     public static final String FULL_DISK = "full-disk";
     public static final String CLOCK_JUMP = "clock";
   }

@@ -4,14 +4,24 @@ import java.util.Locale;
 
 /** The job types of the load, each with its share of sends and its policy. */
 public enum Kind {
-  PLAIN(190),
+  PLAIN(165),
   /** Runs on queues that only Java clients use, and measures pauses. */
-  PROBE(200),
+  PROBE(150),
   /** Shares its ID with other sends. */
-  REPEATED(170),
+  REPEATED(140),
+  /** The same, and its ID is in use in another queue too. */
+  TWIN(50),
+  /** One of several sends of an ID with {@code run_again}. */
+  EDITED(25),
   /** The same, with {@code remember_ms}. */
   REMEMBERED(30),
-  FLAKY(80),
+  FLAKY(70),
+  /** Its workers snooze it, some several times. */
+  SNOOZED(15),
+  /** Runs on a worker that shuts down every other second. */
+  DEPLOYED(15),
+  /** Its poller drops some batches whole, as if it had crashed. */
+  CRASHED(10),
   /** Fails until it is dead. Some are redriven, and then succeed. */
   POISON(30),
   DELAYED(60),
@@ -22,13 +32,20 @@ public enum Kind {
   LIMITED(10),
   /** The same, under {@code rate_per_s}. */
   PACED(10),
+  /** This and the next share one {@code concurrency} and one {@code rate_per_s}. */
+  POOLED_A(5),
+  POOLED_B(5),
   /** Fails once, and would then wait an hour but for {@code retry-now}. */
-  SNOOZED(10),
+  BACKED_OFF(10),
   /** Its first worker answers after the lease, or never. */
   LATE(20),
   CANCELLED(20),
   /** Paused and resumed in turn. */
-  HELD(80),
+  HELD(40),
+  /** Paused likewise, and has {@code expires_in_ms}. */
+  EXPIRING(15),
+  /** The same, by its policy. */
+  PERISHABLE(15),
   /** Paused until the end, so it spills. */
   PARKED(40),
   /** Large, and sent only to exhaust the quota. */
@@ -36,6 +53,8 @@ public enum Kind {
 
   public static final long RETRY_MILLIS = 200;
   public static final long LEASE_MILLIS = 8_000;
+  public static final long SNOOZE_MILLIS = 1_500;
+  public static final long EXPIRY_MILLIS = 2_000;
 
   private final int perThousand;
 
@@ -60,7 +79,11 @@ public enum Kind {
 
   /** The least wait after a failure. */
   public long retryMillis() {
-    return this == SNOOZED ? 0 : RETRY_MILLIS;
+    return this == BACKED_OFF ? 0 : RETRY_MILLIS;
+  }
+
+  public boolean expires() {
+    return this == EXPIRING || this == PERISHABLE;
   }
 
   public String type() {
@@ -72,6 +95,6 @@ public enum Kind {
   }
 
   public long leaseMillis() {
-    return this == LATE ? 1_000 : LEASE_MILLIS;
+    return this == LATE || this == CRASHED ? 1_000 : LEASE_MILLIS;
   }
 }

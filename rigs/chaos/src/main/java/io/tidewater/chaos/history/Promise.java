@@ -19,9 +19,14 @@ public enum Promise {
   STALE_IS_FINAL,
   PAUSE_HOLDS,
   LIMITS_HOLD,
+  EXPIRY,
+  RUN_AGAIN,
+  ONE_JOB_A_TICK,
   REFUSAL,
   BOUNDS,
   OLD_DISK,
+  DETOUR,
+  BACKUP,
   AVAILABLE;
 
   public static Promise parse(String label) {

@@ -55,16 +55,19 @@ final class Consumers {
   void start(Queues queues) {
     for (String queue : queues.pushed()) {
       workers.add(
-          ports
-              .java(workers.size())
-              .client()
-              .worker(queue)
+          worker(ports.java(workers.size()), queue)
               .slots(queues.mixed().contains(queue) ? 16 : 256)
-              .lease(Duration.ofMillis(Kind.LEASE_MILLIS))
-              .onAny(this::handle)
-              .onConfirmed(this::confirmed)
               .start());
     }
+    tasks.repeat(
+        0,
+        () -> {
+          Worker worker =
+              worker(ports.java(0), queues.deployed()).slots(256).grace(Duration.ZERO).start();
+          Thread.sleep(2_000);
+          worker.close();
+        });
+    tasks.repeat(100, () -> poll(ports.byId(ThreadLocalRandom.current()), queues.crashed()));
     for (String queue : queues.mixed()) {
       for (Port port :
           List.of(
@@ -84,6 +87,14 @@ final class Consumers {
     tasks.stop();
     workers.forEach(Worker::close);
     unconfirmed.values().forEach(reports -> reports.forEach(history::add));
+  }
+
+  private Worker.Builder worker(JavaPort port, String queue) {
+    return port.client()
+        .worker(queue)
+        .lease(Duration.ofMillis(Kind.LEASE_MILLIS))
+        .onAny(this::handle)
+        .onConfirmed(this::confirmed);
   }
 
   /** Also looks a long job up while it runs, to learn whether its lease is recorded. */
@@ -110,6 +121,7 @@ final class Consumers {
     long start = history.now();
     List<Port.Lease> leases = port.lease(queue);
     long end = history.now();
+    boolean crashes = ThreadLocalRandom.current().nextInt(4) == 0;
     for (Port.Lease lease : leases) {
       long delivery = deliveries.incrementAndGet();
       history.add(
@@ -122,7 +134,9 @@ final class Consumers {
               lease.millis(),
               start,
               end));
-      tasks.start(() -> run(port, queue, lease, delivery));
+      if (!crashes || Kind.ofType(lease.type()) != Kind.CRASHED) {
+        tasks.start(() -> run(port, queue, lease, delivery));
+      }
     }
   }
 
@@ -153,7 +167,7 @@ final class Consumers {
     long millis =
         action == Action.EXTEND
             ? lease.millis()
-            : port.via() == Via.SQS ? 0 : Kind.ofType(lease.type()).retryMillis();
+            : port.via() == Via.SQS ? 0 : waitAfter(Kind.ofType(lease.type()), action);
     long start = history.now();
     Status status = Status.UNKNOWN;
     while (status == Status.UNKNOWN && history.now() - start < REPORT_MICROS_MAX) {
@@ -164,6 +178,12 @@ final class Consumers {
       }
     }
     history.add(new Report(delivery, action, millis, start, history.now(), status));
+  }
+
+  private static long waitAfter(Kind kind, Action action) {
+    return action != Action.RELEASE
+        ? kind.retryMillis()
+        : kind == Kind.SNOOZED ? Kind.SNOOZE_MILLIS : 0;
   }
 
   private void handle(LeasedJob leased) throws InterruptedException {
@@ -189,21 +209,34 @@ final class Consumers {
             now));
     Kind kind = Kind.ofType(leased.type());
     Plan plan = plan(kind, job, leased.attempt());
-    Thread.sleep(plan.runMillis());
+    try {
+      Thread.sleep(plan.runMillis());
+    } catch (InterruptedException e) {
+      expect(leased, delivery, Action.RELEASE); // A shutdown must give the job back.
+      throw e;
+    }
     Action action = plan.action() == Action.EXTEND ? Action.COMPLETE : plan.action();
+    expect(leased, delivery, action);
+    switch (action) {
+      case FAIL -> throw JobFailure.retry("planned");
+      case FAIL_PERMANENTLY -> throw JobFailure.permanent("planned");
+      case RELEASE ->
+          throw kind == Kind.SNOOZED
+              ? JobFailure.snooze(Duration.ofMillis(Kind.SNOOZE_MILLIS))
+              : JobFailure.release();
+      case COMPLETE, EXTEND -> {}
+    }
+  }
+
+  /** Notes the outcome that the worker is about to send. */
+  private void expect(LeasedJob leased, long delivery, Action action) {
+    long millis = waitAfter(Kind.ofType(leased.type()), action);
     Report report =
-        new Report(
-            delivery, action, kind.retryMillis(), history.now(), Long.MAX_VALUE, Status.UNKNOWN);
+        new Report(delivery, action, millis, history.now(), Long.MAX_VALUE, Status.UNKNOWN);
     unconfirmed.merge(
         new Said(leased.key(), leased.attempt(), action),
         List.of(report),
         (earlier, added) -> Stream.concat(earlier.stream(), added.stream()).toList());
-    switch (action) {
-      case FAIL -> throw JobFailure.retry("planned");
-      case FAIL_PERMANENTLY -> throw JobFailure.permanent("planned");
-      case RELEASE -> throw JobFailure.release();
-      case COMPLETE, EXTEND -> {}
-    }
   }
 
   /** A released job can return under the same attempt before its release is confirmed. */

@@ -7,9 +7,11 @@ import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,19 +28,25 @@ record HttpPort(Web web) implements Port.ById {
   @Override
   public Reply enqueue(Job job) throws IOException {
     Map<String, Object> item =
-        Map.of(
-            "id",
-            job.id(),
-            "queue",
-            job.queue(),
-            "type",
-            job.type(),
-            "payload_base64",
-            job.payload(),
-            "delay_ms",
-            job.delayMillis(),
-            "headers",
-            Map.of(Payloads.HEADER, job.header()));
+        new HashMap<>(
+            Map.of(
+                "id",
+                job.id(),
+                "queue",
+                job.queue(),
+                "type",
+                job.kind().type(),
+                "payload_base64",
+                job.payload(),
+                "delay_ms",
+                job.delayMillis(),
+                "headers",
+                Map.of(Payloads.HEADER, job.header())));
+    if (job.kind() == Kind.EXPIRING) {
+      item.put("expires_in_ms", Kind.EXPIRY_MILLIS);
+    } else if (job.kind() == Kind.EDITED) {
+      item.put("if_running", "run_again");
+    }
     Web.Response response = web.call("POST", "/v1/jobs", Map.of("jobs", List.of(item)));
     Answer answer =
         switch (statusOf(response)) {
@@ -72,7 +80,10 @@ record HttpPort(Web web) implements Port.ById {
     Map<String, Object> outcome =
         switch (action) {
           case COMPLETE -> Map.of("lease", token, "action", "complete");
-          case RELEASE -> Map.of("lease", token, "action", "release");
+          case RELEASE ->
+              millis == 0
+                  ? Map.of("lease", token, "action", "release")
+                  : Map.of("lease", token, "action", "release", "retry_in_ms", millis);
           case EXTEND -> Map.of("lease", token, "action", "extend", "lease_ms", millis);
           case FAIL, FAIL_PERMANENTLY ->
               Map.of(
@@ -100,7 +111,9 @@ record HttpPort(Web web) implements Port.ById {
   }
 
   private Optional<Found> byId(String method, String id) throws IOException {
-    Web.Response response = web.call(method, "/v1/jobs/" + URLEncoder.encode(id, UTF_8), null);
+    String path = "/v1/jobs/" + URLEncoder.encode(Twins.sent(id), UTF_8);
+    String queue = Twins.queue(id);
+    Web.Response response = web.call(method, queue == null ? path : path + "?queue=" + queue, null);
     JsonNode job = response.body();
     return switch (response.status()) {
       case 200 ->
@@ -109,6 +122,7 @@ record HttpPort(Web web) implements Port.ById {
                   copy(job),
                   job.path("state").asString("").equals("dead"),
                   job.path("attempts").asInt(0),
+                  job.path("error").asString(""),
                   job.path("lease_ends_at_ms").asLong(0)));
       case 404 -> Optional.empty();
       default -> throw new IOException("status " + response.status());

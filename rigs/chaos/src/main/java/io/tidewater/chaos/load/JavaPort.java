@@ -5,6 +5,7 @@ import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Selections;
@@ -32,10 +33,15 @@ record JavaPort(Tidewater client) implements Port.ById {
   @Override
   public Reply enqueue(Job job) {
     JobRequest request =
-        JobRequest.of(job.type(), job.payload())
+        JobRequest.of(job.kind().type(), job.payload())
             .queue(job.queue())
             .header(Payloads.HEADER, job.header())
             .delay(Duration.ofMillis(job.delayMillis()));
+    if (job.kind() == Kind.EXPIRING) {
+      request = request.expiresIn(Duration.ofMillis(Kind.EXPIRY_MILLIS));
+    } else if (job.kind() == Kind.EDITED) {
+      request = request.runAgainIfRunning();
+    }
     Receipt receipt =
         client.submit((job.id().isEmpty() ? request : request.id(job.id())).toNewJob()).join();
     Answer answer =
@@ -70,19 +76,21 @@ record JavaPort(Tidewater client) implements Port.ById {
             LeaseToken.parse(token),
             Outcome.Action.valueOf(action.name()),
             "planned",
-            action == Action.EXTEND ? millis : Outcome.BY_POLICY);
+            action == Action.EXTEND || (action == Action.RELEASE && millis > 0)
+                ? millis
+                : Outcome.BY_POLICY);
     return Status.valueOf(
         call(() -> client.leases().report(List.of(outcome)).join()).getFirst().name());
   }
 
   @Override
   public Optional<Found> lookUp(String id) throws IOException {
-    return call(() -> client.admin().lookUp(id)).map(JavaPort::found);
+    return call(() -> client.admin().lookUp(Twins.queue(id), Twins.sent(id))).map(JavaPort::found);
   }
 
   @Override
   public Optional<Found> cancel(String id) throws IOException {
-    return call(() -> client.admin().cancel(id)).map(JavaPort::found);
+    return call(() -> client.admin().cancel(Twins.queue(id), Twins.sent(id))).map(JavaPort::found);
   }
 
   static Found found(JobView view) {
@@ -90,6 +98,7 @@ record JavaPort(Tidewater client) implements Port.ById {
         copy(view.key(), view.job()),
         view.state() == JobView.State.DEAD,
         view.attempts(),
+        view.lastError(),
         view.state() == JobView.State.LEASED ? view.atMillis() : 0);
   }
 

@@ -2,6 +2,7 @@ package io.tidewater.chaos.load;
 
 import io.tidewater.chaos.history.Event.Drained;
 import io.tidewater.chaos.history.Event.Fault;
+import io.tidewater.chaos.history.Event.Refusing;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Usage;
 import io.tidewater.chaos.history.Kind;
@@ -9,6 +10,7 @@ import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,6 +26,8 @@ public final class Load implements AutoCloseable {
   private static final long DRAIN_PATIENCE_MICROS = 60_000_000;
   private static final int FLOOD_JOBS_AT_ONCE = 8;
   private static final int FLOOD_JOB_BYTES = 100_000;
+  private static final List<Kind> PAUSED_IN_TURN =
+      List.of(Kind.HELD, Kind.EXPIRING, Kind.PERISHABLE);
 
   /**
    * What to send.
@@ -42,6 +46,7 @@ public final class Load implements AutoCloseable {
   private final Operator operator;
   private final Producers producers;
   private final Consumers consumers;
+  private final Ticks ticks;
   private final Tasks chores;
   private final Tasks watchers;
 
@@ -66,6 +71,7 @@ public final class Load implements AutoCloseable {
     operator = new Operator(ports.java(0).client().admin(), queues, history);
     producers = new Producers(settings, ports, queues, history);
     consumers = new Consumers(history, ports, operator::isRedriven, settings.holdSeconds());
+    ticks = new Ticks(ports.java(1).client(), queues.ticks(), history);
     chores = new Tasks(history);
     watchers = new Tasks(history);
   }
@@ -74,19 +80,25 @@ public final class Load implements AutoCloseable {
     operator.setPolicies(settings.rate());
     operator.pause(Kind.PARKED);
     consumers.start(queues);
+    ticks.start();
     Thread.sleep(1_000); // A policy applies within a second.
     watchers.repeat(0, this::watchForStall);
     watchers.repeat(200, history::flush);
     watchers.repeat(200, this::sampleUsage);
-    watchers.repeat(1_000, operator::wakeSnoozed);
+    watchers.repeat(1_000, operator::endBackoffs);
     chores.repeat(500, () -> operator.redriveSome(chores));
     chores.repeat(
         2_000,
         () -> {
-          operator.pause(Kind.HELD);
+          for (Kind kind : PAUSED_IN_TURN) {
+            operator.pause(kind);
+          }
           Thread.sleep(1_000L * settings.holdSeconds());
-          operator.resume(Kind.HELD);
+          for (Kind kind : PAUSED_IN_TURN) {
+            operator.resume(kind);
+          }
         });
+    chores.repeat(5_000, ticks::put);
     producers.start();
   }
 
@@ -115,6 +127,14 @@ public final class Load implements AutoCloseable {
         queues.mixed(0));
   }
 
+  public Backup backUp(Path file) throws IOException {
+    long start = history.now();
+    ports.java(1).client().admin().backups().write(file, count -> {});
+    List<String> withSends =
+        queues.all().stream().filter(queue -> !queue.equals(queues.ticks())).toList();
+    return new Backup(file, withSends, start, history.now());
+  }
+
   public void drainFlood() throws IOException {
     operator.resume(Kind.FLOOD);
   }
@@ -125,9 +145,11 @@ public final class Load implements AutoCloseable {
     chores.stop();
     long unfinished = -1;
     try {
-      for (Kind kind : List.of(Kind.HELD, Kind.PARKED, Kind.FLOOD)) {
+      for (Kind kind :
+          List.of(Kind.HELD, Kind.EXPIRING, Kind.PERISHABLE, Kind.PARKED, Kind.FLOOD)) {
         operator.resume(kind);
       }
+      ticks.stop();
       long least = Long.MAX_VALUE;
       long progressAt = history.now();
       while ((unfinished = operator.unfinished()) > 0
@@ -184,7 +206,12 @@ public final class Load implements AutoCloseable {
   }
 
   private void sampleUsage() throws IOException {
-    for (JsonNode node : web.call("GET", "/v1/stats?partial=true", null).body().path("nodes")) {
+    long start = history.now();
+    JsonNode stats = web.call("GET", "/v1/stats?partial=true", null).body();
+    if (stats.has("refusing") && stats.path("missing_shards").isEmpty()) {
+      history.add(new Refusing(stats.path("refusing").asBoolean(), start, history.now()));
+    }
+    for (JsonNode node : stats.path("nodes")) {
       history.add(
           new Usage(
               node.path("id").asInt(),

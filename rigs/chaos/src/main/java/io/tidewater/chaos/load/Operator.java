@@ -1,7 +1,6 @@
 package io.tidewater.chaos.load;
 
 import io.tidewater.chaos.history.Event.Copy;
-import io.tidewater.chaos.history.Event.DeadLetter;
 import io.tidewater.chaos.history.Event.Deletion;
 import io.tidewater.chaos.history.Event.Limit;
 import io.tidewater.chaos.history.Event.Paused;
@@ -41,18 +40,27 @@ final class Operator {
     for (String queue : queues.all()) {
       admin.changePolicy(queue, "*", policyOf(Kind.PLAIN));
     }
+    admin.changePolicy(queues.crashed(), "*", policyOf(Kind.CRASHED));
     for (String queue : queues.mixed()) {
       admin.changePolicy(queue, Kind.POISON.type(), policyOf(Kind.POISON));
       admin.changePolicy(queue, Kind.LATE.type(), policyOf(Kind.LATE));
       admin.changePolicy(
           queue, Kind.REMEMBERED.type(), new PolicyEdit().remember(Duration.ofHours(1)));
-      admin.changePolicy(queue, Kind.SNOOZED.type(), policyOf(Kind.SNOOZED));
+      admin.changePolicy(queue, Kind.BACKED_OFF.type(), policyOf(Kind.BACKED_OFF));
       int concurrency = Math.max(3, rate / 200);
       admin.changePolicy(queue, Kind.LIMITED.type(), new PolicyEdit().concurrency(concurrency));
-      history.add(new Limit(queue, Kind.LIMITED, concurrency, 0));
+      history.add(new Limit(queue, List.of(Kind.LIMITED), concurrency, 0));
       int pace = Math.max(3, rate / 100);
       admin.changePolicy(queue, Kind.PACED.type(), new PolicyEdit().rate(pace));
-      history.add(new Limit(queue, Kind.PACED, 0, pace));
+      history.add(new Limit(queue, List.of(Kind.PACED), 0, pace));
+      admin.putLimit(queue, new io.tidewater.protocol.Limit(2 * pace, concurrency));
+      List<Kind> pooled = List.of(Kind.POOLED_A, Kind.POOLED_B);
+      pooled.forEach(kind -> admin.changePolicy(queue, kind.type(), new PolicyEdit().limit(queue)));
+      history.add(new Limit(queue, pooled, concurrency, 2 * pace));
+      admin.changePolicy(
+          queue,
+          Kind.PERISHABLE.type(),
+          new PolicyEdit().expiresIn(Duration.ofMillis(Kind.EXPIRY_MILLIS)));
     }
   }
 
@@ -73,9 +81,9 @@ final class Operator {
     return redriven.contains(send);
   }
 
-  void wakeSnoozed() throws IOException {
+  void endBackoffs() throws IOException {
     for (String queue : queues.mixed()) {
-      JavaPort.call(() -> admin.retryNow(Selections.type(queue, Kind.SNOOZED.type())).run());
+      JavaPort.call(() -> admin.retryNow(Selections.type(queue, Kind.BACKED_OFF.type())).run());
     }
   }
 
@@ -136,9 +144,10 @@ final class Operator {
       var page =
           JavaPort.call(() -> admin.listDead(Selections.type(queue, kind.type()), 1_000, from));
       for (JobView view : page.jobs()) {
-        Copy job = JavaPort.found(view).job();
+        Port.Found found = JavaPort.found(view);
+        Copy job = found.job();
         if (atEnd || (job.send() % 8 != 0 && !isRedriven(job.send()))) {
-          history.add(new DeadLetter(job, view.attempts(), atEnd, history.now()));
+          history.add(found.asDeadLetter(atEnd, history.now()));
           jobs.add(job);
         }
       }
@@ -155,7 +164,7 @@ final class Operator {
 
   private static PolicyEdit policyOf(Kind kind) {
     Duration wait =
-        kind == Kind.SNOOZED ? Duration.ofHours(1) : Duration.ofMillis(Kind.RETRY_MILLIS);
+        kind == Kind.BACKED_OFF ? Duration.ofHours(1) : Duration.ofMillis(Kind.RETRY_MILLIS);
     return new PolicyEdit()
         .lease(Duration.ofMillis(kind.leaseMillis()))
         .retries(Collections.nCopies(kind.attemptsMax() - 1, wait).toArray(Duration[]::new));

@@ -38,7 +38,7 @@ final class Payloads {
     String name = new String(payload, 0, Math.min(NAME_BYTES, payload.length), ISO_8859_1);
     boolean named = name.length() == NAME_BYTES && name.chars().allMatch(HexFormat::isHexDigit);
     return new Copy(
-        id,
+        Twins.recorded(queue, id),
         key,
         named ? HexFormat.fromHexDigitsToLong(name) : -1,
         digest(queue, type, header, payload));

@@ -9,7 +9,7 @@ record Plan(long runMillis, Action action) {
   static Plan of(Kind kind, int attempt, boolean redriven, int holdSeconds) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     return switch (kind) {
-      case REPEATED, REMEMBERED, CANCELLED -> new Plan(random.nextInt(60), Action.COMPLETE);
+      case REPEATED, TWIN, REMEMBERED, CANCELLED -> new Plan(random.nextInt(60), Action.COMPLETE);
       case FLAKY ->
           new Plan(
               0,
@@ -31,8 +31,10 @@ record Plan(long runMillis, Action action) {
               ? new Plan(0, Action.COMPLETE)
               : new Plan(attempt == 1 ? 900 + random.nextInt(1_500) : 700, oneOf(Action.values()));
       case EAGER -> new Plan(attempt > 2 ? 0 : 1_500, oneOf(Action.COMPLETE, Action.FAIL));
-      case LIMITED -> new Plan(200, Action.COMPLETE);
-      case SNOOZED -> new Plan(0, attempt == 1 ? Action.FAIL : Action.COMPLETE);
+      case SNOOZED -> new Plan(0, oneOf(Action.RELEASE, Action.COMPLETE));
+      case EDITED, DEPLOYED, EXPIRING, PERISHABLE -> new Plan(random.nextInt(400), Action.COMPLETE);
+      case LIMITED, POOLED_A, POOLED_B -> new Plan(200, Action.COMPLETE);
+      case BACKED_OFF -> new Plan(0, attempt == 1 ? Action.FAIL : Action.COMPLETE);
       default -> new Plan(0, Action.COMPLETE);
     };
   }

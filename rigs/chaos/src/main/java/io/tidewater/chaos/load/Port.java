@@ -3,8 +3,10 @@ package io.tidewater.chaos.load;
 import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.DeadLetter;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
 import io.tidewater.protocol.LeaseToken;
 import java.io.IOException;
 import java.util.List;
@@ -15,8 +17,7 @@ interface Port {
   int LEASES_MAX = 20;
 
   /** An empty ID is generated. */
-  record Job(
-      String id, String queue, String type, String header, byte[] payload, long delayMillis) {}
+  record Job(String id, String queue, Kind kind, String header, byte[] payload, long delayMillis) {}
 
   record Reply(String id, Answer answer, String message) {}
 
@@ -27,7 +28,11 @@ interface Port {
   }
 
   /** {@code leaseEndsMillis} is 0 unless the state is {@code leased}. */
-  record Found(Copy job, boolean dead, int attempts, long leaseEndsMillis) {}
+  record Found(Copy job, boolean dead, int attempts, String error, long leaseEndsMillis) {
+    DeadLetter asDeadLetter(boolean atEnd, long time) {
+      return new DeadLetter(job, attempts, error.equals("expired"), atEnd, time);
+    }
+  }
 
   Via via();
 

@@ -3,7 +3,6 @@ package io.tidewater.chaos.load;
 import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Cancel;
 import io.tidewater.chaos.history.Event.Copy;
-import io.tidewater.chaos.history.Event.DeadLetter;
 import io.tidewater.chaos.history.Event.LookUp;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Via;
@@ -38,6 +37,7 @@ final class Producers {
   private long planned;
   private long repeats;
   private long remembered;
+  private long twins;
 
   Producers(Load.Settings settings, Ports ports, Queues queues, Recorder history) {
     this.settings = settings;
@@ -70,7 +70,12 @@ final class Producers {
   }
 
   private void plan(Kind kind) {
-    Port port = kind == Kind.PROBE ? ports.java(planned) : ports.any(random);
+    Port port =
+        switch (kind) {
+          case PROBE -> ports.java(planned);
+          case TWIN, EDITED, EXPIRING -> ports.byId(random);
+          default -> ports.any(random);
+        };
     String id = idFor(kind);
     String queue = id.substring(0, id.indexOf(':'));
     boolean generated = port.via() == Via.JAVA && kind == Kind.PLAIN && random.nextBoolean();
@@ -81,8 +86,8 @@ final class Producers {
     long delayMillis =
         switch (kind) {
           case DELAYED -> 1_000L * (1 + random.nextInt(settings.holdSeconds()));
-          case CANCELLED -> 1_000L * random.nextInt(3);
-          case LIMITED, PACED ->
+          case CANCELLED, EDITED -> 1_000L * random.nextInt(3);
+          case LIMITED, PACED, POOLED_A, POOLED_B ->
               1_000L
                   * (settings.holdSeconds() - planned / settings.rate() % settings.holdSeconds());
           default -> 0;
@@ -107,6 +112,9 @@ final class Producers {
     if (kind == Kind.REPEATED || (kind == Kind.POISON && random.nextBoolean())) {
       return shared("r", repeats++);
     }
+    if (kind == Kind.TWIN) {
+      return queues.probe(random.nextInt(3)) + ":" + Twins.PREFIX + twins++ / (2 * SENDS_AN_ID);
+    }
     if (kind == Kind.REMEMBERED) {
       return shared("m", remembered++);
     }
@@ -117,7 +125,10 @@ final class Producers {
         switch (kind) {
           case PROBE -> queues.probe(planned);
           case EAGER -> queues.polled(planned);
-          case LONG, PLAIN -> random.nextBoolean() ? queues.polled(planned) : queues.mixed(planned);
+          case DEPLOYED -> queues.deployed();
+          case CRASHED -> queues.crashed();
+          case LONG, PLAIN, SNOOZED ->
+              random.nextBoolean() ? queues.polled(planned) : queues.mixed(planned);
           default -> queues.mixed(planned);
         };
     if (kind != Kind.PARKED) {
@@ -144,11 +155,26 @@ final class Producers {
               : cancel(ports.byId(own), sent.id()))) {
         send(ports.java(0), sent.id(), sent.queue(), Kind.PLAIN, 0, 0);
       }
+    } else if (sent.kind() == Kind.EDITED) {
+      edit(sent, own);
     } else if (sent.answer() == Answer.UNKNOWN) {
       send(ports.java(0), sent.id(), sent.queue(), sent.kind(), 0, sent.delayMillis());
+    } else if (sent.kind().expires()) {
+      Thread.sleep(own.nextLong(3 * Kind.EXPIRY_MILLIS));
+      lookUp(ports.byId(own), sent.id());
     } else if (sent.kind() != Kind.REMEMBERED && own.nextInt(15) == 0) {
       Thread.sleep(own.nextInt(own.nextBoolean() ? 50 : 1_000 * settings.holdSeconds()));
       lookUp(ports.byId(own), sent.id());
+    }
+  }
+
+  /** One at a time, so that the newest payload is known. An unknown one could overtake the next. */
+  private void edit(Send first, SplittableRandom own) throws InterruptedException {
+    Send last = first;
+    for (int left = own.nextInt(5); left > 0 && last.answer().isAccepted(); left--) {
+      Thread.sleep(own.nextInt(300));
+      last =
+          send(ports.byId(own), first.id(), first.queue(), Kind.EDITED, 100, first.delayMillis());
     }
   }
 
@@ -159,7 +185,7 @@ final class Producers {
     long start = history.now();
     Port.Reply reply;
     try {
-      reply = port.enqueue(new Port.Job(id, queue, kind.type(), header, payload, delayMillis));
+      reply = port.enqueue(new Port.Job(Twins.sent(id), queue, kind, header, payload, delayMillis));
     } catch (IOException e) {
       reply = new Port.Reply(id, Answer.UNKNOWN, Send.NO_REPLY + e);
     }
@@ -167,7 +193,7 @@ final class Producers {
     Send sent =
         new Send(
             send,
-            reply.id(),
+            Twins.recorded(queue, reply.id()),
             queue,
             kind,
             port.via(),
@@ -189,9 +215,7 @@ final class Producers {
     history.add(
         new LookUp(
             id, found.filter(job -> !job.dead()).map(Port.Found::job).orElse(null), start, end));
-    found
-        .filter(Port.Found::dead)
-        .ifPresent(dead -> history.add(new DeadLetter(dead.job(), dead.attempts(), false, end)));
+    found.filter(Port.Found::dead).ifPresent(dead -> history.add(dead.asDeadLetter(false, end)));
   }
 
   /** A purge may leave a job out of its count, so only a count of one is an answer. */

@@ -9,12 +9,21 @@ import java.util.stream.Stream;
  *
  * @param polled these have no Java worker, so each lease's token is seen and names its dispatcher
  */
-record Queues(List<String> mixed, List<String> probes, List<String> polled) {
+record Queues(
+    List<String> mixed,
+    List<String> probes,
+    List<String> polled,
+    String deployed,
+    String crashed,
+    String ticks) {
   static Queues named(String prefix) {
     return new Queues(
         IntStream.range(0, 2).mapToObj(n -> prefix + "-mixed" + n).toList(),
         IntStream.range(0, 6).mapToObj(n -> prefix + "-probe" + n).toList(),
-        IntStream.range(0, 8).mapToObj(n -> prefix + "-polled" + n).toList());
+        IntStream.range(0, 8).mapToObj(n -> prefix + "-polled" + n).toList(),
+        prefix + "-deployed",
+        prefix + "-crashed",
+        prefix + "-ticks");
   }
 
   String mixed(long number) {
@@ -34,6 +43,8 @@ record Queues(List<String> mixed, List<String> probes, List<String> polled) {
   }
 
   List<String> all() {
-    return Stream.concat(pushed().stream(), polled.stream()).toList();
+    return Stream.of(pushed(), polled, List.of(deployed, crashed, ticks))
+        .flatMap(List::stream)
+        .toList();
   }
 }

@@ -31,7 +31,7 @@ record SqsPort(Web web) implements Port {
             job.queue(),
             Map.of(
                 "MessageBody", new String(job.payload(), UTF_8),
-                "MessageGroupId", job.type(),
+                "MessageGroupId", job.kind().type(),
                 "MessageDeduplicationId", job.id().substring(job.queue().length() + 1),
                 "DelaySeconds", job.delayMillis() / 1_000,
                 "MessageAttributes",

@@ -32,7 +32,7 @@ final class LeaseCases {
             LIMITS_HOLD,
             "a move between dispatchers doubles a limit",
             s -> {
-              s.add(new Limit("q", Kind.PLAIN, 1, 0));
+              s.add(new Limit("q", List.of(Kind.PLAIN), 1, 0));
               s.report(s.lease(s.saved("a", 0), 1, 10), Action.COMPLETE, 200, Status.OK);
               s.dispatcher = 2;
               s.finish(s.saved("b", 0), 1, s.pick(210, 190));
@@ -41,7 +41,7 @@ final class LeaseCases {
             LIMITS_HOLD,
             "the dispatchers of a wide queue share one limit",
             s -> {
-              s.add(new Limit("q", Kind.PLAIN, 1, 0));
+              s.add(new Limit("q", List.of(Kind.PLAIN), 1, 0));
               for (int i = 0; i < 60; i++) {
                 s.dispatcher = 1 + i % 2;
                 long start = 250L * i;
@@ -123,7 +123,7 @@ final class LeaseCases {
             LIMITS_HOLD,
             "too many jobs run at once",
             s -> {
-              s.add(new Limit("q", Kind.PLAIN, 1, 0));
+              s.add(new Limit("q", List.of(Kind.PLAIN), 1, 0));
               s.report(s.lease(s.saved("a", 0), 1, 10), Action.COMPLETE, 200, Status.OK);
               s.finish(s.saved("b", 0), 1, s.pick(210, 190));
             }),
@@ -131,7 +131,7 @@ final class LeaseCases {
             LIMITS_HOLD,
             "jobs start too fast",
             s -> {
-              s.add(new Limit("q", Kind.PLAIN, 0, 1));
+              s.add(new Limit("q", List.of(Kind.PLAIN), 0, 1));
               for (int i = 0; i < 3; i++) {
                 s.finish(s.saved("a" + i, 0), 1, 10 + i * s.pick(1_000L, 900L));
               }
@@ -168,7 +168,11 @@ final class LeaseCases {
             s ->
                 s.add(
                     new DeadLetter(
-                        s.failedOnce(), s.pick(Kind.PLAIN.attemptsMax(), 1), true, Story.at(900)))),
+                        s.failedOnce(),
+                        s.pick(Kind.PLAIN.attemptsMax(), 1),
+                        false,
+                        true,
+                        Story.at(900)))),
         new Case(
             NO_RERUN,
             "a job runs twice with no cause",

@@ -28,6 +28,7 @@ final class Story {
   Via via = Via.HTTP;
   int dispatcher = 1;
   long delayMillis;
+  long snoozeMillis;
   long unfinished;
 
   Story(boolean broken) {
@@ -83,7 +84,10 @@ final class Story {
   }
 
   void report(long delivery, Action action, long time, Status status) {
-    long millis = action == Action.EXTEND ? Kind.LEASE_MILLIS : Kind.RETRY_MILLIS;
+    long millis =
+        action == Action.EXTEND
+            ? Kind.LEASE_MILLIS
+            : action == Action.RELEASE ? snoozeMillis : Kind.RETRY_MILLIS;
     add(new Report(delivery, action, millis, at(time), at(time + 1), status));
   }
 

@@ -24,6 +24,7 @@ import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Event.LookUp;
 import io.tidewater.chaos.history.Event.Outage;
 import io.tidewater.chaos.history.Event.Redrive;
+import io.tidewater.chaos.history.Event.Refusing;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Usage;
 import io.tidewater.chaos.history.Event.Via;
@@ -90,7 +91,8 @@ final class VerdictTest {
   }
 
   static Stream<Case> cases() {
-    return Stream.of(jobs(), ids(), LeaseCases.all(), cluster()).flatMap(List::stream);
+    return Stream.of(jobs(), ids(), LeaseCases.all(), FeatureCases.all(), cluster())
+        .flatMap(List::stream);
   }
 
   private static List<Case> jobs() {
@@ -118,7 +120,7 @@ final class VerdictTest {
             s -> {
               Copy job = s.saved("a", 0);
               s.report(s.lease(job, 1, 10), Action.FAIL_PERMANENTLY, 20, Status.OK);
-              s.add(new DeadLetter(job, 1, s.pick(true, false), Story.at(30)));
+              s.add(new DeadLetter(job, 1, false, s.pick(true, false), Story.at(30)));
             }),
         new Case(
             STAYS_FINISHED,
@@ -127,7 +129,7 @@ final class VerdictTest {
               Copy job = s.saved("a", 0);
               s.report(s.lease(job, 1, 10), Action.FAIL_PERMANENTLY, 20, Status.OK);
               s.add(new Deletion(job, s.pick(false, true), Story.at(30)));
-              s.add(new DeadLetter(job, 1, true, Story.at(900)));
+              s.add(new DeadLetter(job, 1, false, true, Story.at(900)));
             }),
         new Case(NOTHING_LOST, "jobs are left over", s -> s.unfinished = s.pick(0, 1)),
         new Case(
@@ -233,6 +235,31 @@ final class VerdictTest {
             REFUSAL,
             "a refusal for another reason",
             s -> s.send("a", 0, s.pick(Answer.UNKNOWN, Answer.INVALID))),
+        new Case(
+            REFUSAL,
+            "statistics make up a refusal",
+            s -> {
+              s.add(new Usage(1, 0, 8, 0, 1_000_000, 0));
+              s.add(new Refusing(s.broken, Story.at(0), Story.at(1)));
+            }),
+        new Case(
+            REFUSAL,
+            "statistics hide refusals",
+            s -> {
+              s.add(new Fault(Fault.FULL_DISK, List.of(1, 2, 3), Story.at(0), Story.at(5_000)));
+              for (int time = 0; time < 3_000; time += 100) {
+                s.send("a" + time, time, Answer.QUOTA);
+              }
+              s.add(new Refusing(!s.broken, Story.at(2_000), Story.at(2_001)));
+            }),
+        new Case(
+            Promise.DETOUR,
+            "a job waits for a node that clients cannot reach",
+            s -> {
+              s.kind = Kind.PROBE;
+              s.fault(Fault.UNREACHABLE, 0, 18_000);
+              s.finish(s.saved("a", 100), 1, s.pick(12_000, 18_000));
+            }),
         new Case(
             BOUNDS, "too much dispatch memory", s -> s.add(new Usage(1, s.pick(8, 9), 8, 0, 8, 0))),
         new Case(BOUNDS, "too much disk", s -> s.add(new Usage(1, 0, 8, s.pick(8, 9), 8, 0))),

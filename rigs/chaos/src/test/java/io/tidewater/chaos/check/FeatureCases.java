@@ -1,0 +1,285 @@
+package io.tidewater.chaos.check;
+
+import static io.tidewater.chaos.history.Promise.ATTEMPTS;
+import static io.tidewater.chaos.history.Promise.BACKUP;
+import static io.tidewater.chaos.history.Promise.EXPIRY;
+import static io.tidewater.chaos.history.Promise.INTACT;
+import static io.tidewater.chaos.history.Promise.LIMITS_HOLD;
+import static io.tidewater.chaos.history.Promise.NOTHING_EARLY;
+import static io.tidewater.chaos.history.Promise.ONE_JOB_A_TICK;
+import static io.tidewater.chaos.history.Promise.RUN_AGAIN;
+import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
+
+import io.tidewater.chaos.check.VerdictTest.Case;
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.Answer;
+import io.tidewater.chaos.history.Event.Copy;
+import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Limit;
+import io.tidewater.chaos.history.Event.LookUp;
+import io.tidewater.chaos.history.Event.Restored;
+import io.tidewater.chaos.history.Event.Scheduled;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Tick;
+import io.tidewater.chaos.history.Event.Via;
+import io.tidewater.chaos.history.Kind;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Pairs of histories for uncharged attempts, limits, expiry, edits, schedules and backups. */
+final class FeatureCases {
+  private FeatureCases() {}
+
+  static List<Case> all() {
+    return Stream.of(charges(), limits(), expiry(), edits(), ticks(), backups())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Case> charges() {
+    return List.of(
+        new Case(
+            NOTHING_EARLY,
+            "a failover ends a snooze",
+            s -> {
+              s.snoozeMillis = 1_500;
+              Copy job = s.saved("a", 0);
+              s.report(s.lease(job, 1, 10), Action.RELEASE, 20, Status.OK);
+              s.fault(100, 200);
+              s.finish(job, 1, s.pick(1_520, 1_000));
+            }),
+        new Case(
+            ATTEMPTS,
+            "a shutdown costs an attempt",
+            s -> {
+              s.via = Via.WORKER;
+              Copy job = s.saved("a", 0);
+              s.report(s.lease(job, 1, 10), Action.RELEASE, 20, Status.UNKNOWN);
+              s.finish(job, s.pick(1, 2), 300);
+            }),
+        new Case(
+            ATTEMPTS,
+            "jobs that are lost together are charged",
+            s -> {
+              Copy first = s.saved("a", 0);
+              Copy second = s.saved("b", 0);
+              s.lease(first, 1, 10);
+              s.lease(second, 1, 10);
+              s.finish(first, 1, 9_000);
+              s.finish(second, s.pick(1, 2), 9_100);
+            }),
+        new Case(
+            ATTEMPTS,
+            "the only unreported job of a batch is not charged",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.lease(job, 1, 10);
+              s.finish(s.saved("b", 0), 1, 10);
+              s.finish(job, s.pick(2, 1), 9_000);
+            }),
+        new Case(
+            ATTEMPTS,
+            "a hand-back through SQS kills a job",
+            s -> {
+              s.kind = Kind.POISON;
+              s.fault(0, 1_000);
+              Copy job = s.saved("a", 0);
+              s.via = s.pick(Via.HTTP, Via.SQS);
+              s.report(s.lease(job, 3, 10), Action.FAIL, 20, Status.OK);
+              s.add(new DeadLetter(job, 3, false, true, Story.at(900)));
+            }),
+        new Case(
+            ATTEMPTS,
+            "a job dies after too many attempts",
+            s -> {
+              s.kind = Kind.POISON;
+              s.fault(0, 1_000);
+              Copy job = s.saved("a", 0);
+              s.report(s.lease(job, 3, 10), Action.FAIL, 20, s.pick(Status.UNKNOWN, Status.OK));
+              s.add(new DeadLetter(job, 4, false, true, Story.at(900)));
+            }),
+        new Case(
+            ATTEMPTS,
+            "a job outlives its policy with no SQS receive",
+            s -> {
+              s.kind = Kind.POISON;
+              s.fault(0, 1_000);
+              Copy job = s.saved("a", 0);
+              s.via = s.pick(Via.SQS, Via.HTTP);
+              s.report(s.lease(job, 3, 10), Action.FAIL, 20, Status.OK);
+              s.finish(job, 4, 300);
+            }));
+  }
+
+  private static List<Case> limits() {
+    return List.of(
+        new Case(
+            LIMITS_HOLD,
+            "two types pass the limit that they share",
+            s -> {
+              s.add(new Limit("q", List.of(Kind.POOLED_A, Kind.POOLED_B), 1, 0));
+              s.kind = Kind.POOLED_A;
+              s.report(s.lease(s.saved("a", 0), 1, 10), Action.COMPLETE, 200, Status.OK);
+              s.kind = Kind.POOLED_B;
+              s.finish(s.saved("b", 0), 1, s.pick(210, 190));
+            }),
+        new Case(
+            LIMITS_HOLD,
+            "a failover lifts a rate",
+            s -> {
+              s.add(new Limit("q", List.of(Kind.PLAIN), 0, 1));
+              s.fault(0, 5_000);
+              for (int i = 0; i < 3; i++) {
+                s.finish(s.saved("a" + i, 0), 1, 10 + i * s.pick(1_000L, 900L));
+              }
+            }));
+  }
+
+  private static List<Case> expiry() {
+    return List.of(
+        new Case(
+            EXPIRY, "an expired job starts", s -> s.finish(expiring(s), 1, s.pick(1_990, 2_010))),
+        new Case(
+            EXPIRY, "a job expires too soon", s -> expire(s, expiring(s), s.pick(2_000, 1_990))),
+        new Case(
+            EXPIRY,
+            "a job with no limit expires",
+            s -> expire(s, s.broken ? s.saved("a", 0) : expiring(s), 3_000)),
+        new Case(
+            EXPIRY,
+            "a running job expires",
+            s -> {
+              Copy job = expiring(s);
+              s.lease(job, 1, 1_900);
+              s.fault(s.pick(1_950, 5_000), 6_000);
+              expire(s, job, 3_000);
+            }),
+        new Case(
+            EXPIRY,
+            "an expired job goes on waiting",
+            s -> {
+              Copy job = expiring(s);
+              long time = s.pick(3_000, 4_500);
+              s.add(new LookUp("a", job, Story.at(time), Story.at(time + 1)));
+              expire(s, job, 9_000);
+            }));
+  }
+
+  private static List<Case> edits() {
+    return List.of(
+        new Case(
+            RUN_AGAIN,
+            "an edit during a run is dropped",
+            s -> {
+              s.report(s.lease(edit(s, 0), 1, 10), Action.COMPLETE, 100, Status.OK);
+              s.send("a", 50, s.pick(Answer.UNKNOWN, Answer.DUPLICATE));
+            }),
+        new Case(
+            RUN_AGAIN,
+            "a replaced payload runs",
+            s -> {
+              Copy old = edit(s, 0);
+              Copy newest = edit(s, 50);
+              s.finish(old, 1, s.pick(500, 2_000));
+              s.finish(newest, 1, 3_000);
+            }),
+        new Case(
+            RUN_AGAIN,
+            "an edit runs beside the run before it",
+            s -> {
+              s.report(s.lease(edit(s, 0), 1, 10), Action.COMPLETE, 100, Status.OK);
+              s.finish(edit(s, 50), 1, s.pick(110, 90));
+            }),
+        new Case(
+            RUN_AGAIN,
+            "one edit runs twice",
+            s -> {
+              Copy job = edit(s, 0);
+              s.finish(job, 1, 10);
+              s.finish(s.broken ? job : edit(s, 50), 1, 100);
+            }),
+        new Case(
+            NOTHING_EARLY,
+            "an edit's delay is ignored",
+            s -> {
+              s.delayMillis = 1_000;
+              s.finish(edit(s, 0), 1, s.pick(1_000, 900));
+            }),
+        new Case(
+            TRUE_ANSWERS,
+            "a refused edit runs",
+            s -> {
+              s.kind = Kind.EDITED;
+              s.finish(s.send("a", 0, s.pick(Answer.UNKNOWN, Answer.QUOTA)), 1, 10);
+            }),
+        new Case(
+            INTACT, "an edit is garbled", s -> s.finish(garbledIfBroken(s, edit(s, 0)), 1, 10)));
+  }
+
+  private static List<Case> ticks() {
+    return List.of(
+        new Case(
+            ONE_JOB_A_TICK,
+            "a tick is skipped",
+            s -> {
+              s.add(new Scheduled(100, Story.at(50), Story.at(s.pick(199, 200))));
+              s.add(new Tick(Story.at(100), "key", Story.at(110)));
+            }),
+        new Case(
+            ONE_JOB_A_TICK,
+            "a tick makes two jobs",
+            s -> {
+              s.add(new Tick(Story.at(100), "key", Story.at(110)));
+              s.add(new Tick(Story.at(100), s.pick("key", "other"), Story.at(900)));
+            }),
+        new Case(
+            NOTHING_EARLY,
+            "a tick is early",
+            s -> s.add(new Tick(Story.at(100), "key", Story.at(s.pick(100, 99))))));
+  }
+
+  private static List<Case> backups() {
+    return List.of(
+        new Case(
+            BACKUP,
+            "a backup lacks a waiting job",
+            s -> {
+              s.finish(s.saved("a", 0), 1, s.pick(150, 250));
+              s.add(new Restored(List.of(), Story.at(100), Story.at(200)));
+            }),
+        new Case(
+            BACKUP,
+            "a backup holds a finished job",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.finish(job, 1, s.pick(150, 50));
+              s.add(new Restored(List.of(job), Story.at(100), Story.at(200)));
+            }),
+        new Case(
+            INTACT,
+            "a restore garbles a job",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.finish(job, 1, 300);
+              s.add(new Restored(List.of(garbledIfBroken(s, job)), Story.at(100), Story.at(200)));
+            }));
+  }
+
+  private static Copy expiring(Story s) {
+    s.kind = Kind.EXPIRING;
+    return s.saved("a", 0);
+  }
+
+  private static void expire(Story s, Copy job, long seenAt) {
+    s.add(new DeadLetter(job, 0, true, true, Story.at(seenAt)));
+  }
+
+  private static Copy edit(Story s, long time) {
+    s.kind = Kind.EDITED;
+    return s.saved("a", time);
+  }
+
+  private static Copy garbledIfBroken(Story s, Copy job) {
+    return new Copy(job.id(), job.key(), job.send(), s.pick(job.digest(), -1L));
+  }
+}
