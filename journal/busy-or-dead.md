@@ -42,4 +42,6 @@ past the one busy dispatcher. The evidence about throughput has to come from rea
   deliveries when that one was killed (7 of 21,000 simulator seeds). The first good word now starts a fresh direct connection.
 - A probe used to open a second connection, since a node may stop reading a producer's first. So one stall of 100 ms doubled a node's connections. With a witness to ask, the probe can go on the
   first, and the second is opened only after 600 ms.
+- With 30,000 workers and 3,000 producers on 64 nodes, a node needed 3,500 connections and had 9,200. The rest were second connections, witnesses and dispatchers that workers had left, all kept for 30 to 60 s, or for
+  ever beside a busy first connection. Seven nodes reached their limit, and clients that were turned away then tried through witnesses too. Such connections now close after 3 s, and a full node is tried only directly.
 - My first model of a busy host took peers' and clients' events strictly in turn, and flushed after each. That starved the peers as no real node does, and nothing was batched.

@@ -75,6 +75,8 @@ final class Sockets implements Dialer {
           core.execute(() -> listener.denied("unauthorized", reason));
         } else if (cause.isMisconfiguration()) {
           core.execute(() -> listener.denied("misconfigured", reason));
+        } else if (cause.kind() == TransportException.Kind.BUSY) {
+          core.execute(() -> listener.turnedAway(reason));
         } else {
           core.execute(() -> listener.closed(reason));
         }

@@ -39,6 +39,11 @@ abstract class Call {
     return false;
   }
 
+  /** Whether it is the client's own idea, and no reason to keep a connection afterwards. */
+  boolean isIncidental() {
+    return false;
+  }
+
   final boolean expectsPromptAnswer() {
     return kind == Kind.PROMPT || kind == Kind.BULK;
   }

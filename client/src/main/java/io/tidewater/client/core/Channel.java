@@ -21,6 +21,7 @@ final class Channel implements Dialer.Listener {
   private boolean opened;
   private boolean ended;
   private boolean passesOn;
+  private boolean servesCallers;
   private int promptCalls;
 
   Channel(Peer peer, @Nullable Peer proxy, Cluster cluster) {
@@ -33,6 +34,7 @@ final class Channel implements Dialer.Listener {
     long requestId = cluster.nextRequestId();
     call.sentOn(this, requestId);
     calls.put(requestId, call);
+    servesCallers |= !call.isIncidental();
     cluster.channels.busy(this);
     promptCalls += call.expectsPromptAnswer() ? 1 : 0;
     if (call.isPassedOn() && !passesOn) {
@@ -62,6 +64,7 @@ final class Channel implements Dialer.Listener {
     promptCalls -= call != null && call.expectsPromptAnswer() ? 1 : 0;
     if (isIdle() && isDialled()) {
       cluster.channels.idle(this);
+      peer.channelIsIdle(this);
     }
   }
 
@@ -75,6 +78,10 @@ final class Channel implements Dialer.Listener {
 
   boolean isIdle() {
     return calls.isEmpty();
+  }
+
+  boolean servesCallers() {
+    return servesCallers;
   }
 
   boolean isDialled() {
@@ -127,6 +134,12 @@ final class Channel implements Dialer.Listener {
   @Override
   public void denied(String code, String reason) {
     broke(code, reason);
+  }
+
+  @Override
+  public void turnedAway(String reason) {
+    peer.noteFull();
+    broke(null, reason);
   }
 
   private void broke(@Nullable String denial, String reason) {

@@ -15,6 +15,11 @@ public interface Dialer {
     /** The link broke, or could not be made. */
     void closed(String reason);
 
+    /** In place of {@link #closed}: the node is there, but cannot take this client now. */
+    default void turnedAway(String reason) {
+      closed(reason);
+    }
+
     /** In place of {@link #closed}: the node will not have this client until a setting changes. */
     void denied(String code, String reason);
   }

@@ -260,6 +260,11 @@ final class Feeds {
     }
 
     @Override
+    boolean isIncidental() {
+      return true;
+    }
+
+    @Override
     void answered(Reply reply) {
       cluster.learn(reply);
       end();

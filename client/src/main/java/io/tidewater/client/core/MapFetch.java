@@ -23,6 +23,11 @@ class MapFetch extends Call {
   }
 
   @Override
+  boolean isIncidental() {
+    return true;
+  }
+
+  @Override
   void answered(Reply reply) {
     cluster.learn(reply);
   }

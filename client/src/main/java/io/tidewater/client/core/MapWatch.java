@@ -126,6 +126,11 @@ final class MapWatch implements Part {
     }
 
     @Override
+    boolean isIncidental() {
+      return true;
+    }
+
+    @Override
     void answered(Reply reply) {
       fetch = null;
       pause.ringWithin(reply instanceof ControlReply ? PAUSE_MILLIS : PAUSE_AFTER_REFUSAL_MILLIS);

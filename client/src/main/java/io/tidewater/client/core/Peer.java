@@ -38,6 +38,9 @@ final class Peer {
   private static final long FAILURES_FORGOTTEN_MILLIS = 10_000;
   private static final long UPKEEP_MILLIS = 30_000;
 
+  /** For a connection that a worker has left, or that only carried questions about nodes. */
+  private static final long LINGER_MILLIS = 3_000;
+
   private static final String NO_ANSWER = "it does not answer";
 
   /** A seed's is 0. */
@@ -49,6 +52,7 @@ final class Peer {
   private final Scheduler.Alarm watch;
   private final Scheduler.Alarm nextProbe;
   private final Scheduler.Alarm upkeep;
+  private final Scheduler.Alarm linger;
   private final List<Message> lossNotices = new ArrayList<>(0);
   private final Suspicion suspicion;
   private @Nullable Peer proxy;
@@ -70,6 +74,7 @@ final class Peer {
   private boolean used;
   private boolean everHeard;
   private boolean subscribed;
+  private boolean full;
 
   Peer(int id, String address, Cluster cluster) {
     this.id = id;
@@ -79,6 +84,7 @@ final class Peer {
     watch = scheduler.alarm(this::watch);
     nextProbe = scheduler.alarm(this::probe);
     upkeep = scheduler.alarm(this::upkeep);
+    linger = scheduler.alarm(this::closeIfLeftOver);
     suspicion = new Suspicion(this, cluster);
     general = new Channel(this, null, cluster);
     bulk = new Channel(this, null, cluster);
@@ -208,7 +214,7 @@ final class Peer {
   /** Tries to reach it through that node, or directly for null, unless such a try is under way. */
   void tryThrough(@Nullable Peer other) {
     boolean underWay = trial != null && !trial.hasEnded() && Objects.equals(trial.proxy, other);
-    if (!underWay && (other == null || !other.equals(proxy)) && denial() == null) {
+    if (!underWay && (other == null || !other.equals(proxy)) && denial() == null && !full) {
       endTrial();
       trial = new Channel(this, other, cluster);
       trial.start(new MapFetch(cluster));
@@ -234,6 +240,7 @@ final class Peer {
 
   void heard(Channel channel) {
     everHeard = true;
+    full = false;
     if (channel.equals(trial)) {
       switchTo(channel);
     }
@@ -280,6 +287,25 @@ final class Peer {
     bulk.close();
   }
 
+  /** It has turned this client away, so other ways to it would only add to its crowd. */
+  void noteFull() {
+    full = true;
+  }
+
+  void channelIsIdle(Channel channel) {
+    if (channel.equals(general) && (subscribed || !general.servesCallers())) {
+      linger.cancel();
+      linger.ringWithin(LINGER_MILLIS);
+    }
+  }
+
+  private void closeIfLeftOver() {
+    if (general.isIdle() && (subscribed || !general.servesCallers())) {
+      general.close();
+      subscribed = false;
+    }
+  }
+
   /** Returns whether no connection is left. */
   boolean closeIdleChannels() {
     if (bulk.isIdle()) {
@@ -299,6 +325,7 @@ final class Peer {
     watch.cancel();
     nextProbe.cancel();
     upkeep.cancel();
+    linger.cancel();
   }
 
   private boolean awaitsPromptAnswer() {

@@ -113,6 +113,11 @@ final class Suspicion {
     }
 
     @Override
+    boolean isIncidental() {
+      return true;
+    }
+
+    @Override
     void answered(Reply reply) {
       check = null;
       if (reply instanceof Routing.NodeChecked checked && checked.answers()) {

@@ -370,7 +370,7 @@ final class SubscriptionTest implements Subscription.Listener {
     subscribe();
     cluster.grow(30);
     cluster.publish(30, Map.of(FakeCluster.QUEUE, 30));
-    for (int second = 0; second < 130; second++) {
+    for (int second = 0; second < 36; second++) {
       cluster.run(1_000);
       cluster.take(Subscribe.class).stream()
           .filter(ask -> ask.message().slots() == 0)

@@ -26,7 +26,7 @@ class SpreadingTest {
     assertThat(traffic.dials)
         .as("the seed and a dispatcher, but for the first hundred")
         .isLessThan(2 * 1_500 + 250);
-    world.runFor(61_000);
+    world.runFor(4_000);
     assertThat(hosts).allSatisfy(host -> assertThat(host.connections()).hasSizeBetween(200, 300));
   }
 
