@@ -81,7 +81,7 @@ class BackupTest {
             .as(item.id())
             .isEqualTo(item.fate().isUnfinished() || item.fate() == Fate.REMEMBERED);
       }
-      Crowd.submit(fresh.client(), Receipt.Status.DUPLICATE);
+      Crowd.submit(fresh.client(), Crowd.JOBS, Receipt.Status.DUPLICATE);
     }
   }
 

@@ -28,8 +28,8 @@ final class Crowd {
     return new NewJob(id, QUEUE, "type" + number % 7, 0, 0, Map.of(), payload);
   }
 
-  static void submit(Tidewater client, Receipt.Status expected) {
-    List<CompletableFuture<Receipt>> receipts = JOBS.stream().map(client::submit).toList();
+  static void submit(Tidewater client, List<NewJob> jobs, Receipt.Status expected) {
+    List<CompletableFuture<Receipt>> receipts = jobs.stream().map(client::submit).toList();
     assertThat(receipts.stream().map(receipt -> receipt.join().status())).containsOnly(expected);
   }
 }

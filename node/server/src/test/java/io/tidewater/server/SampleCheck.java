@@ -49,7 +49,7 @@ final class SampleCheck {
     Path data = copy.resolve("data");
     try (DatedNode node = DatedNode.start(data, Sample.WRITTEN_AT.plus(WRITING_TIME_MAX))) {
       if (crowded) {
-        checkAndDrainCrowd(node.client());
+        checkAndDrain(node.client(), Crowd.JOBS);
       }
       Admin admin = node.client().admin();
       assertThat(admin.policies()).isEqualTo(Sample.POLICIES);
@@ -93,13 +93,23 @@ final class SampleCheck {
     }
   }
 
-  private static void checkAndDrainCrowd(Tidewater client) {
-    Crowd.submit(client, Receipt.Status.DUPLICATE);
+  /** To come before {@link #checkWhole}. */
+  void checkAndDrainKeptSegments() throws IOException, InterruptedException {
+    Path data = copy.resolve("data");
+    assertThat(data.resolve("spill")).isDirectoryContaining("glob:**/log-*");
+    try (DatedNode node = DatedNode.start(data, Sample.WRITTEN_AT.plus(WRITING_TIME_MAX))) {
+      checkAndDrain(node.client(), LargeBacklog.JOBS);
+    }
+  }
+
+  /** The jobs are of one queue. */
+  private static void checkAndDrain(Tidewater client, List<NewJob> jobs) {
+    Crowd.submit(client, jobs, Receipt.Status.DUPLICATE);
     Map<String, NewJob> left = new HashMap<>();
-    Crowd.JOBS.forEach(job -> left.put(job.id(), job));
+    jobs.forEach(job -> left.put(job.id(), job));
     drain(
         client,
-        Crowd.QUEUE,
+        jobs.getFirst().queue(),
         left,
         (delivery, sent) -> {
           assertThat(delivery.job().type()).isEqualTo(sent.type());

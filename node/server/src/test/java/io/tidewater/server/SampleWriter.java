@@ -7,6 +7,7 @@ import io.tidewater.client.Receipt;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.PolicyChange;
@@ -39,9 +40,18 @@ final class SampleWriter {
   }
 
   static void write(Path scratch, Path archive) throws IOException, InterruptedException {
+    write(scratch, archive, List.of());
+  }
+
+  /** The backlog goes in first, and is not compressed. */
+  static void write(Path scratch, Path archive, List<NewJob> backlog)
+      throws IOException, InterruptedException {
     Path data = scratch.resolve("data");
     List<String> openLeases = new ArrayList<>();
     try (DatedNode node = DatedNode.start(data, Sample.WRITTEN_AT)) {
+      try (Tidewater plain = Tidewater.builder(node.address()).compression(false).connect()) {
+        backlog.forEach(job -> plain.submit(job).join().orThrow());
+      }
       new SampleWriter(node, openLeases).writeSpilled();
     }
     // A restart moves the index's rows from its own log into table files.
@@ -72,7 +82,7 @@ final class SampleWriter {
     enqueue(Place.SETTLED_THEN_SPILLED);
     settle(Place.SETTLED_THEN_SPILLED);
     enqueue(Place.SPILLED_THEN_SETTLED);
-    Crowd.submit(client, Receipt.Status.SAVED);
+    Crowd.submit(client, Crowd.JOBS, Receipt.Status.SAVED);
     forceSpill();
   }
 

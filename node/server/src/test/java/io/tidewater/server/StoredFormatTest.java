@@ -17,23 +17,31 @@ class StoredFormatTest {
   @TempDir Path copy;
 
   @ParameterizedTest
-  @CsvSource({"data-0.1.0.zip, false", "data-index-2.zip, true", "data-index-3.zip, true"})
-  void aReleasesDataDirectoryOpensWhole(String name, boolean crowded) throws Exception {
-    checkWhole(Path.of("src/test/resources/formats", name), crowded);
+  @CsvSource({
+    "data-0.1.0.zip, 1",
+    "data-index-2.zip, 2",
+    "data-index-3.zip, 3",
+    "data-index-4.zip, 4"
+  })
+  void aReleasesDataDirectoryOpensWhole(String name, int indexVersion) throws Exception {
+    checkWhole(Path.of("src/test/resources/formats", name), indexVersion);
   }
 
   /** Leaves the archive behind, to be committed with a release. */
   @Test
   void thisVersionsDataDirectoryOpensWhole(@TempDir Path scratch) throws Exception {
     Path archive = Path.of("target/data.zip");
-    SampleWriter.write(scratch, archive);
-    checkWhole(archive, true);
+    SampleWriter.write(scratch, archive, LargeBacklog.JOBS);
+    checkWhole(archive, 4);
   }
 
-  private void checkWhole(Path archive, boolean crowded) throws IOException, InterruptedException {
+  private void checkWhole(Path archive, int indexVersion) throws IOException, InterruptedException {
     SampleCheck sample = new SampleCheck(archive, copy);
     sample.checkWhatIsSpilled();
-    sample.checkWhole(crowded);
+    if (indexVersion >= 4) {
+      sample.checkAndDrainKeptSegments();
+    }
+    sample.checkWhole(indexVersion >= 2);
     assertThat(copy.resolve("data/damaged")).doesNotExist();
   }
 }

@@ -70,8 +70,12 @@ final class SmallCluster {
   }
 
   EnqueueResult.Status enqueue(String id) {
+    return enqueue(id, "a", 100);
+  }
+
+  EnqueueResult.Status enqueue(String id, String type, int payloadBytes) {
     long[] serials = {++lastSerial};
-    var job = new NewJob(id, QUEUE, "a", 0, 0, Map.of(), new byte[100]);
+    var job = new NewJob(id, QUEUE, type, 0, 0, Map.of(), new byte[payloadBytes]);
     return askShard(
             JobKey.hashOf(id),
             shard -> new ShardRequest.Enqueue(1, shard, 77, lastSerial, serials, List.of(job)),
@@ -83,12 +87,16 @@ final class SmallCluster {
 
   /** Polls the queue's first dispatcher that is up. */
   List<LeaseToken> lease(long leaseMillis) {
+    return lease(List.of(), 1, leaseMillis);
+  }
+
+  List<LeaseToken> lease(List<String> types, int jobsMax, long leaseMillis) {
     int dispatcher =
         anyNode().topology().dispatchersOf(QUEUE, 1).stream()
             .filter(id -> host(id).isUp())
             .findFirst()
             .orElseThrow();
-    var poll = new WorkerRequest.Poll(1, QUEUE, List.of(), 1, 3_000, leaseMillis);
+    var poll = new WorkerRequest.Poll(1, QUEUE, types, jobsMax, 3_000, leaseMillis);
     return ((WorkerReply.Deliveries) ask(dispatcher, poll))
         .jobs().stream().map(WorkerReply.Delivery::lease).toList();
   }
