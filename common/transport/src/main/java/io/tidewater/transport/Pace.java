@@ -15,6 +15,7 @@ public final class Pace {
 
   private final Load load;
   private volatile long roundNanosMax;
+  private volatile boolean crowded;
 
   public Pace(long roundNanosMax) {
     this(new Load(), roundNanosMax);
@@ -34,17 +35,22 @@ public final class Pace {
     roundNanosMax = nanosMax;
   }
 
+  /** Many independent clients make even a moderate load worth grouping, and none waits alone. */
+  public void setCrowded(boolean isCrowded) {
+    crowded = isCrowded;
+  }
+
   public void count(int events, long nowNanos) {
     load.count(events, nowNanos);
   }
 
   /** Whether saving system calls now matters more than a little delay. */
   public boolean isBusy() {
-    return load.busyness > 0;
+    return crowded || load.busyness > 0;
   }
 
   public void awaitNextRound(long roundStartNanos) {
-    long round = (long) (roundNanosMax * load.busyness);
+    long round = crowded ? roundNanosMax : (long) (roundNanosMax * load.busyness);
     if (round > 0) {
       LockSupport.parkNanos(roundStartNanos + round - System.nanoTime());
     }

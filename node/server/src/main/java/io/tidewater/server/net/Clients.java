@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** A node's clients and what they share. */
 public final class Clients {
   private static final int FRAME_BYTES_MAX = 4 << 20;
+
+  /** Both within one review, so this is 2,000 jobs a second. */
+  private static final int CROWD_JOBS_MIN = 100;
+
+  private static final int CROWD_SENDERS_MIN = 40;
+
   private static final long STALL_TICKS_AT_FIRST = 3_000 / Component.TICK_MILLIS;
   private static final long STALL_TICKS_AT_LEAST = 100 / Component.TICK_MILLIS;
 
@@ -80,6 +86,8 @@ public final class Clients {
                   saved.queuedNanos(),
                   meter.pulledJobs(),
                   unfinished.getAsLong())));
+      boolean crowded = saved.senders() >= CROWD_SENDERS_MIN && saved.jobs() >= CROWD_JOBS_MIN;
+      logDesk.strand.loop().pace().setCrowded(crowded);
       logDesk.turns.setDrainAhead(governor.hasSurplus());
     }
   }

@@ -36,13 +36,18 @@ final class EnqueueTurns {
     }
   }
 
-  /** The jobs that were saved since the last such count, and their total time in queues. */
-  record Saved(long jobs, long queuedNanos) {}
+  /**
+   * The jobs that were saved since the last such count, their total time in queues, and how many
+   * sent any.
+   */
+  record Saved(long jobs, long queuedNanos, int senders) {}
 
   private final LongSupplier nanoTime;
   private final EnqueueWindow window;
   private final SequencedSet<Sender> line = new LinkedHashSet<>();
   private final ArrayDeque<Sender> relieved = new ArrayDeque<>();
+  private long period = 1;
+  private int senders;
   private long savedJobs;
   private long queuedNanos;
 
@@ -80,7 +85,9 @@ final class EnqueueTurns {
   }
 
   Saved takeSaved() {
-    Saved saved = new Saved(savedJobs, queuedNanos);
+    Saved saved = new Saved(savedJobs, queuedNanos, senders);
+    period++;
+    senders = 0;
     savedJobs = 0;
     queuedNanos = 0;
     return saved;
@@ -95,6 +102,7 @@ final class EnqueueTurns {
     private long startedBytes;
     private long waitingBytes;
     private long turnBytes;
+    private long heardInPeriod;
     private long heavyUntilNanos = nanoTime.getAsLong();
 
     Sender(Consumer<ShardRequest.Enqueue> start, Runnable moved) {
@@ -104,6 +112,8 @@ final class EnqueueTurns {
 
     void add(ShardRequest.Enqueue request, long bytes) {
       long now = nanoTime.getAsLong();
+      senders += heardInPeriod == period ? 0 : 1;
+      heardInPeriod = period;
       Ticket ticket = new Ticket(request, bytes, now);
       if (waitingBytes == 0 && isLight(ticket)) {
         if (now - heavyUntilNanos >= 0) {

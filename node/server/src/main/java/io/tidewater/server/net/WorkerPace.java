@@ -31,6 +31,7 @@ final class WorkerPace {
     if (++ticks >= TICKS_PER_REVIEW) {
       long nanos = slackMillisMin == NO_DELIVERY ? 0 : slackMillisMin * ROUND_NANOS_PER_SLACK_MILLI;
       pace.limitRounds(Math.clamp(nanos, Pace.SERVER_ROUND_NANOS, ROUND_NANOS_MAX));
+      pace.setCrowded(nanos >= ROUND_NANOS_MAX);
       slackMillisMin = NO_DELIVERY;
       ticks = 0;
     }
