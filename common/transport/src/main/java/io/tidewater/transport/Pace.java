@@ -49,8 +49,13 @@ public final class Pace {
     return crowded || load.busyness > 0;
   }
 
+  /** How long a round now lasts at least. */
+  public long roundNanos() {
+    return crowded ? roundNanosMax : (long) (roundNanosMax * load.busyness);
+  }
+
   public void awaitNextRound(long roundStartNanos) {
-    long round = crowded ? roundNanosMax : (long) (roundNanosMax * load.busyness);
+    long round = roundNanos();
     if (round > 0) {
       LockSupport.parkNanos(roundStartNanos + round - System.nanoTime());
     }

@@ -35,7 +35,10 @@ public final class LagProbe {
       Runnable arrive =
           () -> {
             underWay = false;
-            lagged.accept(System.nanoTime() - dueNanos);
+            // A node that lets messages gather on purpose is not slow.
+            long pacedNanos =
+                2 * loops.dispatch().pace().roundNanos() + loops.main().pace().roundNanos();
+            lagged.accept(Math.max(0, System.nanoTime() - dueNanos - pacedNanos));
           };
       sockets.schedule(
           () -> loops.dispatch().execute(true, () -> loops.main().execute(arrive)),
