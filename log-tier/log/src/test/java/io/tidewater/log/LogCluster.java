@@ -106,7 +106,10 @@ final class LogCluster {
   }
 
   void rememberRareIdsFor(long millis) {
-    Policy policy = new Policy(null, null, null, millis, null, null, null, null, null);
+    setRarePolicy(new Policy(null, null, null, millis, null, null, null, null, null));
+  }
+
+  void setRarePolicy(Policy policy) {
     policies = Map.of(new TypeName("q", "rare"), policy);
     publish(topology.map().shards(), List.of());
   }

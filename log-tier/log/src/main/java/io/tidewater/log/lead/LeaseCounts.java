@@ -107,7 +107,7 @@ final class LeaseCounts {
     long[] coldLeases = {0};
     leader.store.forEachColdType((name, tally) ->
         coldLeases[0] += tally.leased() > 0 && counts.test(name) ? tally.leased() : 0);
-    if (coldLeases[0] == 0) {
+    if (coldLeases[0] == 0 && leader.store.listsAllColdTypes()) {
       done.run();
     } else {
       listCold(fence, 0, counts, done);
