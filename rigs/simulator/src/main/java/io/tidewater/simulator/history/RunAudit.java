@@ -20,6 +20,7 @@ public final class RunAudit {
   private final History history;
   private final World world;
   private final Map<Integer, TreeSet<Long>> dispatcherLosses = new HashMap<>();
+  private final Map<Integer, Long> lastLossNotices = new HashMap<>();
   private boolean rerunsAllowed;
   private long promptFrom = History.NEVER;
 
@@ -36,6 +37,11 @@ public final class RunAudit {
   /** The node's short leases may end early. */
   public void dispatcherLost(int node) {
     dispatcherLosses.computeIfAbsent(node, _ -> new TreeSet<>()).add(history.now());
+  }
+
+  /** A worker has told the node that deliveries may have gone down with a connection. */
+  void connectionLost(int node) {
+    lastLossNotices.put(node, history.now());
   }
 
   /** The cluster is well, so each beacon from now on is due at a worker within a second. */
@@ -140,6 +146,11 @@ public final class RunAudit {
     if (last.lease.epoch() != null && !last.started) {
       last.superseded = !rerunsAllowed && !dispatcherLosses.containsKey(last.lease.dispatcher());
       world.count("limited job delivered again, unstarted");
+      return;
+    }
+    if (!last.started && lastLossNotices.getOrDefault(last.lease.dispatcher(), -1L) > last.sentAt) {
+      last.superseded = !rerunsAllowed;
+      world.count("job delivered again, as it never reached its worker");
       return;
     }
     world.count("job rerun before its lease ended");

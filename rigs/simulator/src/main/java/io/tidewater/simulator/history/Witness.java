@@ -53,6 +53,7 @@ public final class Witness {
     switch (message) {
       case Routing.PassOn _ -> passedOn.add(client);
       case WorkerRequest.Report report -> report.outcomes().forEach(runs::reported);
+      case WorkerRequest.Lost _ -> runs.connectionLost(node);
       case ShardRequest.Settle settle -> {
         settle.outcomes().forEach(runs::reported);
         settle.outcomes().forEach(relays::asked);
