@@ -2,13 +2,13 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.lead.Settlement;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.message.LimitMessage;
-import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,12 @@ class LeaseCountsTest {
     cluster.enqueue(new NewJob("running", "q", "rare", 0, 0, Map.of(), new byte[1]));
     var lease = new LeaseToken(cluster.lookUp("running").getFirst().key(), 1, 1, 1);
     var extend = new Outcome(lease, Outcome.Action.EXTEND, "", 3_600_000);
-    cluster.host(1).connect(_ -> {}).send(new ShardRequest.Settle(1, 1, false, List.of(extend)));
+    cluster
+        .host(1)
+        .execute(node ->
+            Objects.requireNonNull(node.leader)
+                .settlement()
+                .settle(extend, Settlement.Source.dispatcher(_ -> true), _ -> {}));
     for (int i = 0; i < 1_500; i++) {
       cluster.enqueue(new NewJob("job" + i, "q", "type" + i, 0, 0, Map.of(), new byte[1_000]));
     }
