@@ -92,6 +92,10 @@ final class Channel implements Dialer.Listener {
     return opened && !ended;
   }
 
+  boolean wasOpened() {
+    return opened;
+  }
+
   boolean hasEnded() {
     return ended;
   }

@@ -266,6 +266,9 @@ final class Peer {
       trial = null;
       return;
     }
+    if (channel.wasOpened()) {
+      suspicion.forgetVouching();
+    }
     if (proxy != null) {
       // The proxy may be what has failed.
       switchToDirect();

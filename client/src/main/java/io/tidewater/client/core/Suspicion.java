@@ -63,6 +63,11 @@ final class Suspicion {
     forgetCheck();
   }
 
+  /** An open connection has broken, so a new one has yet to have its chance. */
+  void forgetVouching() {
+    vouchedFor = false;
+  }
+
   private boolean begin() {
     if (isRaised()) {
       return false;
