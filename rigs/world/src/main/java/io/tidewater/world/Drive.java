@@ -463,6 +463,11 @@ public final class Drive implements Disk {
         throw new DiskFullException("No space left on device for " + name);
       }
       reserve(position + bytes.remaining() - file.size(), name);
+      if (position == 0
+          && bytes.remaining() >= Long.BYTES
+          && bytes.getLong(bytes.position()) == 0) {
+        checkNotLinked();
+      }
       writtenBytes += bytes.remaining();
       file.write(Math.toIntExact(position), bytes);
     }
@@ -477,6 +482,7 @@ public final class Drive implements Disk {
     public void truncate(long size) throws IOException {
       checkOpen();
       beforeChange();
+      checkNotLinked();
       file.truncate(Math.toIntExact(size));
     }
 
@@ -518,6 +524,13 @@ public final class Drive implements Disk {
     @Override
     public void close() {
       closed = true;
+    }
+
+    /** Peers would mend the damage that this does under the other name, and so hide it. */
+    private void checkNotLinked() {
+      if (Collections.frequency(files.values(), file) > 1) {
+        throw new IllegalStateException(name + " is cleared or cut while it has another name");
+      }
     }
 
     private void checkOpen() throws ClosedChannelException {
