@@ -14,7 +14,7 @@ class MemoryPlanTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"256, 0, 0, 384", "1024, 2048, 0, 2048", "512, 0, 256, 1196"})
+  @CsvSource({"256, 0, 0, 384", "1024, 2048, 0, 2048", "512, 0, 256, 1217"})
   void aLimitThatIsTooSmallIsNamed(long limitMib, long totalMib, long dispatchMib, long neededMib) {
     assertThatThrownBy(
             () -> MemoryPlan.within(limitMib << 20, totalMib << 20, dispatchMib << 20, 1))

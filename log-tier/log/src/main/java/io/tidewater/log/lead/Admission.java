@@ -26,6 +26,11 @@ import org.slf4j.LoggerFactory;
 
 /** Decides enqueues: recognises resends and repeated IDs, and admits new jobs against the quota. */
 final class Admission {
+  /**
+   * While jobs finish, room comes and goes many times a second, so a refusal is reported this long.
+   */
+  static final long REFUSING_MILLIS = 2_000;
+
   private static final int LOOKUPS_MAX = 4;
   private static final int JOBS_PER_LOOKUP = 256;
   private static final long HELD_BACK_MILLIS = 100;
@@ -58,6 +63,7 @@ final class Admission {
   private final int batchBytes;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private int lookups;
+  private long refusingUntilMillis = Long.MIN_VALUE;
   private long warnAtMillis = Long.MIN_VALUE;
 
   Admission(ShardLeader leader, Histogram times, int batchBytes) {
@@ -66,6 +72,16 @@ final class Admission {
     this.batchBytes = batchBytes;
     proposals = leader.proposals;
     queueQuotas = new QueueQuotas(leader);
+  }
+
+  boolean isRefusing() {
+    return leader.group.majorityRoom() == Room.EXHAUSTED
+        || leader.clock.monotonicMillis() < refusingUntilMillis;
+  }
+
+  private EnqueueResult refuse() {
+    refusingUntilMillis = leader.clock.monotonicMillis() + REFUSING_MILLIS;
+    return NO_ROOM;
   }
 
   List<String> fullQueues() {
@@ -192,7 +208,7 @@ final class Admission {
       }
       return existing != null
           ? EnqueueResult.duplicateOf(existing.queue(), existing.type())
-          : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : NO_ROOM;
+          : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : refuse();
     }
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
     long dueAt =

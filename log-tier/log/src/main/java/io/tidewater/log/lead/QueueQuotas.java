@@ -16,6 +16,7 @@ final class QueueQuotas {
   private final ShardLeader leader;
   private final Map<String, Long> usedBytes = new HashMap<>();
   private final Map<String, Long> coldBytes = new HashMap<>();
+  private final Map<String, Long> refusingUntilMillis = new HashMap<>();
   private long recountAtMillis = Long.MIN_VALUE;
 
   QueueQuotas(ShardLeader leader) {
@@ -27,6 +28,8 @@ final class QueueQuotas {
       return true;
     }
     if (isFull(job.queue())) {
+      refusingUntilMillis.put(
+          job.queue(), leader.clock.monotonicMillis() + Admission.REFUSING_MILLIS);
       return false;
     }
     usedBytes.merge(job.queue(), (long) job.payload().length, Long::sum);
@@ -34,7 +37,10 @@ final class QueueQuotas {
   }
 
   List<String> fullQueues() {
-    return leader.policies().queuesWithQuota().stream().filter(this::isFull).toList();
+    refusingUntilMillis.values().removeIf(until -> until <= leader.clock.monotonicMillis());
+    return leader.policies().queuesWithQuota().stream()
+        .filter(queue -> refusingUntilMillis.containsKey(queue) || isFull(queue))
+        .toList();
   }
 
   private boolean isFull(String queue) {

@@ -218,7 +218,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public boolean isOutOfRoom() {
-    return group.majorityRoom() == Room.EXHAUSTED;
+    return admission.isRefusing();
   }
 
   public List<String> fullQueues() {
