@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the client knows of the cluster: its map, and its nodes as peers. */
 final class Cluster {
+  private static final int QUEUES_CACHED_MAX = 16_384;
   private static final long SEED_PATIENCE_MILLIS = 100;
   private static final int SEED_PATIENCE_DOUBLINGS_MAX = 3;
   private static final int RANKINGS_MAX = 4_096;
@@ -143,8 +144,11 @@ final class Cluster {
         place -> topology.dispatchersOf(queue, place.spread()));
   }
 
-  /** For the queues that have a worker here, which are few. */
+  /** A gateway may be asked for any number of queues. */
   List<Integer> peersOf(String queue) {
+    if (queuePeers.size() >= QUEUES_CACHED_MAX) {
+      queuePeers.clear();
+    }
     return queuePeers.computeIfAbsent(queue, topology::peersOf);
   }
 

@@ -105,12 +105,13 @@ public final class CatchUp {
     page.records().forEach(entry::addRecord);
     Changes changes =
         new Changes(
-            page.statuses(),
-            current.advance(page),
-            ending == null ? List.of() : ending.marks(),
-            ending == null ? List.of() : replacing(ending.holders()),
-            ending == null || !hasAllJobs ? null : page.range(),
-            page.to());
+                page.statuses(),
+                current.advance(page),
+                ending == null ? List.of() : ending.marks(),
+                ending == null ? List.of() : replacing(ending.holders()),
+                ending == null || !hasAllJobs ? null : page.range(),
+                page.to())
+            .with(ending == null ? List.of() : ending.outcomes());
     store.applyFromPeer(entry.finish(changes), group.applied().index() + 1, page.newestIndex());
     if (ending == null) {
       tick();

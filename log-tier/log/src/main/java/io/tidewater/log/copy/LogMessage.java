@@ -68,7 +68,10 @@ public sealed interface LogMessage extends Message {
       @Nullable Ending ending)
       implements LogMessage {}
 
-  record Ending(List<Changes.Mark> marks, List<Changes.Holders> holders) {}
+  record Ending(
+      List<Changes.Mark> marks,
+      List<Changes.OutcomeBlock> outcomes,
+      List<Changes.Holders> holders) {}
 
   /** Asks any replica for records that are damaged here. */
   @Tag(162)

@@ -116,7 +116,10 @@ public final class PageSource {
       }
       byte[] present = Bitmaps.toBytes(sequences.bitmap(request.from(), to));
       LogMessage.Ending ending =
-          to >= end ? new LogMessage.Ending(store.marks().all(), store.holders()) : null;
+          to >= end
+              ? new LogMessage.Ending(
+                  store.marks().all(), store.recentOutcomes().all(), store.holders())
+              : null;
       return new Page(
           request.asker(),
           request.id(),

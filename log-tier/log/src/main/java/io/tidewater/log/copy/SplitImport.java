@@ -90,18 +90,19 @@ public final class SplitImport {
     boolean opens = ending != null && parentHasStopped;
     Changes changes =
         new Changes(
-            page.statuses(),
-            pass.advance(page),
-            opens ? Objects.requireNonNull(ending).marks() : List.of(),
-            List.of(),
-            opens
-                ? new Changes.Range(
-                    split.firstHash(),
-                    split.lastHash(),
-                    false,
-                    Objects.requireNonNull(page.range()).ticked())
-                : null,
-            page.to());
+                page.statuses(),
+                pass.advance(page),
+                opens ? Objects.requireNonNull(ending).marks() : List.of(),
+                List.of(),
+                opens
+                    ? new Changes.Range(
+                        split.firstHash(),
+                        split.lastHash(),
+                        false,
+                        Objects.requireNonNull(page.range()).ticked())
+                    : null,
+                page.to())
+            .with(opens ? Objects.requireNonNull(ending).outcomes() : List.of());
     // The parent may still have jobs that an earlier split took.
     List<byte[]> records =
         page.records().stream()

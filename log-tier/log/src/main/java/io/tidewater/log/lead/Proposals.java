@@ -7,6 +7,7 @@ import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Background;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -54,6 +56,7 @@ public final class Proposals {
     final List<JobRef> statuses = new ArrayList<>();
     final LongArrayList finished = new LongArrayList();
     final List<Changes.Mark> marks = new ArrayList<>();
+    final List<Changes.OutcomeBlock> outcomes = new ArrayList<>();
     final List<Changes.Holders> holders = new ArrayList<>();
     final List<Runnable> afterCommit = new ArrayList<>();
     Changes.@Nullable Range range;
@@ -79,6 +82,8 @@ public final class Proposals {
   private final Long2ObjectHashMap<JobRef> changed = new Long2ObjectHashMap<>();
   private final LongHashSet finishing = new LongHashSet();
   private final SenderMarks marks;
+  private final RecentOutcomes outcomes;
+  private final BooleanSupplier writesNewestFormat;
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
   private long nextSequence;
@@ -98,6 +103,8 @@ public final class Proposals {
     successorsBelow = nextSequence;
     range = store.range();
     marks = store.marks().copy(clock.monotonicMillis());
+    outcomes = store.recentOutcomes().copy(clock.monotonicMillis());
+    writesNewestFormat = store::writesNewestFormat;
   }
 
   /**
@@ -221,6 +228,11 @@ public final class Proposals {
     marks.apply(mark, clock.monotonicMillis());
   }
 
+  void recordOutcome(Changes.OutcomeBlock block) {
+    open().outcomes.add(block);
+    outcomes.apply(block, clock.monotonicMillis());
+  }
+
   void setHolders(Changes.Holders holders) {
     open().holders.add(holders);
   }
@@ -235,12 +247,14 @@ public final class Proposals {
     seal();
     records.forEach(builder::addRecord);
     Proposal proposal = new Proposal();
-    proposal.entry = builder.finish(changes);
+    proposal.entry = builder.finish(changes.toStore(writesNewestFormat.getAsBoolean()));
     proposal.afterCommit.add(committed);
     unsent.add(proposal);
     nextSequence = Math.max(nextSequence, changes.nextSequence());
     successorsBelow = nextSequence;
-    changes.marks().forEach(mark -> marks.apply(mark, clock.monotonicMillis()));
+    long now = clock.monotonicMillis();
+    changes.forEachResendRecord(
+        mark -> marks.apply(mark, now), block -> outcomes.apply(block, now));
     range = changes.range();
   }
 
@@ -301,6 +315,10 @@ public final class Proposals {
 
   long nextSequence() {
     return nextSequence;
+  }
+
+  RecentOutcomes recentOutcomes() {
+    return outcomes;
   }
 
   SenderMarks marks() {
@@ -380,6 +398,7 @@ public final class Proposals {
     }
     proposal.finished.forEachOrderedLong(finishing::remove);
     marks.forgetOld(clock.monotonicMillis());
+    outcomes.forgetOld(clock.monotonicMillis());
     proposal.afterCommit.forEach(Runnable::run);
   }
 
@@ -406,12 +425,14 @@ public final class Proposals {
       open.entry =
           builder.finish(
               new Changes(
-                  open.statuses,
-                  open.finished.toLongArray(),
-                  open.marks,
-                  open.holders,
-                  open.range,
-                  0));
+                      open.statuses,
+                      open.finished.toLongArray(),
+                      open.marks,
+                      open.holders,
+                      open.range,
+                      0)
+                  .with(open.outcomes)
+                  .toStore(writesNewestFormat.getAsBoolean()));
       unsent.add(open);
       open = null;
     }

@@ -71,7 +71,7 @@ public final class Settlement {
   Settlement(ShardLeader leader) {
     this.leader = leader;
     proposals = leader.proposals;
-    endings = proposals.marks().endings();
+    endings = proposals.recentOutcomes();
   }
 
   /** Answers after the commit; with {@code ELSEWHERE} if a split has taken the job. */
@@ -327,7 +327,7 @@ public final class Settlement {
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");
     }
     if (RecentOutcomes.covers(outcome.action())) {
-      proposals.mark(RecentOutcomes.markOf(lease, outcome.action()));
+      proposals.recordOutcome(RecentOutcomes.recordOf(lease, outcome.action()));
     }
     return true;
   }

@@ -25,6 +25,7 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.kept.SharedScan;
+import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Platform;
@@ -65,7 +66,8 @@ public final class ShardStore {
 
   /** As of the last checkpoint. */
   private Rows.Shard durable =
-      new Rows.Shard(Rows.FORMAT_MIN, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of(), null);
+      new Rows.Shard(
+          Rows.FORMAT_MIN, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of(), null, null);
 
   private volatile @Nullable StoreListener listener;
 
@@ -73,7 +75,8 @@ public final class ShardStore {
   private long writingBytes;
   private long deletingBytes;
 
-  private final SenderMarks marks;
+  private final SenderMarks marks = new SenderMarks();
+  private final RecentOutcomes outcomes;
   private final Map<String, Changes.Holders> holders = new TreeMap<>();
   private Changes.@Nullable Range range;
   private long nextSequence = 1;
@@ -84,7 +87,7 @@ public final class ShardStore {
     index = new ShardIndex(storage.platform().index(), shard);
     cold = new ColdJobs(new ColdLanes(index.lanes(), storage.names()));
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
-    marks = new SenderMarks(Math.max(256, storage.fileBytesMax() >> 10));
+    outcomes = new RecentOutcomes(Math.max(256, storage.fileBytesMax() >> 10));
     gate = new ReadGate(storage.platform().background());
     reader = new RecordReader(storage.platform().disk(), storage.wal(), shard, loose, true);
     readAhead = new ReadAhead(storage.fileBytesMax() >> 13);
@@ -162,7 +165,8 @@ public final class ShardStore {
             durable.marks(),
             durable.holders(),
             durable.range(),
-            durable.coldBelow()),
+            durable.coldBelow(),
+            durable.outcomes()),
         0);
     cold.lanes().recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
@@ -226,10 +230,10 @@ public final class ShardStore {
       finish(sequence);
     }
     long now = nowMillis();
-    for (Changes.Mark mark : changes.marks()) {
-      marks.apply(mark, now);
-    }
+    changes.forEachResendRecord(
+        mark -> marks.apply(mark, now), block -> outcomes.apply(block, now));
     marks.forgetOld(now);
+    outcomes.forgetOld(now);
     for (Changes.Holders queue : changes.holders()) {
       holders.compute(queue.queue(), (_, _) -> queue.holders().isEmpty() ? null : queue);
     }
@@ -388,6 +392,10 @@ public final class ShardStore {
   /** What a drain consults before it loads cold jobs. */
   public SharedScan sharedScan() {
     return sharedScan;
+  }
+
+  public RecentOutcomes recentOutcomes() {
+    return outcomes;
   }
 
   public SenderMarks marks() {

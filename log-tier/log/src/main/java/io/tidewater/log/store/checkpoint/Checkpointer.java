@@ -4,6 +4,7 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.cold.DueCounts;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.files.Space;
 import io.tidewater.log.store.hot.HotJobs.HotJob;
@@ -160,6 +161,10 @@ public final class Checkpointer {
         installing != null
             ? installing
             : staysHot == null ? group.applied() : group.checkpointAt(staysHot.addedIndex() - 1);
+    Changes resends =
+        new Changes(List.of(), new long[0], store.marks().all(), List.of(), null, 0)
+            .with(store.recentOutcomes().all())
+            .toStore(store.writesNewestFormat());
     Rows.Shard row =
         new Rows.Shard(
                 store.writesNewestFormat() ? Rows.FORMAT : Rows.FORMAT_MIN,
@@ -169,8 +174,9 @@ public final class Checkpointer {
                 store.durable().nextLane(),
                 store.range(),
                 store.holders(),
-                store.marks().all(),
-                null)
+                resends.marks(),
+                null,
+                resends.outcomes())
             .withFileSum(store.cold().fileSum());
     rewrite.forEach(store.cold()::markDirty);
     List<CheckpointPlan.Touched> touched =

@@ -3,6 +3,8 @@ package io.tidewater.log.store.entry;
 import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,23 +20,85 @@ public record Changes(
     List<Mark> marks,
     List<Holders> holders,
     @Nullable Range range,
-    long nextSequence) {
+    long nextSequence,
+    @Extension(60) @Nullable List<OutcomeBlock> outcomes) {
+  /** The floor of a mark that stands for an {@link OutcomeBlock}. No sender's is negative. */
+  private static final long BLOCK_FLOOR = -1;
+
+  public Changes(
+      List<JobRef> statuses,
+      long[] finished,
+      List<Mark> marks,
+      List<Holders> holders,
+      @Nullable Range range,
+      long nextSequence) {
+    this(statuses, finished, marks, holders, range, nextSequence, null);
+  }
+
+  public Changes with(List<OutcomeBlock> blocks) {
+    return new Changes(
+        statuses, finished, marks, holders, range, nextSequence, blocks.isEmpty() ? null : blocks);
+  }
+
+  /** As it is stored. Before cluster format 3, outcomes were kept among the marks. */
+  public Changes toStore(boolean inNewestFormat) {
+    if (inNewestFormat || outcomes == null) {
+      return this;
+    }
+    Stream<Mark> blocks =
+        outcomes.stream()
+            .map(block -> new Mark(block.number, BLOCK_FLOOR, block.hasGaps ? 1 : 0, block.words));
+    return new Changes(
+        statuses,
+        finished,
+        Stream.concat(marks.stream(), blocks).toList(),
+        holders,
+        range,
+        nextSequence);
+  }
+
+  /** Visits the marks and the outcomes apart, in whichever form they were stored. */
+  public void forEachResendRecord(Consumer<Mark> senders, Consumer<OutcomeBlock> blocks) {
+    for (Mark mark : marks) {
+      if (mark.floor == BLOCK_FLOOR) {
+        blocks.accept(new OutcomeBlock(mark.sender, mark.fence != 0, mark.serials));
+      } else {
+        senders.accept(mark);
+      }
+    }
+    if (outcomes != null) {
+      outcomes.forEach(blocks);
+    }
+  }
 
   /** The same changes, after which no job gets a number below the given one. */
   Changes usingUp(long sequencesBelow) {
     return new Changes(
-        statuses, finished, marks, holders, range, Math.max(nextSequence, sequencesBelow));
+        statuses,
+        finished,
+        marks,
+        holders,
+        range,
+        Math.max(nextSequence, sequencesBelow),
+        outcomes);
   }
 
   /**
    * A sender's jobs that this shard has saved, from the lowest serial that it may still resend.
-   * With a negative floor it is a block of {@code RecentOutcomes}.
    *
    * @param fence its latest request in which a job was answered without being saved
    */
   public record Mark(long sender, long floor, long fence, long[] serials) {}
 
-  /** The dispatchers that may hold jobs of a queue. */
+  /**
+   * How some of 65,536 consecutive leases ended.
+   *
+   * @param hasGaps some were forgotten for lack of memory
+   * @param words each has its place in its upper half, and two bits a lease in its lower
+   */
+  public record OutcomeBlock(long number, boolean hasGaps, long[] words) {}
+
+  /** The dispatchers that may hold jobs: of any queue if the name is empty. */
   public record Holders(String queue, List<Holder> holders) {}
 
   public record Holder(int node, long epoch) {}

@@ -33,7 +33,8 @@ public final class Rows {
       Changes.@Nullable Range range,
       List<Changes.Holders> holders,
       List<Changes.Mark> marks,
-      @Extension(32) @Nullable Long fileSum) {
+      @Extension(32) @Nullable Long fileSum,
+      @Extension(61) @Nullable List<Changes.OutcomeBlock> outcomes) {
     /** With these numbers yet to be used. */
     public Shard next(long file, int lane) {
       return new Shard(
@@ -45,7 +46,8 @@ public final class Rows {
           range,
           holders,
           marks,
-          fileSum);
+          fileSum,
+          outcomes);
     }
 
     public Shard withFileSum(long sum) {
@@ -58,7 +60,8 @@ public final class Rows {
           range,
           holders,
           marks,
-          format < FORMAT ? null : sum);
+          format < FORMAT ? null : sum,
+          outcomes);
     }
   }
 

@@ -1,8 +1,9 @@
 package io.tidewater.log.store.resend;
 
-import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.Changes.OutcomeBlock;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome.Action;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -13,13 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Which leases were lately failed or released. A job's status keeps no trace of a release, nor of a
  * failure once the job has moved on, so a resend of one would be called stale.
  *
- * <p>Dispatchers number their leases consecutively, so each takes two bits of a word in a block. A
- * block travels as a {@link Changes.Mark}, which gets it into entries, checkpoints, catch-up and
- * splits in a form that older nodes can read.
+ * <p>Dispatchers number their leases consecutively, so each takes two bits of a word in a block.
  */
 public final class RecentOutcomes {
-  /** The floor of a mark that is a block. No sender's is negative. */
-  private static final long BLOCK = -1;
 
   /** Twice the time for which a client resends. */
   private static final long KEEP_MILLIS = 120_000;
@@ -43,17 +40,23 @@ public final class RecentOutcomes {
   private final int wordsMax;
   private int words;
 
-  RecentOutcomes(int wordsMax) {
+  public RecentOutcomes(int wordsMax) {
     this.wordsMax = wordsMax;
+  }
+
+  public RecentOutcomes copy(long nowMillis) {
+    RecentOutcomes copy = new RecentOutcomes(wordsMax);
+    all().forEach(block -> copy.apply(block, nowMillis));
+    return copy;
   }
 
   public static boolean covers(Action action) {
     return ACTIONS.contains(action);
   }
 
-  public static Changes.Mark markOf(LeaseToken lease, Action action) {
+  public static OutcomeBlock recordOf(LeaseToken lease, Action action) {
     int bits = (ACTIONS.indexOf(action) + 1) << shiftOf(lease);
-    return new Changes.Mark(blockOf(lease), BLOCK, 0, new long[] {pack(wordOf(lease), bits)});
+    return new OutcomeBlock(blockOf(lease), false, new long[] {pack(wordOf(lease), bits)});
   }
 
   public @Nullable Action of(LeaseToken lease) {
@@ -68,17 +71,13 @@ public final class RecentOutcomes {
     return block != null && block.hasGaps;
   }
 
-  static boolean isBlock(Changes.Mark mark) {
-    return mark.floor() == BLOCK;
-  }
-
-  void apply(Changes.Mark mark, long nowMillis) {
-    Block block = blocks.computeIfAbsent(mark.sender(), _ -> new Block());
-    blocks.putLast(mark.sender(), block);
+  public void apply(OutcomeBlock more, long nowMillis) {
+    Block block = blocks.computeIfAbsent(more.number(), _ -> new Block());
+    blocks.putLast(more.number(), block);
     block.seenMillis = nowMillis;
-    block.hasGaps |= mark.fence() != 0;
+    block.hasGaps |= more.hasGaps();
     words -= block.words.size();
-    for (long packed : mark.serials()) {
+    for (long packed : more.words()) {
       int word = (int) (packed >>> Integer.SIZE);
       block.words.put(word, block.words.get(word) | (int) packed);
     }
@@ -88,20 +87,22 @@ public final class RecentOutcomes {
     }
   }
 
-  void forgetOld(long nowMillis) {
+  public void forgetOld(long nowMillis) {
     while (!blocks.isEmpty()
         && nowMillis - blocks.firstEntry().getValue().seenMillis > KEEP_MILLIS) {
       empty(blocks.pollFirstEntry().getValue());
     }
   }
 
-  void addTo(List<Changes.Mark> marks) {
+  public List<OutcomeBlock> all() {
+    List<OutcomeBlock> all = new ArrayList<>(blocks.size());
     blocks.forEach((number, block) -> {
       long[] packed = new long[block.words.size()];
       int[] count = {0};
       block.words.forEachInt((word, bits) -> packed[count[0]++] = pack(word, bits));
-      marks.add(new Changes.Mark(number, BLOCK, block.hasGaps ? 1 : 0, packed));
+      all.add(new OutcomeBlock(number, block.hasGaps, packed));
     });
+    return all;
   }
 
   private void empty(Block block) {

@@ -22,31 +22,17 @@ public final class SenderMarks {
   }
 
   private final Long2ObjectHashMap<Sender> senders = new Long2ObjectHashMap<>();
-  private final RecentOutcomes endings;
-  private final int endingWordsMax;
+
   private long forgetAtMillis = Long.MIN_VALUE;
 
-  public SenderMarks(int endingWordsMax) {
-    this.endingWordsMax = endingWordsMax;
-    endings = new RecentOutcomes(endingWordsMax);
-  }
-
   public SenderMarks copy(long nowMillis) {
-    SenderMarks copy = new SenderMarks(endingWordsMax);
+    SenderMarks copy = new SenderMarks();
     all().forEach(mark -> copy.apply(mark, nowMillis));
     return copy;
   }
 
-  /** The same for workers' outcomes. */
-  public RecentOutcomes endings() {
-    return endings;
-  }
-
   public void apply(Changes.Mark mark, long nowMillis) {
-    if (RecentOutcomes.isBlock(mark)) {
-      endings.apply(mark, nowMillis);
-      return;
-    }
+
     Sender sender = senders.computeIfAbsent(mark.sender(), (long _) -> new Sender());
     sender.seenMillis = nowMillis;
     sender.floor = Math.max(sender.floor, mark.floor());
@@ -71,7 +57,7 @@ public final class SenderMarks {
   public void forgetOld(long nowMillis) {
     if (nowMillis >= forgetAtMillis) {
       forgetAtMillis = nowMillis + KEEP_MILLIS / 10;
-      endings.forgetOld(nowMillis);
+
       List.copyOf(senders.keySet()).stream()
           .filter(
               id -> nowMillis - Objects.requireNonNull(senders.get(id)).seenMillis > KEEP_MILLIS)
@@ -83,7 +69,7 @@ public final class SenderMarks {
     List<Changes.Mark> marks = new ArrayList<>(senders.size());
     senders.forEachLong((id, sender) ->
         marks.add(new Changes.Mark(id, sender.floor, sender.fence, sender.serials.toArray())));
-    endings.addTo(marks);
+
     return marks;
   }
 }

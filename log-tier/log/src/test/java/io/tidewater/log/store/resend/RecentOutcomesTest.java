@@ -2,6 +2,8 @@ package io.tidewater.log.store.resend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome.Action;
@@ -10,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecentOutcomesTest {
   private static LeaseToken lease(long id) {
@@ -19,18 +23,18 @@ class RecentOutcomesTest {
   @Test
   void aCopyKnowsEachEndingOrAdmitsThatItMayHaveForgotten() {
     Random random = new Random(1);
-    SenderMarks marks = new SenderMarks(5_000);
+    RecentOutcomes outcomes = new RecentOutcomes(5_000);
     Map<Long, Action> ended = new HashMap<>();
     for (long id = 1; id < 200_000; id += 1 + random.nextInt(20)) {
       Action action =
           List.of(Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE).get(random.nextInt(3));
       ended.put(id, action);
-      marks.apply(RecentOutcomes.markOf(lease(id), action), 0);
+      outcomes.apply(RecentOutcomes.recordOf(lease(id), action), 0);
     }
 
-    RecentOutcomes copy = marks.copy(0).endings();
+    RecentOutcomes copy = outcomes.copy(0);
 
-    assertThat(marks.all().stream().mapToInt(mark -> mark.serials().length).sum())
+    assertThat(outcomes.all().stream().mapToInt(block -> block.words().length).sum())
         .isLessThanOrEqualTo(5_000);
     for (long id = 1; id < 200_000; id++) {
       boolean old = id < 2 << 16;
@@ -41,11 +45,29 @@ class RecentOutcomesTest {
 
   @Test
   void anEndingOutlastsItsResendsAndThenGoes() {
-    SenderMarks marks = new SenderMarks(5_000);
-    marks.apply(RecentOutcomes.markOf(lease(7), Action.RELEASE), 0);
-    marks.forgetOld(100_000);
-    assertThat(marks.endings().of(lease(7))).isEqualTo(Action.RELEASE);
-    marks.forgetOld(200_000);
-    assertThat(marks.all()).isEmpty();
+    RecentOutcomes outcomes = new RecentOutcomes(5_000);
+    outcomes.apply(RecentOutcomes.recordOf(lease(7), Action.RELEASE), 0);
+    outcomes.forgetOld(100_000);
+    assertThat(outcomes.of(lease(7))).isEqualTo(Action.RELEASE);
+    outcomes.forgetOld(200_000);
+    assertThat(outcomes.all()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "newest format: {0}")
+  @ValueSource(booleans = {false, true})
+  void anEntryGivesBackItsMarksAndOutcomesInEitherFormat(boolean newest) {
+    var sender = new Changes.Mark(9, 1, 0, new long[] {1});
+    Changes changes =
+        new Changes(List.of(), new long[0], List.of(sender), List.of(), null, 0)
+            .with(List.of(RecentOutcomes.recordOf(lease(7), Action.FAIL)));
+
+    Changes stored = EntryBuilder.changesOf(new EntryBuilder().finish(changes.toStore(newest)));
+
+    var marks = new SenderMarks();
+    var outcomes = new RecentOutcomes(5_000);
+    stored.forEachResendRecord(mark -> marks.apply(mark, 0), block -> outcomes.apply(block, 0));
+    assertThat(stored.outcomes() != null).isEqualTo(newest);
+    assertThat(marks.all()).singleElement().usingRecursiveComparison().isEqualTo(sender);
+    assertThat(outcomes.of(lease(7))).isEqualTo(Action.FAIL);
   }
 }
