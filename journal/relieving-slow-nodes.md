@@ -33,7 +33,7 @@ So the first rule fired after 20 s or never.
 With one, a relieved node's follower leads twice its share. Each further shard a node cost about 5% more CPU at this load, as entries get smaller. Two halve the piece. Three nodes keep one each: that is even already, and it is the size at which CPU a job matters most.
 
 Splitting in half leaves shards of two sizes, which cannot always be shared out evenly: with three a node the busiest leader had up to 1.38 times its share between 4 and 50 nodes. So when nothing else is left to do,
-a leader with over 1.15 times its share has its widest shard split. The worst is then 1.16.
+a leader with over 1.15 times its share has its widest shard split. The worst is then 1.15.
 
 ## Not flapping
 
@@ -41,6 +41,9 @@ A relieved node has little to do, and so looks well even if its quota or its nei
 
 On three machines near the limit of their network, relieving one sent the other two to 186 MB/s, and enqueues took seconds. Their lag hardly rose, and my first guard looked only at that. A node now gets its work back at once
 if the others' median is worse than its own figures were when it was relieved, and keeps it for a while.
+
+On 48 machines at 450,000 jobs a second, relief fed itself. Each node that took over a shard slowed down, and nine were relieved within ten seconds, leaving some others with commits of 100 to 200 ms.
+Where the median is itself past the harmless level, a node must now be four times as bad.
 
 ## Generated IDs
 

@@ -177,7 +177,7 @@ final class ShardPlan {
         && allLead
         && survey.intake() > JOBS_PER_SECOND_MAX
         && shards > nodes
-        && shards < 2 * shardsUnderLoad(nodes)
+        && shards < 3 * shardsUnderLoad(nodes)
         && draft.shards().stream().allMatch(shard -> MovePlan.isSteady(shard, draft, survey))) {
       Set<Integer> relieved = new HashSet<>();
       draft.shards().stream()

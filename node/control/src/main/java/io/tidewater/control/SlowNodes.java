@@ -72,10 +72,9 @@ final class SlowNodes {
       // With no node at work there is nothing to compare with.
       boolean behind =
           usualLag + usualCommit > 0
-              && (load.lagMicros() > Math.max(LAG_MICROS_MIN, TIMES_THE_MEDIAN * usualLag)
+              && (load.lagMicros() > limitFor(usualLag, LAG_MICROS_MIN)
                   || (usualCommit > 0
-                      && load.commitMicros()
-                          > Math.max(COMMIT_MICROS_MIN, TIMES_THE_MEDIAN * usualCommit)));
+                      && load.commitMicros() > limitFor(usualCommit, COMMIT_MICROS_MIN)));
       history.behindMillis =
           Math.clamp(history.behindMillis + (behind ? elapsed : -elapsed / 2), 0, PATIENCE_MILLIS);
       if (slow.contains(node)) {
@@ -109,6 +108,11 @@ final class SlowNodes {
     history.relievedAtMillis = nowMillis;
     history.returnsAtMillis = nowMillis + (restMillis << history.relapses);
     slow.add(node);
+  }
+
+  /** Nodes that are hard pressed themselves take work only from one that is far worse off. */
+  private static long limitFor(long usual, long harmless) {
+    return Math.max(harmless, TIMES_THE_MEDIAN * usual * (usual > harmless ? 2 : 1));
   }
 
   private static boolean isAtWork(Load load) {

@@ -281,8 +281,8 @@ class PlannerTest {
     for (int node = 4; node <= 50; node++) {
       cluster.add(node, node);
       cluster.settle();
-      assertThat(cluster.leaderLoads()).as("%d nodes", node).allMatch(load -> load < 1.16);
-      assertThat(cluster.replicaLoads()).as("%d nodes", node).allMatch(load -> load < 1.16);
+      assertThat(cluster.leaderLoads()).as("%d nodes", node).allMatch(load -> load < 1.151);
+      assertThat(cluster.replicaLoads()).as("%d nodes", node).allMatch(load -> load < 1.151);
     }
   }
 

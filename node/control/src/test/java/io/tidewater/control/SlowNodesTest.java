@@ -35,6 +35,8 @@ class SlowNodesTest {
   void nothingMovesWhereAllAreBusyAndNeverMoreThanAFifth() {
     reports.keySet().forEach(node -> report(node, 20 + 3 * node, 50 + node));
     assertThat(after(10)).isEmpty();
+    report(1, 100, 150);
+    assertThat(after(10)).isEmpty();
     reports.keySet().forEach(node -> report(node, node <= 4 ? 50 : 1, 4));
     assertThat(after(10)).hasSize(2);
   }
