@@ -10,12 +10,12 @@ The first run stands for a cold node, and the second for a node that has rehears
 
 | | First run | Second run | Third run |
 |---|---|---|---|
-| ZGC | 4,502, 4,758 | 1,306, 1,287 | 924, 946 |
-| ZGC with the cache | 4,320, 4,300 | 1,026, 1,145 | 872, 847 |
+| ZGC | 4,502, 4,758, 4,694 | 1,306, 1,287, 1,115 | 924, 946, 1,089 |
+| ZGC with the cache | 4,320, 4,300, 4,047 | 1,026, 1,145, 1,120 | 872, 847, 901 |
 | G1 | 4,374, 4,201, 4,707 | 1,119, 903, 1,095 | 1,016, 1,017, 989 |
 | G1 with the cache | 3,194, 3,460, 2,882 | 742, 1,037, 706 | 828, 1,012, 899 |
 
-Cold code costs about 3.6 s. The rehearsal removes nine tenths of that. The cache removes a third under G1, and under a tenth with ZGC, which every node that is large enough to rehearse uses.
+Cold code costs about 3.6 s. The rehearsal removes nine tenths of that. The cache removes a third under G1, and about a tenth with ZGC, which every node that is large enough to rehearse uses.
 It holds no compiled code, and with ZGC no heap objects, so we suppose that lambdas and the codec's method handles are still linked at first use. We did not time a real takeover with it.
 
 ## The choice
