@@ -275,6 +275,13 @@ final class DataFaults {
     return others;
   }
 
+  /** A node on an old map does not know what it has lost, and so reports no trouble. */
+  private boolean hasItsReplicas(Host<WatchedNode> host) {
+    Set<Integer> open = groupsOn(host);
+    return stage.cluster.map().groups().stream()
+        .allMatch(group -> !group.replicas().contains(host.id()) || open.contains(group.id()));
+  }
+
   private void forgiveOnceWell(Host<WatchedNode> host, int wellPolls) {
     if (wellPolls == WELL_POLLS) {
       losses.computeIfPresent(host.id(), (_, count) -> count == 1 ? null : count - 1);
@@ -283,7 +290,8 @@ final class DataFaults {
     stage.thenAfter(
         100,
         () -> {
-          boolean well = Cluster.isWell(host) && !host.drive().index().isDamaged();
+          boolean well =
+              Cluster.isWell(host) && hasItsReplicas(host) && !host.drive().index().isDamaged();
           forgiveOnceWell(host, well && !host.isPaused() ? wellPolls + 1 : 0);
         });
   }
