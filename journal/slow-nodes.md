@@ -38,3 +38,9 @@ Elections rerun nothing, so we took them over a slow failover.
   The 850 ms now apply only from 100 ms after it has said so.
 - Accepting outcomes from a dispatcher after its write-off was not built. It would undo the finality of `stale` ([stale.md](stale.md)), and completions
   already go straight to the shard.
+
+## A deaf node and a new leader
+
+Once elections took longer, a new leader needed over 1.5 s to give up on a deaf dispatcher, because it began the wait afresh. Timing it from the node's last answer to anyone
+fixed that, and was wrong: a node that wakes, says that it has lost touch and stands still again was written off after 700 ms (seed 9256197 at 34e62a5). What tells the two apart is
+that a deaf node goes on speaking. It is now written off once it has spoken after being asked, without answering.

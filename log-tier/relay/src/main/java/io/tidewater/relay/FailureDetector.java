@@ -23,7 +23,7 @@ final class FailureDetector {
   private static final long OPENING_MILLIS_A_SHARD = 5;
 
   /** For one that has itself lost touch, which took it 600 ms, and then does not answer. */
-  private static final long DEAF_MILLIS = 750;
+  private static final long DEAF_MILLIS = 850;
 
   /** One that has only stood still loses touch too, and all its sessions say so within this. */
   private static final long WAKING_MILLIS = 100;
@@ -118,9 +118,10 @@ final class FailureDetector {
         lostTouchAtMillis.get(node) >= answeredAtMillis.get(node)
             && nowMillis() - lostTouchAtMillis.get(node) >= WAKING_MILLIS
             && nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
-    // Having lost touch, it has been asked since, if not by this session then by an older one.
-    return lostTouch
-        ? unansweredMillis >= DEAF_MILLIS
-        : Math.min(silentMillis, unansweredMillis) >= NODE_SILENCE_MILLIS;
+    // A node that stands still again says nothing. One that has spoken since it was asked is deaf.
+ if (lostTouch && spokeAtMillis.get(node) - lostTouchAtMillis.get(node) >= WAKING_MILLIS && nodeSilentMillis + WAKING_MILLIS <= silentMillis) {
+ return true;
+ }
+ return Math.min(silentMillis, unansweredMillis) >= (lostTouch ? DEAF_MILLIS : NODE_SILENCE_MILLIS);
   }
 }

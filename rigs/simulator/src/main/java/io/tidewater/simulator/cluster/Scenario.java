@@ -76,9 +76,8 @@ public record Scenario(
         random.nextInt(3) == 0,
         oneOf(random, 2_048, 2_048, 3_072, 6_144) * 1_024L,
         oneOf(random, 64, 128, 1_024) * 1_024L,
-        // The product's least is 4 MiB. Less, with room for the workers, has jobs and types
-        // evicted.
-        oneOf(random, minorQueues == 16 ? 96 : 64, 128, 4_096) * 1_024L,
+        // The product's least is 4 MiB. Less has jobs and types evicted, though never workers.
+        Math.max(oneOf(random, 64, 128, 4_096), 12 * minorQueues) * 1_024L,
         oneOf(random, 50, 200, 2_000),
         oneOf(random, 100, 500, 4_000),
         random.nextInt(8) == 0,
