@@ -1,5 +1,7 @@
 # More records than a dispatcher has room for
 
+The turns of sessions described here went when [one session came to serve all queues](many-names.md).
+
 A dispatcher pays for a record of each worker, each type, and each pair of queue and shard (a session). Whoever came first kept theirs. The simulator gives
 dispatchers as little as 64 KB, and there some jobs waited for ever. The first response was a condition in the guarantees, "well over 2 KB for each busy pair", and an
 excuse in the simulator. That narrowed two promises which have no such condition, so both are gone.

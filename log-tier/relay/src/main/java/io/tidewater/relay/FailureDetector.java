@@ -119,9 +119,12 @@ final class FailureDetector {
             && nowMillis() - lostTouchAtMillis.get(node) >= WAKING_MILLIS
             && nodeSilentMillis <= silentMillis + ELECTION_MILLIS;
     // A node that stands still again says nothing. One that has spoken since it was asked is deaf.
- if (lostTouch && spokeAtMillis.get(node) - lostTouchAtMillis.get(node) >= WAKING_MILLIS && nodeSilentMillis + WAKING_MILLIS <= silentMillis) {
- return true;
- }
- return Math.min(silentMillis, unansweredMillis) >= (lostTouch ? DEAF_MILLIS : NODE_SILENCE_MILLIS);
+    if (lostTouch
+        && spokeAtMillis.get(node) - lostTouchAtMillis.get(node) >= WAKING_MILLIS
+        && nodeSilentMillis + WAKING_MILLIS <= silentMillis) {
+      return true;
+    }
+    return Math.min(silentMillis, unansweredMillis)
+        >= (lostTouch ? DEAF_MILLIS : NODE_SILENCE_MILLIS);
   }
 }

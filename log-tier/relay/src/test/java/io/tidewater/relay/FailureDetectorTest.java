@@ -53,16 +53,16 @@ class FailureDetectorTest {
     assertThat(detector.hasRunOut(DISPATCHER, 1_100, true, true, false)).isTrue();
   }
 
-@Test
- void aNodeThatLostTouchIsDeafIfItSpeaksOnButNotIfItStandsStillAgain() {
- FailureDetector detector = heardFromJustNow();
- world.runFor(700);
- detector.heardFrom(DISPATCHER, new RelayMessage.Reopen(1, 1));
- world.runFor(700);
- assertThat(detector.hasRunOut(DISPATCHER, 600, true, true, false)).isFalse();
+  @Test
+  void aNodeThatLostTouchIsDeafIfItSpeaksOnButNotIfItStandsStillAgain() {
+    FailureDetector detector = heardFromJustNow();
+    world.runFor(700);
+    detector.heardFrom(DISPATCHER, new RelayMessage.Reopen(1, 1));
+    world.runFor(700);
+    assertThat(detector.hasRunOut(DISPATCHER, 600, true, true, false)).isFalse();
 
- detector.heardFrom(DISPATCHER, false);
+    detector.heardFrom(DISPATCHER, false);
 
- assertThat(detector.hasRunOut(DISPATCHER, 600, true, true, false)).isTrue();
- }
+    assertThat(detector.hasRunOut(DISPATCHER, 600, true, true, false)).isTrue();
+  }
 }
