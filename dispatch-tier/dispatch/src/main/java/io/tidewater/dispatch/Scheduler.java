@@ -96,6 +96,7 @@ final class Scheduler {
       agenda.backingOff.add(pool);
     }
     if (pool.controller.hasWaiters()) {
+      pool.controller.leftWaiting();
       contended.add(pool);
     }
   }

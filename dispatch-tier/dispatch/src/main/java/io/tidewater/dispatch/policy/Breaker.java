@@ -26,7 +26,7 @@ public final class Breaker {
    */
   public boolean admitsFirstAttempt(long now) {
     return !isOpen()
-        || now - probedAt >= Math.clamp((now - openedAt) / JOBS_AVERAGED, Times.NOISE, SECOND);
+        || now - probedAt >= Math.clamp((now - openedAt) / JOBS_AVERAGED, Times.NOISE / 4, SECOND);
   }
 
   public void firstAttemptStarted(long now) {

@@ -35,6 +35,9 @@ final class Classifier<D extends Demand> {
     long waited = flow.demand.waitedFor(now);
     boolean behind = waited > BEHIND;
     conduct.forget(Math.max(now - waited - MEMORY, lastShortageEnd(now)), shortSince(now));
+    if (!behind && conduct.hasBeenIdleSince(lastShortageEnd(now))) {
+      setSluggish(flow, false, now);
+    }
     if (flow.sluggish && (search.hasFoundOverload() || (search.isLimiting() && behind))) {
       return Tier.LIMITED;
     }

@@ -200,6 +200,12 @@ final class ConcurrencySearch {
       lowering = true;
       steps = 1;
       streak = 0;
+    } else if (!overloaded
+        && last.answered == last.jobs
+        && gain > STEPS_MAX * steps * StrictMath.log(STEP)) {
+      // No step explains that. The downstream has recovered.
+      lift();
+      return;
     } else if (!lowering && round.heldSum / round.jobs < limit / (STEP * STEP)) {
       // Something else holds them back now.
       lift();

@@ -200,6 +200,10 @@ final class Conduct {
     }
   }
 
+  boolean hasBeenIdleSince(long time) {
+    return running == 0 && heardOfAt < time;
+  }
+
   private static double weightByTime(long elapsed, long span) {
     return Math.min(1.0 / JOBS_AVERAGED, (double) elapsed / span);
   }

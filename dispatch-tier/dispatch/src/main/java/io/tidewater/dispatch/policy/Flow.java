@@ -52,7 +52,9 @@ public final class Flow<D extends Demand> {
 
   /** Whether its next job is likely to get a slot soon, and so is worth having at hand. */
   public boolean isFavoured(long now) {
-    return strikes(now) < Conduct.STRIKES_MAX && !sluggish;
+    // One that has yet to run here must get its first try, or it would be evicted untried.
+    int strikesMax = conduct.startedAt() == Times.NEVER ? Conduct.STRIKES_MAX - 1 : 0;
+    return strikes(now) <= strikesMax && !sluggish;
   }
 
   /** Whether its next job is likely to give its slot back soon. */

@@ -156,9 +156,12 @@ final class Headroom<D extends Demand> {
    */
   private int trialRoom(Flow<D> flow, int strikes, long lasted) {
     int idleTypes = flows - running.flows() - (flow.conduct.running() == 0 ? 1 : 0);
+    // Without a habit its jobs may simply be long, so it is held back less.
     int half = slots.size() / 2;
+    int most = flow.conduct.hasHabit() || slots.size() > 4 * FEW_SLOTS ? half : half / 2;
     int byStrikes = Math.max(FEW_SLOTS, half >> (STRIKES_MAX - strikes));
-    return (int) Math.min(Math.min(idleTypes, byStrikes), half * (MEMORY - lasted) / MEMORY);
+    return (int)
+        Math.min(Math.min(Math.min(idleTypes, most), byStrikes), half * (MEMORY - lasted) / MEMORY);
   }
 
   /**

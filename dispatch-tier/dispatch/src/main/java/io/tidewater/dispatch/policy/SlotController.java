@@ -33,6 +33,7 @@ public final class SlotController<D extends Demand> {
   private final Headroom<D> headroom;
 
   private long flowsMade;
+  private boolean leftWaiting;
   private long reviewedAt = NEVER;
   private @Nullable Flow<D> chosenToCatchUp;
 
@@ -81,10 +82,16 @@ public final class SlotController<D extends Demand> {
       struckWait |= flow.isWaiting() && flow.strikes(now) == STRIKES_MAX;
       sluggishWait |= flow.sluggish && flow.isWaiting();
     }
-    classifier.review(struckWait || search.hasFoundOverload(), now);
+    classifier.review(struckWait || (sluggishWait && search.hasFoundOverload()), now);
     headroom.review(now);
     int orderly = running.in(Tier.PROMPT) + running.in(Tier.LONG) + running.in(Tier.BACKLOG);
-    search.review(sluggishWait, running.count() - orderly, now);
+    search.review(sluggishWait && leftWaiting, running.count() - orderly, now);
+    leftWaiting = false;
+  }
+
+  /** Follows a round of starts that has left some flow without a slot. */
+  public void leftWaiting() {
+    leftWaiting = true;
   }
 
   /** Whether the flow may have a free slot, where no other waits for one. */
