@@ -29,10 +29,20 @@ then costs an attempt. For jobs of a millisecond most slots are in that state at
 Instead the job is delivered at once, and the client extends the lease before it starts the handler. That is an ordinary outcome, which already has a final answer through any failover:
 `ok`, and the job runs, or `stale`, and nobody recorded it. No stored format changed, nor did the relay. It costs a limited job one round trip and one commit.
 
+That shows for short jobs, as the slot is taken meanwhile. Three nodes and one Java worker ran jobs that sleep 10 ms, on a machine with a load of about 100 on its 32 cores. Two alternating runs gave these rates:
+
+| Jobs a second | At ff5f4c3 | At b1299dac |
+|---|---|---|
+| `concurrency` 5 | 414, 408 | 229, 237 |
+| `concurrency` 100 | 7,702, 8,014 | 3,712, 3,739 |
+
+So each job waited some 10 to 14 ms more there. Recording the next job's lease ahead of time would hide that, but the recorded leases would then outnumber the limit, and a count could not tell which of them run.
+
 In `LimitFailoverTest`, where work takes no time, a node that stands still stops a limited type for up to 0.7 s.
 
 ## Wrong guesses
 
+- A count skipped the spill files where the shard's tallies showed no spilled lease. Those tallies then became a cache, and 11 seeds of some tens of thousands passed a limit.
 - A dispatcher gave a slot back when a shard refused to record a lease, since its worker would not start it. But a split has leases recorded a second time, and refuses that for jobs that run.
   The simulator found 3 jobs under a limit of 2, in about one seed of a thousand. Now such a slot is freed only by the next count.
 - Starts that dispatchers held were not counted against the issuer's bucket, so a failover let 27 jobs start in a second under a rate of 20.

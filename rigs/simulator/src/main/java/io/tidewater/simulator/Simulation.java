@@ -110,6 +110,7 @@ public final class Simulation {
     load.deleteSchedule();
     await(Check.EVERY_JOB_FINISHES, this::isDrained);
     sendBeacons();
+    await(Check.STATS_EXACT, load::listsIdleWorkers);
     if (scenario.weather().isStormy() && world.chance(0.25)) {
       cutPowerAtRest();
     }

@@ -8,6 +8,8 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.WorkerTag;
+import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ShardRequest.Operation;
@@ -165,8 +167,24 @@ public final class Load {
     return Objects.requireNonNull(operator);
   }
 
+  /**
+   * Whether a listing shows the two workers of the main queue, each once and idle. Runs the world.
+   */
+  public boolean listsIdleWorkers() {
+    List<WorkerView> listed = new ArrayList<>();
+    boolean[] done = {false};
+    hosts
+        .getLast()
+        .execute(_ -> operator().listWorkers(Mix.STREAMED, null, listed, () -> done[0] = true));
+    Check.EVERY_CALL_ANSWERED.require(world.runUntil(() -> done[0], 60_000), cluster::describe);
+    return listed.size() == 2
+        && listed.stream()
+            .allMatch(worker -> worker.running() == 0 && worker.slots() == worker.id());
+  }
+
   private void subscribe(Client client, String queue, List<String> types, int slots) {
-    var _ = new StreamWorker(world, client, limits, new Demand(queue, types, slots, 0));
+    WorkerTag tag = queue.equals(Mix.STREAMED) ? new WorkerTag(slots, "", "", slots) : null;
+    var _ = new StreamWorker(world, client, limits, new Demand(queue, types, slots, 0, false, tag));
   }
 
   private void addHost(Consumer<Client> role) {

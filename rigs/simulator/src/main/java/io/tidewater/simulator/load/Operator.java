@@ -3,13 +3,17 @@ package io.tidewater.simulator.load;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ShardRequest.Operation;
 import io.tidewater.protocol.message.ShardRequest.Selection;
+import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.History;
 import io.tidewater.simulator.history.Kind;
 import io.tidewater.world.World;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks jobs up, cancels, purges, retries, redrives and deletes, one thing at a time. */
 final class Operator {
+  private static final Set<JobView.State> WAITING =
+      EnumSet.of(JobView.State.WAITING, JobView.State.DELAYED, JobView.State.DISPATCHED);
+
   private final World world;
   private final History history;
   private final Client client;
@@ -46,6 +53,7 @@ final class Operator {
       case 1 -> sweep(Operation.RETRY_NOW, ofType(Kind.FLAKY.name()), _ -> pause());
       case 2, 3, 4 -> listPoison();
       case 5, 6 -> cancel();
+      case 7 -> listWaiting();
       default -> lookUp();
     }
   }
@@ -83,6 +91,37 @@ final class Operator {
             done.accept(listed);
           } else {
             step(sweep, page.cursor(), listed, done);
+          }
+        });
+  }
+
+  /** Each job on a page is checked as it leaves its node. */
+  private void listWaiting() {
+    Kind kind = world.chance(0.5) ? Kind.BACKLOG : Kind.EDITED;
+    Sweep sweep = new Sweep(Operation.LIST_WAITING, ofType(kind.name()), false);
+    client.when(
+        client.core().sweep(sweep, 10, null),
+        page -> {
+          Check.STATS_EXACT.require(
+              page == null
+                  || page.jobs().stream()
+                      .allMatch(view ->
+                          view.job().type().equals(kind.name()) && WAITING.contains(view.state())),
+              () -> "not all wait: " + page);
+          pause();
+        });
+  }
+
+  /** Gives a queue's workers, one a page, or as many as came before a failure. */
+  void listWorkers(String queue, @Nullable String cursor, List<WorkerView> listed, Runnable done) {
+    client.when(
+        client.core().workers(queue, 1, cursor),
+        page -> {
+          listed.addAll(page == null ? List.of() : page.workers());
+          if (page == null || page.cursor() == null) {
+            done.run();
+          } else {
+            listWorkers(queue, page.cursor(), listed, done);
           }
         });
   }
