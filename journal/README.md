@@ -1,0 +1,135 @@
+# The journal
+
+Each entry settles one question: the problem, the options tried with their numbers, the wrong guesses and the choice. Entries keep the words and figures of their time, so
+read the [manual](../README.md#manual) for today's product. A `.patch` beside an entry is a design that lost, and its first line names the commit that it applies to.
+
+## The shape of the system
+
+| Question | Entry |
+|---|---|
+| Why a log tier, relays and bounded dispatchers? | [cluster-shape](cluster-shape.md) |
+| What did the first working version do? | [first-working](first-working.md) |
+| What limits the queue that this one replaces? | [quicklib](quicklib.md) |
+| Why not a Raft library? | [own-consensus-core](own-consensus-core.md) |
+| How is consensus divided, and who may write what? | [consensus-layout](consensus-layout.md) |
+| What does a log entry say? | [blind-write-log](blind-write-log.md) |
+| How are records encoded? | [record-codec](record-codec.md) |
+| How does a released record gain a field? | [extensible-records](extensible-records.md) |
+
+## Keeping every job
+
+| Question | Entry |
+|---|---|
+| How is a group founded exactly once? | [founding](founding.md) |
+| When may a replica with an old or empty disk vote? | [returning-replica](returning-replica.md) |
+| Can a node restart while a peer is down? | [farewell](farewell.md) |
+| What happens when most copies of a shard are lost? | [lost-majority](lost-majority.md) |
+| What may recovery build on after a crash? | [durable-recovery](durable-recovery.md) |
+| What does one flipped bit cost? | [flipped-bits](flipped-bits.md) |
+| What does RocksDB do on a bad disk? | [index-faults](index-faults.md) |
+| How are jobs got back from a damaged replica? | [salvage](salvage.md) |
+| How does a full disk still drain? | [full-disk](full-disk.md) |
+| What is a backup? | [backup](backup.md) |
+| What if one clock is wrong? | [cluster-time](cluster-time.md) |
+
+## Right answers
+
+| Question | Entry |
+|---|---|
+| Where is an ID deduplicated? | [dedup-in-the-log](dedup-in-the-log.md) |
+| How are IDs kept apart by queue? | [ids-by-queue](ids-by-queue.md) |
+| Which shard gets a job? | [routing-by-id](routing-by-id.md) |
+| When does a client resend? | [resends](resends.md) |
+| What if a passed-on request comes twice? | [repeated-requests](repeated-requests.md) |
+| Who may call a lease stale? | [stale](stale.md) |
+| What becomes of jobs that go down with a connection? | [lost-deliveries](lost-deliveries.md) |
+| Which job is charged when a worker crashes? | [crash-suspects](crash-suspects.md) |
+| What if a handler is cut short, hangs or computes? | [handlers](handlers.md) |
+| How does a limit hold through a failover? | [limits](limits.md) |
+| How do jobs expire without scans? | [expiry](expiry.md) |
+| How is a running job's payload replaced? | [run-again](run-again.md) |
+| How does each tick make exactly one job? | [schedules](schedules.md) |
+| How are rights checked when a request names no queue? | [rights-by-queue](rights-by-queue.md) |
+| Why did a full cluster look healthy? | [honest-health](honest-health.md) |
+
+## The disk
+
+| Question | Entry |
+|---|---|
+| Why one log for all groups? | [write-ahead-log](write-ahead-log.md) |
+| Buffered writes or O_DIRECT? | [log-writes](log-writes.md) |
+| Must a finished job be written three times? | [trailing-follower](trailing-follower.md) |
+| Are survivors copied, or segments kept? | [spilling](spilling.md) |
+| How does a spill not hold up the log? | [spill-latency](spill-latency.md) |
+| Why is a deep backlog cheap? | [depth](depth.md) |
+| How is a new ID found to be new? | [id-lookups](id-lookups.md) |
+| Why are slots and IDs in blobs? | [index-blobs](index-blobs.md) |
+| How do purge and redrive work at depth? | [bulk-operations-at-depth](bulk-operations-at-depth.md) |
+| What does losing a node cost under a backlog? | [repair-at-depth](repair-at-depth.md) |
+| Where are payloads compressed, and how? | [compression](compression.md) |
+| Why was a start after a power cut slow? | [power-loss-start](power-loss-start.md) |
+
+## CPU and latency
+
+| Question | Entry |
+|---|---|
+| Where did the time go? | [hot-path](hot-path.md) |
+| Why does the dispatcher have its own thread? | [two-threads](two-threads.md) |
+| How many threads should a job cross? | [threads-by-load](threads-by-load.md) |
+| Where does a busy node wait? | [pacing](pacing.md) |
+| Can the JDK's cache replace the warm-up? | [aot-cache](aot-cache.md) |
+| Is a payload sent to the dispatcher, or referred to? | [payload-to-dispatcher](payload-to-dispatcher.md) |
+| How does the relay feed a dispatcher? | [relay](relay.md) |
+| Why do the first seconds of a drain hurt? | [drain-onset](drain-onset.md) |
+| How short can a failover be? | [failover](failover.md) |
+
+## Overload and odd shapes
+
+| Question | Entry |
+|---|---|
+| How are senders held back without a refusal? | [back-pressure](back-pressure.md) |
+| How does a flood delay only itself? | [enqueue-turns](enqueue-turns.md) |
+| How does a client tell a busy node from a dead one? | [busy-or-dead](busy-or-dead.md) |
+| How does a node tell a slow peer from a lost one? | [slow-nodes](slow-nodes.md) |
+| How can there be any number of queues and types? | [many-names](many-names.md) |
+| What if a dispatcher has more records than room? | [full-dispatcher](full-dispatcher.md) |
+| What did `--memory` not count? | [memory-bound](memory-bound.md) |
+| How is the memory of HTTP requests bounded? | [http-memory](http-memory.md) |
+| How is a peer found, and known to be the right one? | [addresses](addresses.md) |
+
+## Isolation
+
+| Question | Entry |
+|---|---|
+| How are worker slots shared by feedback? | [slot-controller](slot-controller.md) |
+| How were they shared before, and why did the first adaptive try lose? | [slot-policy](slot-policy.md) |
+| Which types did the earlier policy starve? | [starved-types](starved-types.md) |
+
+## Scale
+
+| Question | Entry |
+|---|---|
+| Where do shards go? | [placement](placement.md) |
+| How do 1,000 nodes avoid connecting to one another? | [circles](circles.md) |
+| How does one queue use several dispatchers? | [wide-queues](wide-queues.md) |
+| Where does a worker go, and how wide is a queue? | [placing-workers](placing-workers.md) |
+| How is work taken off a slow node? | [relieving-slow-nodes](relieving-slow-nodes.md) |
+| How was scale first measured? | [scale](scale.md) |
+
+## Interfaces
+
+| Question | Entry |
+|---|---|
+| One client for a gateway, or one for each event loop? | [gateway-clients](gateway-clients.md) |
+| How does a bulk operation keep no state on a node? | [bulk-operations-over-http](bulk-operations-over-http.md) |
+| Where do SQS and Tidewater disagree? | [sqs-mapping](sqs-mapping.md) |
+| How does an SQS message return for ever? | [sqs-hand-back](sqs-hand-back.md) |
+
+## Checking and measuring
+
+| Question | Entry |
+|---|---|
+| What has the simulator found? | [simulator](simulator.md) |
+| What have checks from outside found? | [outside-check](outside-check.md) |
+| Can the load generator be believed? | [load-generator](load-generator.md) |
+| How are other queues measured fairly? | [peers](peers.md) |
