@@ -31,11 +31,31 @@ A remembered ID is stored as a job with no payload. If its state is unreadable i
 
 **One copy does not wait for an operator** when only the index was lost, as no job is at risk. It holds the shard's requests until the salvage ends, since `saved` and "not found" could both be wrong before that.
 
+## Room for the old files
+
+At first `damaged/` lay outside the quota, and in about one seed of 5,000 it left a node no room to start, mostly after several losses of one index in a row. The simulator skipped its quota check at such times and enlarged the disk. Both excuses are gone.
+
+- The old files count against the quota. If they make the node full, its log shrinks to four segments and its ballast gives way. Segments that already have two names are linked, and not copied.
+- A salvage may use the reserve, as a file's jobs exist twice until it is deleted.
+- A moved log in which no shard added a job is deleted when a new log is needed.
+- For its first 5 s a node with old files takes jobs only if its ballast stays whole. So the next loss either finds no job to set aside, or a ballast to pay for a new log.
+
+We tried the last rule three ways, in storms altered to damage indexes often and to have small disks half the time.
+
+| The ballast is kept | Seeds | Failures |
+|---|---|---|
+| Never | 1,000 | 5. The two that we read had no room to start |
+| Until the old files are gone | 600 | 1. A shard needed the replica in order to commit, and only a commit frees the old files |
+| For 5 s | 1,000 | 1, a refusal by a node that its old files had filled. Since then the log shrinks for a full file system too |
+
+Asking the leaders before the node has a log would end the problem for good, but needs a second, smaller kind of node. It was not built.
+
 ## What it leaves
 
 - A job that the surviving copy finishes during the salvage runs again. Recording the survivor's next sequence number at the accepted loss would prevent most of that.
 - Records are found by their checksums. A payload that itself holds a job's record, in a job that is half trimmed or damaged, would be salvaged as a job.
-- On a full disk the old files can leave a node no room to start, and so no way to learn that it may delete them. It then waits for an operator. The simulator met this in about one seed of 5,000, mostly after damage to one index several times in a row.
+- A node whose ballast is spent when its index is damaged has no room to start, and so no way to learn that it may delete the old files. It waits for an operator.
+- The copy of a damaged log may pass the quota. The alternatives were to drop entries that could bring jobs back, or to keep an eighth of every small quota free for it.
 - A diverged replica sets all the node's replicas aside, because they share an index. It waits until the others are well.
 
 The first test found a fault in consensus: a replica that had just installed a checkpoint from before the accepted loss took a late heartbeat as proof that it had diverged.

@@ -61,6 +61,9 @@ public interface Disk {
    */
   void syncAll() throws IOException;
 
+  /** The room that a folder takes, with all below it. A file with two names there counts once. */
+  long usedBytes(String folder) throws IOException;
+
   /** What the file system can still take. */
   long usableBytes() throws IOException;
 }

@@ -34,10 +34,15 @@ public record SetAside(Disk disk, String folder) {
     return disk.list(ALL).stream().map(name -> new SetAside(disk, ALL + "/" + name)).toList();
   }
 
+  /** Whether the node's log was moved, for want of room to copy it, and it has no new one yet. */
+  public static boolean tookLog(Disk disk) throws IOException {
+    return disk.list(WAL).isEmpty();
+  }
+
   /** Keeps a damaged log as it is, before recovery cuts it short. */
   public static void copyOfLog(Disk disk) throws IOException {
     try {
-      copyLog(disk);
+      copyLog(disk, Long.MAX_VALUE);
       touch(disk, COPYING + "/" + LOG_ONLY);
       disk.moveFolder(COPYING, freeName(disk));
     } catch (DiskFullException e) {
@@ -51,9 +56,9 @@ public record SetAside(Disk disk, String folder) {
    *
    * @param diverged shards whose part of the log must go too
    */
-  public static void begin(Disk disk, Set<Integer> diverged) throws IOException {
+  public static void begin(Disk disk, Set<Integer> diverged, long quotaBytes) throws IOException {
     try {
-      copyLog(disk);
+      copyLog(disk, quotaBytes);
       for (int shard : diverged) {
         touch(disk, COPYING + "/" + DIVERGED + shard);
       }
@@ -97,25 +102,35 @@ public record SetAside(Disk disk, String folder) {
     return ALL + "/" + number;
   }
 
-  private static void copyLog(Disk disk) throws IOException {
+  private static void copyLog(Disk disk, long quotaBytes) throws IOException {
     disk.deleteFolder(COPYING);
     ByteBuffer buffer = ByteBuffer.allocate(1 << 18);
-    for (String name : disk.list(WAL)) {
-      copy(disk, WAL + "/" + name, buffer);
+    long roomBytes = quotaBytes - disk.usedBytes("");
+    roomBytes -= copy(disk, WAL + WriteMark.SUFFIX, buffer, roomBytes);
+    for (String file : disk.list(WAL)) {
+      String name = WAL + "/" + file;
+      // A file with two names is never written again, so a third name is as good as a copy.
+      if (!disk.isLinked(name) || !disk.link(name, COPYING + "/" + name)) {
+        roomBytes -= copy(disk, name, buffer, roomBytes);
+      }
     }
-    copy(disk, WAL + WriteMark.SUFFIX, buffer);
     disk.syncFolder(COPYING + "/" + WAL);
     disk.syncFolder(COPYING);
   }
 
-  private static void copy(Disk disk, String name, ByteBuffer buffer) throws IOException {
+  /** Returns the file's size. */
+  private static long copy(Disk disk, String name, ByteBuffer buffer, long roomBytes) throws IOException {
     try (DiskFile from = disk.open(name);
         DiskFile to = disk.open(COPYING + "/" + name)) {
+      if (from.size() > roomBytes) {
+        throw new DiskFullException("the quota has no room for a copy of " + name);
+      }
       for (long at = 0; at < from.size(); at += buffer.capacity()) {
         from.read(at, buffer.clear());
         to.write(at, buffer.flip());
       }
       to.sync();
+ return from.size();
     }
   }
 

@@ -1,4 +1,5 @@
 package io.tidewater.log;
+import io.tidewater.consensus.Room;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
@@ -87,7 +88,8 @@ public final class LogTier implements Component {
     this.platform = platform;
     this.consensus = consensus;
     sizes = Sizes.of(quotaBytes, memoryBytes);
-    quota = new Quota(platform, sizes, this::usage, consensus, ballast);
+    salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
+    quota = new Quota(platform, sizes, this::usage, consensus, ballast, salvage);
     kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
     storage =
         new Storage(
@@ -102,7 +104,6 @@ public final class LogTier implements Component {
             () -> policies.topology().map().hasFormat(3));
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover();
-    salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
   }
 
   public Group open(int shard) {
@@ -244,7 +245,7 @@ public final class LogTier implements Component {
 
   public List<NodeStats.Replica> replicas() {
     return replicas.entrySet().stream()
-        .map(each -> each.getValue().stats(salvage.describe(each.getKey())))
+        .map(each -> each.getValue().stats(salvage.describe(each.getKey(), quota.room() == Room.EXHAUSTED)))
         .toList();
   }
 

@@ -1,4 +1,5 @@
 package io.tidewater.log;
+import io.tidewater.log.salvage.Salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Room;
@@ -33,6 +34,7 @@ final class Quota implements Space, SpaceAdmission {
   private final Supplier<Usage> usage;
   private final Consensus consensus;
   private final Ballast ballast;
+  private final Salvage salvage;
   private Measured measured;
   private long fileBytesAtMeasure = Long.MAX_VALUE;
   private long measureAtMillis = Long.MIN_VALUE;
@@ -45,6 +47,10 @@ final class Quota implements Space, SpaceAdmission {
 
   private long flushedBytesAtMeasure;
   private boolean pinched;
+
+  /** Set-aside files have made the node full, so its log stays at its least until they are gone. */
+  private boolean cramped;
+
   private boolean measuring;
   private boolean levelling;
   private long freeBytes;
@@ -52,16 +58,23 @@ final class Quota implements Space, SpaceAdmission {
   private boolean hasMemory;
   private boolean worthCompacting;
 
-  Quota(Platform platform, Sizes sizes, Supplier<Usage> usage, Consensus consensus, Ballast ballast)
+  Quota(Platform platform, Sizes sizes, Supplier<Usage> usage, Consensus consensus, Ballast ballast, Salvage salvage)
       throws IOException {
     this.platform = platform;
     this.sizes = sizes;
     this.usage = usage;
     this.consensus = consensus;
     this.ballast = ballast;
-    ballast.want(ballastBytes());
+    this.salvage = salvage;
     measured = measure();
     walBytesAtMeasure = consensus.walBytes();
+    if (salvage.diskBytes() == 0) {
+      ballast.want(ballastBytes());
+    } else {
+      // Nothing grows until the first tick has found what room there is.
+      ballast.want(ballast.heldBytes());
+      consensus.limitWal(walBytesAtMeasure);
+    }
   }
 
   private Measured measure() throws IOException {
@@ -94,6 +107,8 @@ final class Quota implements Space, SpaceAdmission {
     update();
     pinched = isPinched(usage.get());
     consensus.limitWal(walLimitBytes());
+    long lackingBytes = cramped ? usage.get().writingBytes() - leftOfQuota(usage.get()) : 0;
+    ballast.want(ballastBytes() - Math.clamp(lackingBytes, 0, ballastBytes()));
   }
 
   /**
@@ -127,6 +142,9 @@ final class Quota implements Space, SpaceAdmission {
 
   /** On a full disk the log makes good what spills take, with the segments that they free. */
   private long walLimitBytes() {
+    if (cramped) {
+      return consensus.walBytesMin();
+    }
     if (!pinched) {
       return Consensus.UNLIMITED;
     }
@@ -151,15 +169,22 @@ final class Quota implements Space, SpaceAdmission {
     long withinQuota =
         sizes.quotaBytes()
             - sizes.reserveBytes()
-            - sizes.walBytes()
             - consensus.walBytesMin()
             - used.fileBytes()
+            - salvage.diskBytes()
             - indexBytes;
     long onFileSystem =
         usableBytes(used)
             - ballastBytes()
             - spareBytes
             - Math.min(sizes.reserveBytes() / 3, FILE_SYSTEM_RESERVE_BYTES_MAX);
+    cramped |= Math.min(withinQuota - sizes.walBytes(), onFileSystem) <= used.hotBytes();
+    cramped &= salvage.diskBytes() > 0;
+    withinQuota -= walRoomBytes();
+    if (salvage.isRunning()) {
+      // A file's jobs are here twice until the last of them is saved.
+      withinQuota += sizes.reserveBytes() - sizes.indexRoomBytes() - 2L * sizes.fileBytes();
+    }
     freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
     full = freeBytes <= 0;
     hasMemory =
@@ -177,6 +202,13 @@ final class Quota implements Space, SpaceAdmission {
     } else {
       room = hasMemory ? Room.AVAILABLE : Room.RECLAIMING;
     }
+  }
+
+  /** The most that the write-ahead log may come to take. */
+  private long walRoomBytes() {
+    return cramped
+        ? Math.min(sizes.walBytes(), consensus.walBytes() + consensus.walSegmentBytes())
+        : sizes.walBytes();
   }
 
   /** Little but the ballast is left, and its room is only for spills that free the log. */
@@ -203,7 +235,7 @@ final class Quota implements Space, SpaceAdmission {
   /** All but the write-ahead log. */
   long diskBytes() {
     Usage used = usage.get();
-    return used.fileBytes() + used.writingBytes() + measured.indexBytes() + ballast.heldBytes();
+    return used.fileBytes() + used.writingBytes() + measured.indexBytes() + ballast.heldBytes() + salvage.diskBytes();
   }
 
   @Override
@@ -253,7 +285,9 @@ final class Quota implements Space, SpaceAdmission {
     Usage used = usage.get();
     long neededBytes = used.hotBytes() + consensus.unappliedBytes() + consensus.walSegmentBytes();
     long fromLogBytes = walBytesAtMeasure - consensus.walBytesMin();
-    return neededBytes + sizes.indexRoomBytes() <= usableBytes(used) + fromLogBytes
+    // Jobs would have to be set aside too at the next damage, and only the ballast buys a new log.
+    long keptBytes = salvage.expectsRoomSoon() ? ballastBytes() : sizes.indexRoomBytes();
+    return neededBytes + keptBytes <= usableBytes(used) + fromLogBytes
         && neededBytes <= leftOfQuota(used);
   }
 
@@ -271,8 +305,9 @@ final class Quota implements Space, SpaceAdmission {
     long indexBytes = Math.max(measured.indexBytes(), usualIndexBytes(used));
     return sizes.quotaBytes()
         - used.fileBytes()
+        - salvage.diskBytes()
         - indexBytes
-        - sizes.walBytes()
+        - walRoomBytes()
         - sizes.indexRoomBytes()
         - ballastBytes();
   }

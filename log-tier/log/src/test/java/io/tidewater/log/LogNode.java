@@ -1,4 +1,5 @@
 package io.tidewater.log;
+import io.tidewater.log.salvage.Salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
@@ -33,6 +34,7 @@ final class LogNode implements Program {
     bare.disk().syncAll();
     ballast = new Ballast(bare);
     Platform platform = ballast.platform();
+    Salvage.makeRoomToStart(ballast, quotaBytes);
     consensus = new Consensus(platform, LogTier.walBytesFor(quotaBytes));
     log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, this::attach);
   }

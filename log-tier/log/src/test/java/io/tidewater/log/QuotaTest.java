@@ -1,4 +1,7 @@
 package io.tidewater.log;
+import io.tidewater.log.salvage.Salvage;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.ClusterMap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +30,7 @@ class QuotaTest {
                       Sizes.of(QUOTA_BYTES, 200_000),
                       () -> used,
                       node.consensus,
-                      node.ballast));
+                      node.ballast, new Salvage(platform, node.consensus, () -> new Topology(ClusterMap.NONE), 1)));
               return node;
             })
         .start();

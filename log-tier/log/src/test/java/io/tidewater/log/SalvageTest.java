@@ -1,4 +1,5 @@
 package io.tidewater.log;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,7 @@ class SalvageTest {
       host.onStop(reason -> {
         DamagedIndexException damage = DamagedIndexException.behind(reason);
         if (damage != null) {
-          host.drive().setAside(damage);
+          host.drive().setAside(damage, QUOTA_BYTES);
         }
         cluster.world.afterMillis(10, host::start);
       });
@@ -100,7 +101,7 @@ class SalvageTest {
   /** The rest of it can still be read. */
   private static void loseIndex(Host<LogNode> host) {
     host.crash();
-    host.drive().setAside(new DamagedIndexException("one block failed its checksum"));
+    host.drive().setAside(new DamagedIndexException("one block failed its checksum"), QUOTA_BYTES);
   }
 
   private static void acceptRisk(LogCluster cluster) {
@@ -199,6 +200,54 @@ class SalvageTest {
     }
     host.drive().disarm();
     checkWhole(cluster);
+  }
+
+  @ParameterizedTest(name = "with kept segments: {0}")
+  @ValueSource(booleans = {true, false})
+  void theOnlyCopyOfAFullNodeSalvagesItselfWithinItsQuota(boolean keeps) {
+    LogCluster cluster = cluster(1, 1);
+    Host<LogNode> host = cluster.host(1);
+    if (!keeps) {
+      host.drive().refuseLinks();
+    }
+    for (int part = 0; cluster.enqueue("probe" + part) == EnqueueResult.Status.SAVED; part++) {
+      cluster.enqueueBacklog("a-job-of-two-kilobytes-" + part + "-", 50);
+    }
+    long unfinished = cluster.unfinishedOn(1);
+
+    loseIndex(host);
+    host.start();
+    cluster.world.runUntil(() -> troubles(cluster).isEmpty(), 120_000);
+
+    assertThat(troubles(cluster)).isEmpty();
+    assertThat(cluster.unfinishedOn(1)).isEqualTo(unfinished);
+    assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+  }
+
+  @ParameterizedTest(name = "on a file system of {0} bytes")
+  @ValueSource(longs = {2 * QUOTA_BYTES, QUOTA_BYTES / 2})
+  void aFullNodeWhoseIndexIsLostAgainAndAgainStartsAndKeepsToItsQuota(long fileSystemBytes) {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    cluster.hosts.forEach(host -> host.drive().setCapacityBytes(fileSystemBytes));
+    for (int part = 0; cluster.enqueue("probe" + part) == EnqueueResult.Status.SAVED; part++) {
+      cluster.enqueueBacklog("a-job-of-two-kilobytes-" + part + "-", 50);
+    }
+    long unfinished = cluster.unfinishedOn(1);
+    Host<LogNode> host = cluster.host(3);
+    List.of(1, 2).forEach(peer -> cluster.world.network().cut(peer, 3));
+
+    for (int times = 0; times < 5; times++) {
+      loseIndex(host);
+      host.start();
+      cluster.world.runFor(500);
+      assertThat(host.isUp()).isTrue();
+      assertThat(host.program().log.diskBytes()).isCloseTo(host.drive().usedBytes(), withinPercentage(5));
+    }
+    cluster.world.network().heal();
+    cluster.world.await("it catches up", () -> cluster.unfinishedOn(3) == unfinished, 60_000);
+
+    assertThat(hasSetAside(host)).isFalse();
+    assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
   }
 
   @Test

@@ -116,9 +116,13 @@ final class Life implements AutoCloseable {
         config.log(),
         config.dispatch(),
         config.seeds(),
-        config.diskQuotaBytes() > 0 ? config.diskQuotaBytes() : disk.totalBytes() / 5 * 4,
+        quotaBytesOf(config, disk),
         memory.logBytes(),
         memory.dispatchBytes());
+  }
+
+  static long quotaBytesOf(ServerConfig config, DataDirectory disk) throws IOException {
+    return config.diskQuotaBytes() > 0 ? config.diskQuotaBytes() : disk.totalBytes() / 5 * 4;
   }
 
   private GatewaySettings gatewayOf(ServerConfig config, MemoryPlan memory) {

@@ -75,7 +75,7 @@ public final class Server implements AutoCloseable {
         "Moving this node's replicas to {}, where they stay until their jobs are safe: {}",
         config.data().resolve(SetAside.ALL),
         damage.getMessage());
-    SetAside.begin(disk, damage.diverged());
+    SetAside.begin(disk, damage.diverged(), Life.quotaBytesOf(config, disk));
     return new Life(config, disk, security, clocks.get());
   }
 

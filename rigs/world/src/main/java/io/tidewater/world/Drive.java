@@ -75,7 +75,6 @@ public final class Drive implements Disk {
   private long latencyNanos = 300_000;
   long readQueueNanos;
   private long peakBytes;
-  private boolean grownForSetAside;
   private long writtenBytes;
   private boolean failNextSync;
   private boolean punches = true;
@@ -104,10 +103,16 @@ public final class Drive implements Disk {
     return bytes;
   }
 
-  /**
-   * The most that any write has needed, an index write counting as wholly new bytes. It leaves out
-   * the times when files were set aside, which the quota does not cover.
-   */
+  @Override
+  public long usedBytes(String folder) {
+    if (folder.isEmpty()) {
+      return usedBytes();
+    }
+    return within(files, folder + "/").values().stream().distinct().mapToLong(Inode::usedBytes).sum()
+        + within(oldIndexes, folder + "/").values().stream().mapToLong(MemoryIndex::sizeBytes).sum();
+  }
+
+  /** The most that any write has needed, an index write counting as wholly new bytes. */
   public long peakBytes() {
     return peakBytes;
   }
@@ -191,32 +196,17 @@ public final class Drive implements Disk {
   }
 
   /** Does, while the host is down, what a server does between two lives when it meets damage. */
-  public void setAside(DamagedIndexException damage) {
+  public void setAside(DamagedIndexException damage, long quotaBytes) {
     disarmCrash();
     boolean failsSync = failNextSync;
     failNextSync = false;
     try {
-      SetAside.begin(this, damage.diverged());
+      SetAside.begin(this, damage.diverged(), quotaBytes);
       SetAside.finish(this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     failNextSync = failsSync;
-  }
-
-  /** As an operator would who finds that set-aside files keep a node from starting. */
-  public void growForWhatIsSetAside() {
-    grownForSetAside = true;
-  }
-
-  private long capacityBytes() {
-    long extraBytes = 0;
-    if (grownForSetAside) {
-      extraBytes +=
-          within(files, SetAside.ALL + "/").values().stream().mapToLong(Inode::usedBytes).sum();
-      extraBytes += oldIndexes.values().stream().mapToLong(MemoryIndex::sizeBytes).sum();
-    }
-    return capacityBytes + extraBytes;
   }
 
   /** Empties the data directory while the host is down. */
@@ -362,7 +352,7 @@ public final class Drive implements Disk {
 
   @Override
   public long usableBytes() {
-    return Math.max(0, capacityBytes() - usedBytes());
+    return Math.max(0, capacityBytes - usedBytes());
   }
 
   long latencyNanos() {
@@ -390,13 +380,11 @@ public final class Drive implements Disk {
       return;
     }
     long wantedBytes = usedBytes() + bytes;
-    if (wantedBytes > capacityBytes()) {
+    if (wantedBytes > capacityBytes) {
       world.count("write refused by a full disk");
       throw new DiskFullException("No space left on device for " + name);
     }
-    if (wantedBytes > peakBytes && !name.startsWith("copying/") && list(SetAside.ALL).isEmpty()) {
-      peakBytes = wantedBytes;
-    }
+    peakBytes = Math.max(peakBytes, wantedBytes);
   }
 
   /** Each folder keeps its unsynced name changes up to some point. */

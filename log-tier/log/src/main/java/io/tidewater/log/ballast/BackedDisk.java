@@ -85,6 +85,11 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
   }
 
   @Override
+  public long usedBytes(String folder) throws IOException {
+    return disk.usedBytes(folder);
+  }
+
+  @Override
   public long usableBytes() throws IOException {
     return disk.usableBytes();
   }

@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 
 /** A set-aside folder, opened. Its shards share it, and the last to let go deletes it. Blocking. */
 final class OldFiles {
-  private static final int CONTROL_GROUP = 0;
   private static final Logger LOG = LoggerFactory.getLogger(OldFiles.class);
 
   private final SetAside aside;
@@ -31,9 +30,7 @@ final class OldFiles {
     this.aside = aside;
     log = new OldLog(aside.disk(), aside.folder());
     logOnly = aside.isLogOnly();
-    shards.addAll(log.groups());
     shards.addAll(Remains.shardsIn(aside, log));
-    shards.remove(CONTROL_GROUP);
     shards.removeAll(aside.done());
     if (shards.isEmpty()) {
       aside.delete();

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's unfinished and dead jobs out of set-aside files, oldest first. Blocking. */
 public final class Remains {
+  private static final int CONTROL_GROUP = 0;
+
   private enum Source {
     KEPT_SEGMENT,
     KEPT_ENTRY,
@@ -73,10 +75,7 @@ public final class Remains {
     addWhole(Source.KEPT_SEGMENT, filesStarting(aside, SpillNames.KEPT_PREFIX));
     addWhole(Source.SPILL_FILE, filesOf(aside, shard));
     for (Stretch proposal : log.proposals(shard)) {
-      byte[] entry = new byte[(int) (proposal.to() - proposal.from())];
-      try (DiskFile file = disk.open(proposal.file())) {
-        file.read(proposal.from(), ByteBuffer.wrap(entry));
-      }
+      byte[] entry = read(disk, proposal);
       states.apply(entry);
       if (JobRecords.anyIn(entry)) {
         long from = proposal.from() + EntryBuilder.RECORDS_AT;
@@ -96,7 +95,7 @@ public final class Remains {
   }
 
   /**
-   * The shards that have spill files there, and if the log is gone those of its newest kept
+   * The shards that have entries or spill files there, and if the log is gone those of its newest kept
    * segment.
    */
   public static Set<Integer> shardsIn(SetAside aside, OldLog log) throws IOException {
@@ -110,7 +109,33 @@ public final class Remains {
     if (log.groups().isEmpty() && !kept.isEmpty()) {
       shards.addAll(new OldSegment(aside.disk(), kept.getLast()).groups());
     }
+    shards.addAll(log.groups());
+    shards.remove(CONTROL_GROUP);
     return shards;
+  }
+
+  /** Whether there is no spill file, and a whole log in which no shard added a job. */
+  public static boolean holdsNoJob(SetAside aside) throws IOException {
+    if (!aside.disk().list(spillFolderOf(aside)).isEmpty()) {
+      return false;
+    }
+    OldLog log = new OldLog(aside.disk(), aside.folder());
+    for (int group : log.groups()) {
+      for (Stretch proposal : group == CONTROL_GROUP ? List.<Stretch>of() : log.proposals(group)) {
+        if (JobRecords.anyIn(read(aside.disk(), proposal))) {
+          return false;
+        }
+      }
+    }
+    return log.damaged().isEmpty();
+  }
+
+  private static byte[] read(Disk disk, Stretch stretch) throws IOException {
+    byte[] bytes = new byte[(int) (stretch.to() - stretch.from())];
+    try (DiskFile file = disk.open(stretch.file())) {
+      file.read(stretch.from(), ByteBuffer.wrap(bytes));
+    }
+    return bytes;
   }
 
   /** A shard's spill files there, oldest first. */

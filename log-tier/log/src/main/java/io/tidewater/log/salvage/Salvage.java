@@ -1,4 +1,7 @@
 package io.tidewater.log.salvage;
+import io.tidewater.log.ballast.Ballast;
+import io.tidewater.platform.Disk;
+import io.tidewater.log.salvage.Remains;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
@@ -23,9 +26,14 @@ import java.util.stream.Collectors;
  * through each shard's leader, and only if the shard went on without them.
  */
 public final class Salvage {
+  /** Many elections. A shard that has not answered by then probably needs this node's replica. */
+  private static final long ANSWER_MILLIS = 5_000;
+
   private final Platform platform;
   private final Consensus consensus;
   private final Supplier<Topology> topology;
+  private final SetAsideSize size;
+  private final long startMillis;
   private final List<ShardSalvage> pending = new ArrayList<>();
 
   /** Reads what is set aside, and empties the replicas that had diverged. Blocks. */
@@ -42,12 +50,51 @@ public final class Salvage {
           .shards()
           .forEach(shard -> pending.add(new ShardSalvage(platform, files, shard, batchBytes)));
     }
+    size = new SetAsideSize(platform);
+    startMillis = platform.clock().monotonicMillis();
+  }
+
+  /**
+   * Frees what it safely can for a new write-ahead log. Only a node that has started can learn that
+   * the rest may go. Blocks.
+   */
+  public static void makeRoomToStart(Ballast ballast, long quotaBytes) throws IOException {
+    Disk disk = ballast.platform().disk();
+    if (SetAside.on(disk).isEmpty()) {
+      return;
+    }
+    // The ballast is as large as a new log and the index's room.
+    long overBytes = disk.usedBytes("") + ballast.heldBytes() - quotaBytes;
+    ballast.want(ballast.heldBytes() - Math.clamp(overBytes, 0, ballast.heldBytes()));
+    ballast.level();
+    if (SetAside.tookLog(disk)) {
+      for (SetAside aside : SetAside.on(disk)) {
+        if (Remains.holdsNoJob(aside)) {
+          aside.delete();
+        }
+      }
+    }
+  }
+
+  /** What the set-aside files take, or more. */
+  public long diskBytes() {
+    return size.bytes();
+  }
+
+  /** Whether files are set aside that their shards will probably release in a moment. */
+  public boolean expectsRoomSoon() {
+    return size.bytes() > 0 && platform.clock().monotonicMillis() - startMillis < ANSWER_MILLIS;
+  }
+
+  /** Whether jobs are on their way from set-aside files, which go as the jobs are saved. */
+  public boolean isRunning() {
+    return pending.stream().anyMatch(ShardSalvage::isSalvaging);
   }
 
   /** {@code groups} are this node's open replicas. */
   public void tick(Map<Integer, Group> groups) {
     setAsideIfDiverged(groups);
-    pending.removeIf(ShardSalvage::isDone);
+    size.tick(pending.removeIf(ShardSalvage::isDone) || isRunning());
     for (ShardSalvage each : pending) {
       Group group = groups.get(each.shard());
       if (group != null
@@ -84,10 +131,10 @@ public final class Salvage {
   }
 
   /** Empty unless files of the shard are set aside here. */
-  public String describe(int shard) {
+  public String describe(int shard, boolean outOfRoom) {
     return pending.stream()
         .filter(each -> each.shard() == shard)
-        .map(ShardSalvage::describe)
+        .map(each -> each.describe(outOfRoom))
         .collect(Collectors.joining("; "));
   }
 

@@ -61,9 +61,13 @@ final class ShardSalvage {
     return stage == Stage.ASKING && files.hasEveryJob();
   }
 
-  String describe() {
-    return stage == Stage.SALVAGING
-        ? "salvaging jobs from %s: %d so far".formatted(files.name(), delivery.savedCount())
+  boolean isSalvaging() {
+    return stage == Stage.SALVAGING;
+  }
+
+  String describe(boolean outOfRoom) {
+    return isSalvaging()
+        ? "salvaging jobs from %s: %d so far%s".formatted(files.name(), delivery.savedCount(), outOfRoom ? "; the rest wait for jobs to finish, or for a larger disk quota" : "")
         : "this node keeps its old files in %s, and salvages their jobs if a loss is accepted"
             .formatted(files.name());
   }

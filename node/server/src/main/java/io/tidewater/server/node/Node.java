@@ -1,4 +1,5 @@
 package io.tidewater.server.node;
+import io.tidewater.log.salvage.Salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
@@ -77,6 +78,7 @@ public final class Node implements Side {
     Platform platform = ballast.platform();
     this.self = platform.self();
     this.settings = settings;
+    Salvage.makeRoomToStart(ballast, settings.diskQuotaBytes());
     consensus = new Consensus(platform, LogTier.walBytesFor(settings.diskQuotaBytes()));
     relays = new RelayTier(platform, settings.logMemoryBytes() / 4);
     log =

@@ -115,7 +115,7 @@ final class ChannelFile implements DiskFile {
   @Override
   public boolean punch(long from, long to) {
     return natively(
-        false,
+        path, false,
         descriptor -> {
           synchronized (SHRINKING) {
             for (long at = from; at < to; at += SHRINK_STEP_BYTES) {
@@ -130,8 +130,13 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public long usedBytes() throws IOException {
-    long size = size();
+    return usedBytes(path, size());
+  }
+
+  /** Of a file of this size, which need not be open. */
+  static long usedBytes(Path path, long size) {
     return natively(
+        path,
         size,
         descriptor -> {
           long bytes = 0;
@@ -149,7 +154,7 @@ final class ChannelFile implements DiskFile {
   }
 
   /** A channel does not show its own descriptor. */
-  private <T> T natively(T otherwise, IntFunction<T> call) {
+  private static <T> T natively(Path path, T otherwise, IntFunction<T> call) {
     int descriptor = Libc.open(path, Libc.O_WRONLY);
     if (descriptor < 0) {
       return otherwise;

@@ -1,4 +1,9 @@
 package io.tidewater.server.storage;
+import java.util.HashMap;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.FileVisitResult;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.BasicFileAttributes;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
@@ -289,6 +294,34 @@ public final class DataDirectory implements Disk, Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  @Override
+  public long usedBytes(String folder) throws IOException {
+    Map<Object, Long> bytesByFile = new HashMap<>();
+    Files.walkFileTree(
+        root.resolve(folder),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path path, BasicFileAttributes file) {
+            // Closing a descriptor of the lock would drop it.
+            if (file.isRegularFile() && !path.endsWith(LOCK)) {
+              bytesByFile.put(
+                  Objects.requireNonNullElse(file.fileKey(), path),
+                  ChannelFile.usedBytes(path, file.size()));
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path path, IOException e) throws IOException {
+            if (e instanceof NoSuchFileException || path.endsWith(LOST_AND_FOUND)) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw e;
+          }
+        });
+    return bytesByFile.values().stream().mapToLong(bytes -> bytes).sum();
   }
 
   /** The directory and all in it. Links are not followed, as they may lead to others' files. */

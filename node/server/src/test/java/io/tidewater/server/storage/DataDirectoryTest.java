@@ -183,12 +183,34 @@ class DataDirectoryTest {
   }
 
   @Test
+  void aLogIsLinkedOrCopiedWithinTheQuotaAndOtherwiseMoved() throws IOException {
+    try (DataDirectory disk = DataDirectory.lock(folder)) {
+      for (String name : List.of("wal/1", "wal/2")) {
+        try (DiskFile file = disk.open(name)) {
+          file.write(0, ByteBuffer.allocate(8_192));
+        }
+      }
+      disk.link("wal/1", "spill/log-1");
+      long usedBytes = disk.usedBytes("");
+
+      for (int times = 0; times < 2; times++) {
+        SetAside.begin(disk, Set.of(), usedBytes + 8_192);
+        SetAside.finish(disk);
+        assertThat(disk.list("wal")).hasSize(times == 0 ? 2 : 0);
+        assertThat(disk.usedBytes("")).isEqualTo(usedBytes + 8_192);
+      }
+      assertThat(disk.usedBytes("damaged/1")).isEqualTo(2 * 8_192);
+      assertThat(disk.usedBytes("absent")).isZero();
+    }
+  }
+
+  @Test
   void aDiscardThatACrashCutShortIsFinishedAndKeepsTheIdentityAndTheLog() throws IOException {
     try (DataDirectory disk = DataDirectory.lock(folder)) {
       for (String name : List.of("control/identity", "wal/1", "spill/1-1", "index/CURRENT")) {
         disk.open(name).close();
       }
-      SetAside.begin(disk, Set.of());
+      SetAside.begin(disk, Set.of(), 300 << 20);
       Files.move(folder.resolve("discarding/spill"), folder.resolve("spill"));
     }
 

@@ -239,11 +239,7 @@ public final class Cluster {
       Check.POWER_CUT_DAMAGES_NOTHING.require(
           host.drive().index().isDamaged() || !damage.diverged().isEmpty(),
           () -> "n" + host.id() + " stopped: " + reason);
-      host.drive().setAside(damage);
-    } else if (reason.getCause() instanceof DiskFullException
-        && !host.drive().list(SetAside.ALL).isEmpty()) {
-      world.count("set-aside files kept a node from starting");
-      host.drive().growForWhatIsSetAside();
+      host.drive().setAside(damage, scenario.quotaBytes());
     }
     world.afterMillis(world.random().nextLong(10, 1_000), () -> restart(host));
   }

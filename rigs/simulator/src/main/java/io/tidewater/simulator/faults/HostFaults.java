@@ -1,6 +1,5 @@
 package io.tidewater.simulator.faults;
 
-import io.tidewater.platform.SetAside;
 import io.tidewater.simulator.cluster.WatchedNode;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
@@ -144,9 +143,7 @@ final class HostFaults {
   private void fill(Host<WatchedNode> host, int steps, long untilMillis) {
     Drive drive = host.drive();
     // An empty node has nothing to drain, and needs room for its first files.
-    boolean empty =
-        drive.index().rowCount() == 0
-            && (!drive.fileSizes().containsKey("ballast") || !drive.list(SetAside.ALL).isEmpty());
+    boolean empty = drive.index().rowCount() == 0 && !drive.fileSizes().containsKey("ballast");
     if (empty || !stage.isFilledForGood()) {
       drive.setCapacityBytes(stage.scenario.fileSystemBytes());
       return;
