@@ -119,7 +119,8 @@ public record SetAside(Disk disk, String folder) {
   }
 
   /** Returns the file's size. */
-  private static long copy(Disk disk, String name, ByteBuffer buffer, long roomBytes) throws IOException {
+  private static long copy(Disk disk, String name, ByteBuffer buffer, long roomBytes)
+      throws IOException {
     try (DiskFile from = disk.open(name);
         DiskFile to = disk.open(COPYING + "/" + name)) {
       if (from.size() > roomBytes) {
@@ -130,7 +131,7 @@ public record SetAside(Disk disk, String folder) {
         to.write(at, buffer.flip());
       }
       to.sync();
- return from.size();
+      return from.size();
     }
   }
 

@@ -1,8 +1,8 @@
 package io.tidewater.log;
-import io.tidewater.consensus.Room;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
+import io.tidewater.consensus.Room;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Policies;
@@ -245,7 +245,8 @@ public final class LogTier implements Component {
 
   public List<NodeStats.Replica> replicas() {
     return replicas.entrySet().stream()
-        .map(each -> each.getValue().stats(salvage.describe(each.getKey(), quota.room() == Room.EXHAUSTED)))
+        .map(each ->
+            each.getValue().stats(salvage.describe(each.getKey(), quota.room() == Room.EXHAUSTED)))
         .toList();
   }
 

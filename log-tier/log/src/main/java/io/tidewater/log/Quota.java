@@ -1,10 +1,10 @@
 package io.tidewater.log;
-import io.tidewater.log.salvage.Salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.SpaceAdmission;
 import io.tidewater.log.ballast.Ballast;
+import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.files.Space;
@@ -58,7 +58,13 @@ final class Quota implements Space, SpaceAdmission {
   private boolean hasMemory;
   private boolean worthCompacting;
 
-  Quota(Platform platform, Sizes sizes, Supplier<Usage> usage, Consensus consensus, Ballast ballast, Salvage salvage)
+  Quota(
+      Platform platform,
+      Sizes sizes,
+      Supplier<Usage> usage,
+      Consensus consensus,
+      Ballast ballast,
+      Salvage salvage)
       throws IOException {
     this.platform = platform;
     this.sizes = sizes;
@@ -97,8 +103,9 @@ final class Quota implements Space, SpaceAdmission {
               result -> {
                 measuring = false;
                 measured = result;
-                fileBytesAtMeasure = fileBytes;
-                walBytesAtMeasure = walBytes;
+                // What was deleted meanwhile may be in the free space, and must not count twice.
+                fileBytesAtMeasure = Math.min(fileBytes, usage.get().fileBytes());
+                walBytesAtMeasure = Math.min(walBytes, consensus.walBytes());
                 flushedBytesAtMeasure = flushedSoFar;
                 measureAtMillis = platform.clock().monotonicMillis() + MEASURE_EVERY_MILLIS;
                 levelBallast();
@@ -235,7 +242,11 @@ final class Quota implements Space, SpaceAdmission {
   /** All but the write-ahead log. */
   long diskBytes() {
     Usage used = usage.get();
-    return used.fileBytes() + used.writingBytes() + measured.indexBytes() + ballast.heldBytes() + salvage.diskBytes();
+    return used.fileBytes()
+        + used.writingBytes()
+        + measured.indexBytes()
+        + ballast.heldBytes()
+        + salvage.diskBytes();
   }
 
   @Override
@@ -287,7 +298,8 @@ final class Quota implements Space, SpaceAdmission {
     long fromLogBytes = walBytesAtMeasure - consensus.walBytesMin();
     // Jobs would have to be set aside too at the next damage, and only the ballast buys a new log.
     long keptBytes = salvage.expectsRoomSoon() ? ballastBytes() : sizes.indexRoomBytes();
-    return neededBytes + keptBytes <= usableBytes(used) + fromLogBytes
+    long indexGrowthBytes = Math.max(0, usualIndexBytes(used) - measured.indexBytes());
+    return neededBytes + indexGrowthBytes + keptBytes <= usableBytes(used) + fromLogBytes
         && neededBytes <= leftOfQuota(used);
   }
 

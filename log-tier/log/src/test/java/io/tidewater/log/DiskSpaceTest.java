@@ -47,9 +47,7 @@ class DiskSpaceTest {
     }
     assertThat(full.program().log.replicas().getFirst().trouble()).isNotEmpty();
     long roomBytes = full.drive().usableBytes() + full.program().ballast.heldBytes();
-    // Spills may take half of the index's room, and the index draws on the rest.
-    assertThat(roomBytes + full.drive().index().sizeBytes())
-        .isGreaterThan(Sizes.of(QUOTA_BYTES, 200_000).indexRoomBytes() / 2);
+    assertThat(roomBytes).isGreaterThan(Sizes.of(QUOTA_BYTES, 200_000).indexRoomBytes());
 
     IntStream.range(0, 1_500).forEach(i -> cluster.cancel("new" + i));
     cluster.host(2).crash();

@@ -1,5 +1,4 @@
 package io.tidewater.log;
-import io.tidewater.log.salvage.Salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
@@ -7,6 +6,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Outcome;

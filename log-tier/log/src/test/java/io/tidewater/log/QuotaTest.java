@@ -1,11 +1,11 @@
 package io.tidewater.log;
-import io.tidewater.log.salvage.Salvage;
-import io.tidewater.protocol.Topology;
-import io.tidewater.protocol.ClusterMap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.Usage;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
 import io.tidewater.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,9 @@ class QuotaTest {
                       Sizes.of(QUOTA_BYTES, 200_000),
                       () -> used,
                       node.consensus,
-                      node.ballast, new Salvage(platform, node.consensus, () -> new Topology(ClusterMap.NONE), 1)));
+                      node.ballast,
+                      new Salvage(
+                          platform, node.consensus, () -> new Topology(ClusterMap.NONE), 1)));
               return node;
             })
         .start();

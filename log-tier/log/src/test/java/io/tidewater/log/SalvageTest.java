@@ -1,7 +1,7 @@
 package io.tidewater.log;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.SetAside;
@@ -241,7 +241,8 @@ class SalvageTest {
       host.start();
       cluster.world.runFor(500);
       assertThat(host.isUp()).isTrue();
-      assertThat(host.program().log.diskBytes()).isCloseTo(host.drive().usedBytes(), withinPercentage(5));
+      assertThat(host.program().log.diskBytes())
+          .isCloseTo(host.drive().usedBytes(), withinPercentage(5));
     }
     cluster.world.network().heal();
     cluster.world.await("it catches up", () -> cluster.unfinishedOn(3) == unfinished, 60_000);

@@ -108,8 +108,13 @@ public final class Drive implements Disk {
     if (folder.isEmpty()) {
       return usedBytes();
     }
-    return within(files, folder + "/").values().stream().distinct().mapToLong(Inode::usedBytes).sum()
-        + within(oldIndexes, folder + "/").values().stream().mapToLong(MemoryIndex::sizeBytes).sum();
+    return within(files, folder + "/").values().stream()
+            .distinct()
+            .mapToLong(Inode::usedBytes)
+            .sum()
+        + within(oldIndexes, folder + "/").values().stream()
+            .mapToLong(MemoryIndex::sizeBytes)
+            .sum();
   }
 
   /** The most that any write has needed, an index write counting as wholly new bytes. */

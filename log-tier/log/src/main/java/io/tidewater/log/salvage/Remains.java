@@ -95,8 +95,8 @@ public final class Remains {
   }
 
   /**
-   * The shards that have entries or spill files there, and if the log is gone those of its newest kept
-   * segment.
+   * The shards that have entries or spill files there, and if the log is gone those of its newest
+   * kept segment.
    */
   public static Set<Integer> shardsIn(SetAside aside, OldLog log) throws IOException {
     Set<Integer> shards = new TreeSet<>();

@@ -1,12 +1,11 @@
 package io.tidewater.log.salvage;
-import io.tidewater.log.ballast.Ballast;
-import io.tidewater.platform.Disk;
-import io.tidewater.log.salvage.Remains;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
+import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;

@@ -67,7 +67,11 @@ final class ShardSalvage {
 
   String describe(boolean outOfRoom) {
     return isSalvaging()
-        ? "salvaging jobs from %s: %d so far%s".formatted(files.name(), delivery.savedCount(), outOfRoom ? "; the rest wait for jobs to finish, or for a larger disk quota" : "")
+        ? "salvaging jobs from %s: %d so far%s"
+            .formatted(
+                files.name(),
+                delivery.savedCount(),
+                outOfRoom ? "; the rest wait for jobs to finish, or for a larger disk quota" : "")
         : "this node keeps its old files in %s, and salvages their jobs if a loss is accepted"
             .formatted(files.name());
   }

@@ -1,5 +1,4 @@
 package io.tidewater.server.node;
-import io.tidewater.log.salvage.Salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.ConsensusMessage;
@@ -11,6 +10,7 @@ import io.tidewater.control.TimeMessage;
 import io.tidewater.log.LogTier;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.salvage.Salvage;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;

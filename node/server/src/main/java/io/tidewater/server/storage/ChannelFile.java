@@ -115,7 +115,8 @@ final class ChannelFile implements DiskFile {
   @Override
   public boolean punch(long from, long to) {
     return natively(
-        path, false,
+        path,
+        false,
         descriptor -> {
           synchronized (SHRINKING) {
             for (long at = from; at < to; at += SHRINK_STEP_BYTES) {
