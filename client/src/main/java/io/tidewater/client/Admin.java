@@ -163,6 +163,11 @@ public final class Admin {
     return engine.await(() -> async.stats(withTypes));
   }
 
+  /** Likewise, with the types of one queue alone. */
+  public ControlReply.Stats statsOf(String queue) {
+    return engine.await(() -> async.statsOf(queue));
+  }
+
   /** A page of a queue's workers, or of all if its name is empty. The first has no cursor. */
   public WorkerView.Page workers(String queue, int limit, @Nullable String cursor) {
     return engine.await(() -> async.workers(queue, limit, cursor));

@@ -141,6 +141,14 @@ public final class AsyncAdmin {
     return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, withTypes));
   }
 
+  /**
+   * With the types of one queue alone, which are then listed however many other queues there are.
+   */
+  public CompletableFuture<ControlReply.Stats> statsOf(String queue) {
+    Objects.requireNonNull(queue, "queue");
+    return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, true, queue));
+  }
+
   public CompletableFuture<WorkerView.Page> workers(
       String queue, int limit, @Nullable String cursor) {
     Objects.requireNonNull(queue, "queue");

@@ -277,7 +277,7 @@ public final class LogTier implements Component {
   }
 
   /** The rows that {@link #typeStats} lacks now, since only the disk has their types. */
-  public void readOtherTypeStats(Consumer<List<NodeStats.LogType>> done) {
+  public void readOtherTypeStats(String queue, Consumer<List<NodeStats.LogType>> done) {
     List<NodeStats.LogType> rows = new ArrayList<>();
     int[] awaited = {replicas.size() + 1};
     Consumer<List<NodeStats.LogType>> part =
@@ -287,7 +287,7 @@ public final class LogTier implements Component {
             done.accept(rows);
           }
         };
-    replicas.values().forEach(replica -> replica.readOtherTypeStats(part));
+    replicas.values().forEach(replica -> replica.readOtherTypeStats(queue, part));
     part.accept(List.of());
   }
 

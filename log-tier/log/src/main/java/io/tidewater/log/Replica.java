@@ -273,9 +273,10 @@ final class Replica implements StateMachine {
     return Optional.ofNullable(leader).filter(ShardLeader::isOpen);
   }
 
-  void readOtherTypeStats(Consumer<List<NodeStats.LogType>> done) {
+  void readOtherTypeStats(String queue, Consumer<List<NodeStats.LogType>> done) {
     openLeader()
-        .ifPresentOrElse(open -> open.readOtherTypeStats(done), () -> done.accept(List.of()));
+        .ifPresentOrElse(
+            open -> open.readOtherTypeStats(queue, done), () -> done.accept(List.of()));
   }
 
   List<NodeStats.LogType> typeStats() {

@@ -37,7 +37,8 @@ final class StatusCommand extends ClientCommand {
 
   @Override
   boolean run(Tidewater client) {
-    ControlReply.Stats stats = client.admin().stats(true);
+    ControlReply.Stats stats =
+        queue == null ? client.admin().stats(true) : client.admin().statsOf(queue);
     Topology topology = client.admin().topology();
     long now = stats.timeMillis();
     List<TypeSummary> types =

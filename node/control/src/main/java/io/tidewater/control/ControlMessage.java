@@ -141,7 +141,7 @@ public sealed interface ControlMessage extends Message {
    * Asks for the receiver's figures, summed with those of {@code others}, within the time given.
    */
   @Tag(84)
-  record Gather(long id, List<Integer> others, boolean withTypes, long budgetMillis)
+  record Gather(long id, List<Integer> others, boolean withTypes, String queue, long budgetMillis)
       implements ControlMessage {}
 
   /** The receiver of a {@link Gather} is alive, so nobody need take over its part. */

@@ -49,6 +49,20 @@ public record Figures(
             type -> type.running() + type.buffered()));
   }
 
+  boolean listsEveryType() {
+    return logTypes.stream().noneMatch(type -> type.name().equals(TypeName.OTHERS));
+  }
+
+  /** With only this queue's types, unless the name is empty. */
+  Figures within(String queue) {
+    return queue.isEmpty()
+        ? this
+        : new Figures(
+            nodes,
+            logTypes.stream().filter(type -> type.name().queue().equals(queue)).toList(),
+            dispatchTypes.stream().filter(type -> type.name().queue().equals(queue)).toList());
+  }
+
   /** Adds nodes that have no types. */
   Figures with(List<NodeStats> more) {
     return new Figures(

@@ -6,7 +6,6 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
-import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.Consumer;
 
 /**
  * Answers clients' questions that need nodes' stats. Questions that come together share a
@@ -24,9 +23,9 @@ import java.util.function.Function;
 final class Inquiries {
   private static final int WAITING_MAX = 1_024;
 
-  private record Scope(boolean wholeCluster, boolean withTypes) {}
+  private record Scope(boolean wholeCluster, boolean withTypes, String queue) {}
 
-  private record Question(Link client, Function<Figures, Reply> answer) {}
+  private record Question(Consumer<Figures> answer) {}
 
   private final Platform platform;
   private final MapCache cache;
@@ -42,12 +41,21 @@ final class Inquiries {
   }
 
   void ask(Link client, ControlRequest.GetStats request) {
-    Scope scope = new Scope(request.wholeCluster(), request.withTypes());
+    Scope all = new Scope(request.wholeCluster(), request.withTypes(), "");
+    Consumer<Figures> reply =
+        figures -> client.send(figures.toReply(request.requestId(), cache.map(), nodesIn(all)));
+    // Questions about different queues share a gathering, unless it has had to leave types out.
     ask(
-        scope,
+        all,
         request,
         client,
-        figures -> figures.toReply(request.requestId(), cache.map(), nodesIn(scope)));
+        figures -> {
+          if (request.queue().isEmpty() || figures.listsEveryType()) {
+            reply.accept(figures.within(request.queue()));
+          } else {
+            ask(new Scope(all.wholeCluster(), true, request.queue()), request, client, reply);
+          }
+        });
   }
 
   void ask(Link client, ControlRequest.OkToStop request) {
@@ -59,16 +67,18 @@ final class Inquiries {
     }
     Set<Integer> stopping = new HashSet<>(request.nodes());
     ask(
-        new Scope(true, false),
+        new Scope(true, false, ""),
         request,
         client,
         figures ->
-            new ControlReply.StopVerdict(
-                request.requestId(), figures.objectionsToStopping(stopping, cache.topology())));
+            client.send(
+                new ControlReply.StopVerdict(
+                    request.requestId(),
+                    figures.objectionsToStopping(stopping, cache.topology()))));
   }
 
-  private void ask(Scope scope, Request request, Link client, Function<Figures, Reply> answer) {
-    Question question = new Question(client, answer);
+  private void ask(Scope scope, Request request, Link client, Consumer<Figures> answer) {
+    Question question = new Question(answer);
     List<Question> next = waiting.get(scope);
     if (next == null) {
       gather(scope, List.of(question));
@@ -87,8 +97,9 @@ final class Inquiries {
     tree.gather(
         List.copyOf(asked),
         scope.withTypes(),
+        scope.queue(),
         figures -> {
-          questions.forEach(question -> question.client().send(question.answer().apply(figures)));
+          questions.forEach(question -> question.answer().accept(figures));
           List<Question> next = waiting.remove(scope);
           if (next != null && !next.isEmpty()) {
             gather(scope, next);

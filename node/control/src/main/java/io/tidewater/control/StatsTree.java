@@ -29,13 +29,15 @@ final class StatsTree {
   /** One node's part in one gathering. */
   private static final class Sum {
     final boolean withTypes;
+    final String queue;
     final long deadlineMillis;
     final Consumer<Figures> done;
     final List<Figures> parts = new ArrayList<>();
     int branchesOpen;
 
-    Sum(boolean withTypes, long deadlineMillis, Consumer<Figures> done) {
+    Sum(boolean withTypes, String queue, long deadlineMillis, Consumer<Figures> done) {
       this.withTypes = withTypes;
+      this.queue = queue;
       this.deadlineMillis = deadlineMillis;
       this.done = done;
     }
@@ -70,22 +72,22 @@ final class StatsTree {
   /**
    * Later hands over the summed figures of those nodes that answer. This one must be among them.
    */
-  void gather(List<Integer> nodes, boolean withTypes, Consumer<Figures> done) {
+  void gather(List<Integer> nodes, boolean withTypes, String queue, Consumer<Figures> done) {
     if (withTypes && 2 * cache.map().shards().size() < nodes.size() && nodes.size() > FAN_OUT + 1) {
-      gather(nodes, false, bare -> gatherTypes(bare, done));
+      gather(nodes, false, queue, bare -> gatherTypes(bare, queue, done));
       return;
     }
     // A deep tree has the same shape whoever asks, so its connections are made only once.
     boolean deep = nodes.size() > FAN_OUT + 1;
     List<Integer> asked = nodes.stream().filter(node -> deep || node != platform.self()).toList();
-    start(List.of(asked), !deep, withTypes, BUDGET_MILLIS, done);
+    start(List.of(asked), !deep, withTypes, queue, BUDGET_MILLIS, done);
   }
 
   /**
    * Every node on a list's way decodes and encodes it, so the few that have types make trees of
    * their own. A dispatcher has every type of its queue, and so is asked apart from the shards.
    */
-  private void gatherTypes(Figures bare, Consumer<Figures> done) {
+  private void gatherTypes(Figures bare, String queue, Consumer<Figures> done) {
     List<Integer> dispatchers = new ArrayList<>();
     List<Integer> leaders = new ArrayList<>();
     List<NodeStats> others = new ArrayList<>();
@@ -102,6 +104,7 @@ final class StatsTree {
         List.of(dispatchers, leaders),
         /* withOwn= */ false,
         /* withTypes= */ true,
+        queue,
         BUDGET_MILLIS,
         figures -> done.accept(figures.with(others)));
   }
@@ -113,6 +116,7 @@ final class StatsTree {
           List.of(request.others()),
           /* withOwn= */ true,
           request.withTypes(),
+          request.queue(),
           request.budgetMillis(),
           figures -> {
             serving.remove(request.id());
@@ -172,20 +176,23 @@ final class StatsTree {
       List<List<Integer>> trees,
       boolean withOwn,
       boolean withTypes,
+      String queue,
       long budgetMillis,
       Consumer<Figures> done) {
-    Sum sum = new Sum(withTypes, platform.clock().monotonicMillis() + budgetMillis, done);
+    Sum sum = new Sum(withTypes, queue, platform.clock().monotonicMillis() + budgetMillis, done);
     sum.branchesOpen++;
     trees.forEach(nodes -> fanOut(sum, nodes));
     if (withOwn) {
-      sum.parts.add(Figures.of(tiers.stats(withTypes)));
+      sum.parts.add(Figures.of(tiers.stats(withTypes)).within(queue));
     }
     if (withOwn && withTypes) {
       sum.branchesOpen++;
-      tiers.readOtherTypes(types -> {
-        sum.parts.add(new Figures(List.of(), types, List.of()));
-        closeBranch(sum);
-      });
+      tiers.readOtherTypes(
+          queue,
+          types -> {
+            sum.parts.add(new Figures(List.of(), types, List.of()));
+            closeBranch(sum);
+          });
     }
     closeBranch(sum);
   }
@@ -217,6 +224,7 @@ final class StatsTree {
                 id,
                 List.copyOf(branch.nodes.subList(1, branch.nodes.size())),
                 branch.sum.withTypes,
+                branch.sum.queue,
                 branch.sum.deadlineMillis - nowMillis - LEVEL_MILLIS));
   }
 

@@ -37,8 +37,8 @@ public interface Tiers {
 
   NodeStats stats(boolean withTypes);
 
-  /** The types that {@link #stats} lacks now, since only the disk has them. */
-  default void readOtherTypes(Consumer<List<NodeStats.LogType>> done) {
+  /** The types that {@link #stats} lacks now, since only the disk has them: one queue's, or all. */
+  default void readOtherTypes(String queue, Consumer<List<NodeStats.LogType>> done) {
     done.accept(List.of());
   }
 }

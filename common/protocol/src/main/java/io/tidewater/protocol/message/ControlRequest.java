@@ -59,10 +59,18 @@ public sealed interface ControlRequest extends Request {
   @Tag(53)
   record GetPolicy(long requestId, TypeName name) implements ForLeader {}
 
-  /** Answered by {@link ControlReply.Stats}. It does not need the control group. */
+  /**
+   * Answered by {@link ControlReply.Stats}. It does not need the control group.
+   *
+   * @param queue the one whose types are wanted; empty for all
+   */
   @Tag(54)
-  record GetStats(long requestId, boolean wholeCluster, boolean withTypes)
-      implements ControlRequest {}
+  record GetStats(long requestId, boolean wholeCluster, boolean withTypes, String queue)
+      implements ControlRequest {
+    public GetStats(long requestId, boolean wholeCluster, boolean withTypes) {
+      this(requestId, wholeCluster, withTypes, "");
+    }
+  }
 
   /** Answered by {@link ControlReply.Nodes}. */
   @Tag(55)

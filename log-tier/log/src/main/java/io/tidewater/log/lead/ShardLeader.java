@@ -231,8 +231,8 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   /** The rows that {@link #typeStats} lacks now, since only the disk has their types. */
-  public void readOtherTypeStats(Consumer<List<LogType>> done) {
-    TypeStats.readUncached(this, done);
+  public void readOtherTypeStats(String queue, Consumer<List<LogType>> done) {
+    TypeStats.readUncached(this, queue, done);
   }
 
   public Activity.Mean commitTime() {

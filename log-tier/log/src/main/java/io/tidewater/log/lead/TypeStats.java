@@ -24,13 +24,15 @@ final class TypeStats {
     return rows;
   }
 
-  static void readUncached(ShardLeader leader, Consumer<List<LogType>> done) {
+  static void readUncached(ShardLeader leader, String queue, Consumer<List<LogType>> done) {
     new LaneReads(leader.store)
-        .tallyUncached(tallies ->
-            done.accept(
-                tallies.entrySet().stream()
-                    .map(type -> stored(type.getKey(), type.getValue()))
-                    .toList()));
+        .tallyUncached(
+            queue,
+            tallies ->
+                done.accept(
+                    tallies.entrySet().stream()
+                        .map(type -> stored(type.getKey(), type.getValue()))
+                        .toList()));
   }
 
   private static LogType stored(TypeName name, Tally tally) {

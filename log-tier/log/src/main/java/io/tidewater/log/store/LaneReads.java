@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class LaneReads {
   /** {@code lastType} is where to go on; null at the queue's end. */
   public record Page(List<TypeName> due, @Nullable String lastType) {}
+
+  /** For a queue with more types, one pass over all rows is quicker. */
+  private static final int LOOKUPS_MAX = 4_096;
 
   private final ShardStore store;
   private final LaneRows rows;
@@ -108,22 +112,26 @@ public final class LaneReads {
   }
 
   /**
-   * The cold types that {@link ShardStore#forEachTally} leaves out now. Those past what stats can
-   * list come summed, as {@link TypeName#OTHERS}.
+   * The cold types that {@link ShardStore#forEachTally} leaves out now: of one queue, or with an
+   * empty name of all. Those past what stats can list come summed, as {@link TypeName#OTHERS}.
    */
-  public void tallyUncached(Consumer<Map<TypeName, Tally>> done) {
+  public void tallyUncached(String queue, Consumer<Map<TypeName, Tally>> done) {
     if (store.cold().lanes().isWhole()) {
       done.accept(Map.of());
       return;
     }
     List<Rows.Lane> cached = store.cold().lanes().cached();
     Tally total = store.cold().total();
-    store.gate().run(Pool.PROMPT_READ, () -> tallyAllBut(cached, total), done);
+    store
+        .gate()
+        .run(
+            Pool.PROMPT_READ,
+            () -> queue.isEmpty() ? tallyAllBut(cached, total) : tallyQueueBut(queue, cached),
+            done);
   }
 
   private Map<TypeName, Tally> tallyAllBut(List<Rows.Lane> cached, Tally total) throws IOException {
-    IntHashSet known = new IntHashSet(cached.size());
-    cached.forEach(lane -> known.add(lane.number()));
+    IntHashSet known = numbersOf(cached);
     Map<TypeName, Tally> found = new LinkedHashMap<>();
     long[] bytes = {cached.stream().mapToLong(lane -> LogType.bytesOf(lane.name())).sum()};
     rows.visitWhile(lane -> {
@@ -139,6 +147,38 @@ public final class LaneReads {
       found.put(TypeName.OTHERS, listed.reduce(total, Tally::minus));
     }
     return found;
+  }
+
+  private Map<TypeName, Tally> tallyQueueBut(String queue, List<Rows.Lane> cached)
+      throws IOException {
+    IntHashSet known = numbersOf(cached);
+    Map<TypeName, Tally> found = new LinkedHashMap<>();
+    long[] bytes = {0};
+    Consumer<Rows.Lane> add =
+        lane -> {
+          if (lane.name().queue().equals(queue) && !known.contains(lane.number())) {
+            bytes[0] += LogType.bytesOf(lane.name());
+            found.merge(
+                bytes[0] <= LogType.LIST_BYTES_MAX ? lane.name() : TypeName.OTHERS,
+                lane.tally(),
+                Tally::plus);
+          }
+        };
+    LaneRows.Page page = rows.listAfter(new TypeName(queue, ""), LOOKUPS_MAX);
+    if (page.last() != null) {
+      rows.forEach(add);
+    } else {
+      for (int number : page.numbers()) {
+        Optional.ofNullable(rows.read(number)).ifPresent(add);
+      }
+    }
+    return found;
+  }
+
+  private static IntHashSet numbersOf(List<Rows.Lane> lanes) {
+    IntHashSet numbers = new IntHashSet(lanes.size());
+    lanes.forEach(lane -> numbers.add(lane.number()));
+    return numbers;
   }
 
   private void addIfDue(Rows.@Nullable Lane lane, long nowMillis, List<TypeName> due)

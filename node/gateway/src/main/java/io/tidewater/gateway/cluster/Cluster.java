@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,12 +85,17 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
 
   /** Statistics that cover every shard: a sum that lacks one could pass for an empty queue. */
   public CompletableFuture<ControlReply.Stats> wholeStats(boolean withTypes) {
-    return wholeStats(withTypes, System.nanoTime() + STATS_WAIT.toNanos());
+    return wholeStats(() -> admin().stats(withTypes), System.nanoTime() + STATS_WAIT.toNanos());
   }
 
-  private CompletableFuture<ControlReply.Stats> wholeStats(boolean withTypes, long deadlineNanos) {
-    return admin()
-        .stats(withTypes)
+  /** Likewise, with the types of one queue. */
+  public CompletableFuture<ControlReply.Stats> wholeStatsOf(String queue) {
+    return wholeStats(() -> admin().statsOf(queue), System.nanoTime() + STATS_WAIT.toNanos());
+  }
+
+  private CompletableFuture<ControlReply.Stats> wholeStats(
+      Supplier<CompletableFuture<ControlReply.Stats>> ask, long deadlineNanos) {
+    return ask.get()
         .thenCompose(stats -> {
           if (stats.shardsMissing().isEmpty()) {
             return completedFuture(stats);
@@ -106,7 +112,7 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
               CompletableFuture.delayedExecutor(
                   STATS_PAUSE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
           return completedFuture(stats)
-              .thenComposeAsync(_ -> wholeStats(withTypes, deadlineNanos), later);
+              .thenComposeAsync(_ -> wholeStats(ask, deadlineNanos), later);
         });
   }
 }

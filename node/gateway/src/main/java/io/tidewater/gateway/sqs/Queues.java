@@ -58,7 +58,7 @@ final class Queues {
     boolean counted = Stream.of(VISIBLE, IN_FLIGHT, DELAYED).anyMatch(call.input()::wantsAttribute);
     CompletableFuture<Map<String, String>> counts =
         counted
-            ? call.cluster().wholeStats(true).thenApply(stats -> countsOf(queue, stats))
+            ? call.cluster().wholeStatsOf(queue).thenApply(stats -> countsOf(queue, stats))
             : completedFuture(Map.of());
     return StoredSettings.ofExisting(call, queue)
         .thenCombine(

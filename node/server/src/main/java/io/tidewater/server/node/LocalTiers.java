@@ -71,7 +71,7 @@ record LocalTiers(
   }
 
   @Override
-  public void readOtherTypes(Consumer<List<NodeStats.LogType>> done) {
-    log.readOtherTypeStats(done);
+  public void readOtherTypes(String queue, Consumer<List<NodeStats.LogType>> done) {
+    log.readOtherTypeStats(queue, done);
   }
 }

@@ -33,6 +33,9 @@ import org.junit.jupiter.api.Test;
 class ManyNamesTest {
   private static final int NAMES = 20_000;
 
+  /** With two such names each, the types are too many for stats to list. */
+  private static final String LONG = "long".repeat(30);
+
   private final SmallCluster cluster = new SmallCluster(1);
   private final Host<Client> client = cluster.world.addHost(100, Client::new);
   private final List<String> ran = new ArrayList<>();
@@ -45,7 +48,7 @@ class ManyNamesTest {
 
   @Test
   void queuesWithNoWorkerCostOnlyHeartbeatsAndEachIsServedAtOnceWhenOneComes() {
-    enqueue(i -> new TypeName("queue" + i, "mail"));
+    enqueue(i -> new TypeName(LONG + i, LONG));
     cluster.world.runFor(12_000);
     List<Message> relayed = new ArrayList<>();
     cluster
@@ -60,8 +63,16 @@ class ManyNamesTest {
         .allMatch(message ->
             message instanceof RelayMessage.RelayHeartbeat
                 || message instanceof RelayMessage.DispatcherHeartbeat);
-    for (int queue : List.of(0, NAMES / 2, NAMES - 1)) {
-      CompletableFuture<List<Delivery>> jobs = poll("queue" + queue, List.of(), 0);
+    var all = (ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true));
+    assertThat(all.logTypes()).extracting(NodeStats.LogType::name).contains(TypeName.OTHERS);
+    assertThat(all.logTypes().stream().mapToLong(NodeStats.LogType::unfinished).sum())
+        .isEqualTo(NAMES);
+    for (int queue : List.of(0, 9_999, NAMES / 2, NAMES - 1)) {
+      var stats =
+          (ControlReply.Stats)
+              cluster.ask(1, new ControlRequest.GetStats(1, true, true, LONG + queue));
+      assertThat(stats.logTypes()).extracting(NodeStats.LogType::unfinished).containsExactly(1L);
+      CompletableFuture<List<Delivery>> jobs = poll(LONG + queue, List.of(), 0);
       cluster.world.await("the poll ends", jobs::isDone, 200);
       assertThat(jobs.join()).hasSize(1);
     }
