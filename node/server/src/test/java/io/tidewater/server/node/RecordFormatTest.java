@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import io.tidewater.transport.Handshake;
 import java.io.IOException;
@@ -15,10 +17,11 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -30,15 +33,18 @@ class RecordFormatTest {
   /** Records that are encoded outside any message: on disk, or in a token or cursor. */
   private static final List<String> STORED =
       List.of(
+          "client.BackupFile$Part",
           "client.core.Sweeps$Position",
           "consensus.state.Membership",
           "consensus.state.HardState$Saved",
+          "control.ClusterClock$Passed",
           "control.ControlMessage$State",
           "control.Identity",
           "control.MapCache$Saved",
           "log.lead.Sweeps$Cursor",
           "log.store.entry.Changes",
           "log.store.ids.IdTable",
+          "log.store.index.LaneRows$Stamp",
           "log.store.index.Rows$File",
           "log.store.index.Rows$Lane",
           "log.store.index.Rows$Shard",
@@ -67,28 +73,37 @@ class RecordFormatTest {
       @Nullable JobKey present)
       implements Family {}
 
+  private final Map<Integer, String> extensions = new HashMap<>();
   private final SortedSet<String> declarations = new TreeSet<>();
 
   @Test
-  void everyMessageAndStoredRecordIsDeclaredAsInFormatOne() throws Exception {
+  void everyStoredRecordIsDeclaredAsPinned() throws Exception {
+    declareStored();
+    assertPinned("stored.txt");
+  }
+
+  @Test
+  void everyMessageIsDeclaredAsPinned() throws Exception {
+    declareStored();
+    Set<String> stored = Set.copyOf(declarations);
     Node.families().forEach(this::declare);
     declare(Handshake.class);
+    declarations.removeAll(stored);
+    assertPinned("messages.txt");
+  }
+
+  private void declareStored() throws ClassNotFoundException {
     for (String name : STORED) {
       declare(Class.forName("io.tidewater." + name));
     }
-    Files.write(Path.of("target/records.txt"), declarations);
+  }
+
+  private void assertPinned(String file) throws IOException {
+    Files.write(Path.of("target", file), declarations);
     assertThat(declarations)
         .as("the format has changed; see docs/formats.md")
         .containsExactlyInAnyOrderElementsOf(
-            pinned("records-1.txt", "messages-added.txt", "index-3.txt"));
-  }
-
-  private static List<String> pinned(String... files) throws IOException {
-    List<String> lines = new ArrayList<>();
-    for (String file : files) {
-      lines.addAll(Files.readAllLines(Path.of("src/test/resources/formats", file)));
-    }
-    return lines;
+            Files.readAllLines(Path.of("src/test/resources/formats", file)));
   }
 
   @Test
@@ -137,6 +152,11 @@ class RecordFormatTest {
     if (plain.isEnum()) {
       declarations.add(name + " " + List.of(plain.getEnumConstants()));
     } else if (plain.isRecord()) {
+      if (Request.class.isAssignableFrom(plain)) {
+        assertThat(plain.getRecordComponents()[0].getName())
+            .as("the start of " + name)
+            .isEqualTo("requestId");
+      }
       Tag tag = plain.getAnnotation(Tag.class);
       declarations.add(
           Stream.of(plain.getRecordComponents())
@@ -150,6 +170,17 @@ class RecordFormatTest {
 
   private String describe(RecordComponent component) {
     boolean optional = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-    return declare(component.getGenericType()) + (optional ? "? " : " ") + component.getName();
+    String text =
+        declare(component.getGenericType()) + (optional ? "? " : " ") + component.getName();
+    Extension extension = component.getAnnotation(Extension.class);
+    if (extension == null) {
+      return text;
+    }
+    assertThat(
+            extensions.computeIfAbsent(
+                extension.value(), _ -> component.getDeclaringRecord() + text))
+        .as("extension " + extension.value())
+        .isEqualTo(component.getDeclaringRecord() + text);
+    return text + " @" + extension.value() + (extension.advisory() ? " advisory" : "");
   }
 }
