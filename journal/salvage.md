@@ -29,6 +29,11 @@ A remembered ID is stored as a job with no payload. If its state is unreadable i
 
 **One job for an ID.** The first idea was to send the newest first, and let the usual check drop the rest. That drops the wrong job when the surviving copy still has an ID's earlier one. So the leader compares enqueue times, and the later job wins.
 
+**Files are read in no useful order.** Kept segments and copied spill files alternate, so a job's later payload may be met before the job. It then came back as a fresh job, without its attempts, delay or death.
+Sorting the files by number would not have been enough, as a spill file groups its records by type. A payload now takes its job's status from the old index, whichever comes first.
+
+**The end of a kept segment** is always searched for records. A last batch with a damaged header looks just like what the file's previous use left, and its jobs were missed.
+
 **One copy does not wait for an operator** when only the index was lost, as no job is at risk. It holds the shard's requests until the salvage ends, since `saved` and "not found" could both be wrong before that.
 
 ## Room for the old files

@@ -8,17 +8,22 @@ import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvageTest {
@@ -95,7 +100,9 @@ class SalvageTest {
   }
 
   private static String troubleOn(Host<LogNode> host) {
-    return host.program().log.replicas().getFirst().trouble();
+    return host.program().log.replicas().stream()
+        .map(NodeStats.Replica::trouble)
+        .collect(Collectors.joining());
   }
 
   /** The rest of it can still be read. */
@@ -137,6 +144,76 @@ class SalvageTest {
 
     loseIndex(cluster.host(1));
     cluster.host(1).start();
+    checkWhole(cluster);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void twoShardsThatShareKeptSegmentsAreSalvagedThroughPowerCuts(long seed) {
+    LogCluster cluster = cluster(seed, 1);
+    Host<LogNode> host = cluster.host(1);
+    List<String> ids = new ArrayList<>();
+    for (int part = 0; part < 3; part++) {
+      String prefix = "a-job-of-two-kilobytes-" + part + "-";
+      for (int i = 0; i < 500; i++) {
+        ids.add(prefix + i);
+        cluster.enqueue(prefix + i);
+      }
+      if (part == 0) {
+        load(cluster, "small", 50);
+        cluster.startSplit();
+      }
+    }
+    for (int i = 0; i < 200; i++) {
+      String id = ids.get(cluster.world.random().nextInt(ids.size()));
+      if (i % 4 > 0) {
+        cluster.cancel(id);
+      } else {
+        String type =
+            cluster.lookUp(id).stream().map(view -> view.job().type()).findAny().orElse("new");
+        cluster.enqueue(
+            new NewJob(id, "q", type, 0, 0, Map.of(), new byte[2_000]).withOptions(0, true));
+      }
+    }
+    ids.forEach(id -> expected.put(id, lookUp(cluster, id)));
+    assertThat(host.drive().list("spill")).anyMatch(name -> name.startsWith("log-"));
+
+    loseIndex(host);
+    host.start();
+    while (hasSetAside(host)) {
+      host.crashAtDiskOperation(cluster.world.random().nextInt(10, 800), true);
+      cluster.world.runFor(1_500);
+    }
+    host.drive().disarm();
+
+    checkWhole(cluster);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 2));
+  }
+
+  @Test
+  void aKeptSegmentWhoseLastBatchHasLostItsHeaderLosesNoJob() throws IOException {
+    LogCluster cluster = cluster(1, 1);
+    String prefix = "a-job-of-two-kilobytes-";
+    cluster.enqueueBacklog(prefix, 2_000);
+    IntStream.range(0, 2_000).forEach(i -> expected.put(prefix + i, lookUp(cluster, prefix + i)));
+    Host<LogNode> host = cluster.host(1);
+    List<String> kept =
+        host.drive().list("spill").stream().filter(name -> name.startsWith("log-")).toList();
+    assertThat(kept).isNotEmpty();
+    for (String name : kept) {
+      String text = textOf(host, "spill/" + name);
+      if (!host.drive().isLinked("spill/" + name)) {
+        String salt = text.substring(28, 36);
+        host.drive().garble("spill/" + name, text.lastIndexOf(salt, text.lastIndexOf(prefix)));
+      }
+    }
+
+    loseIndex(host);
+    host.start();
+
     checkWhole(cluster);
   }
 

@@ -28,7 +28,8 @@ public final class OldSegment {
     }
     bytes.flip();
     BatchHeader first = null;
-    for (int offset = 0, end = 0;
+    int end = 0;
+    for (int offset = 0;
         offset < bytes.limit();
         offset = Math.max(end, offset + BatchHeader.BLOCK_BYTES)) {
       BatchHeader.mend(bytes, offset);
@@ -42,6 +43,10 @@ public final class OldSegment {
         read(bytes, offset + BatchHeader.BYTES, offset + BatchHeader.BYTES + header.recordBytes());
         end = Segment.offsetOf(header.end());
       }
+    }
+    if (end < bytes.limit()) {
+      // Nothing tells a last batch that has lost its header from what the file's last use left.
+      damaged.add(new Stretch(name, end, bytes.limit()));
     }
   }
 

@@ -136,13 +136,17 @@ final class Restores {
         return;
       }
     }
-    // Salvage brings a later payload by itself, after the job whose place and state it takes.
+    // Salvage brings a later payload by itself, which takes the place of its job if that is here.
+    boolean bare = status.equals(Status.dueAt(job.dueAtMillis()));
     JobRef owner =
-        job.version() == null || !status.equals(Status.dueAt(job.dueAtMillis()))
+        job.version() == null
             ? null
             : sameId.stream()
                 .filter(other ->
-                    other.state() != Status.State.REMEMBERED
+                    (bare
+                            ? other.state() != Status.State.REMEMBERED
+                            : other.state() == status.state()
+                                && other.atMillis() == status.atMillis())
                         && other.enqueuedAtMillis() < job.enqueuedAtMillis())
                 .max(Comparator.comparingLong(JobRef::enqueuedAtMillis))
                 .orElse(null);

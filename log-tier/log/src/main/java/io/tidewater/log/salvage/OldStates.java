@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,8 @@ final class OldStates {
   private final Roaring64Bitmap addedInLog = new Roaring64Bitmap();
   private final Roaring64Bitmap finishedInLog = new Roaring64Bitmap();
   private final Map<Long, JobRef> changedInLog = new HashMap<>();
+  private final Roaring64Bitmap takenPayloads = new Roaring64Bitmap();
+  private @Nullable Map<Long, Status> statusesByPayload;
 
   /** The index is known to list every unfinished job below this number. */
   private long listedBelow;
@@ -86,8 +90,44 @@ final class OldStates {
     return before == null || sequence > before.getValue().last() ? null : before.getValue();
   }
 
+  /**
+   * The status with which to bring a record back, or null to leave it out. A later payload takes
+   * its job's, since the two may be met in either order.
+   */
+  @Nullable Status take(long sequence, Job job) {
+    Status status = statusOf(sequence, job);
+    if (status == null
+        || (status.version() != null && takenPayloads.contains(status.version().sequence()))) {
+      return null;
+    }
+    if (!status.isPayload()) {
+      return status;
+    }
+    takenPayloads.addLong(sequence);
+    return statusesByPayload().getOrDefault(sequence, Status.dueAt(job.dueAtMillis()));
+  }
+
+  private Map<Long, Status> statusesByPayload() {
+    if (statusesByPayload == null) {
+      Map<Long, Status> found = new HashMap<>();
+      Consumer<@Nullable Status> note =
+          status -> {
+            if (status != null && status.version() != null) {
+              found.put(status.version().sequence(), status);
+            }
+          };
+      for (SpillFile file : filesByFirst.values()) {
+        RoaringBitmap.andNot(file.withStatus(), file.remembered()).stream()
+            .forEach(bit -> note.accept(storedStatusOf(file.first() + bit)));
+      }
+      changedInLog.values().forEach(job -> note.accept(job.status()));
+      statusesByPayload = found;
+    }
+    return statusesByPayload;
+  }
+
   /** Null if the job had finished. */
-  @Nullable Status statusOf(long sequence, Job job) {
+  private @Nullable Status statusOf(long sequence, Job job) {
     SpillFile file = fileCovering(sequence);
     int bit = file == null ? 0 : file.bit(sequence);
     if (finishedInLog.contains(sequence) || (file != null && !file.live().contains(bit))) {

@@ -24,13 +24,14 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one shard's unfinished and dead jobs out of set-aside files, oldest first. Blocking. */
+/** Reads one shard's unfinished and dead jobs out of set-aside files. Blocking. */
 public final class Remains {
   private static final int CONTROL_GROUP = 0;
 
   private enum Source {
     KEPT_SEGMENT,
     KEPT_ENTRY,
+    DAMAGED_KEPT_BATCH,
     END_OF_KEPT_SEGMENT,
     SPILL_FILE,
     LOG_ENTRY,
@@ -193,11 +194,9 @@ public final class Remains {
                 (sequence, job) -> {
                   JobKey key = new JobKey(JobKey.hashOf(job.id()), sequence);
                   Status status =
-                      isTakenFrom(part.source(), key) ? states.statusOf(sequence, job) : null;
+                      isTakenFrom(part.source(), key) ? states.take(sequence, job) : null;
                   if (status != null) {
-                    jobs.add(
-                        (status.isPayload() ? Status.dueAt(job.dueAtMillis()) : status)
-                            .viewOf(key, job));
+                    jobs.add(status.viewOf(key, job));
                   }
                 });
       }
@@ -217,7 +216,9 @@ public final class Remains {
   private void unfold(Stretch whole) throws IOException {
     OldSegment segment = new OldSegment(disk, whole.file());
     unread.addFirst(new Part(Source.END_OF_KEPT_SEGMENT, new Stretch(whole.file(), 0, 0)));
-    segment.damaged().forEach(stretch -> unread.addFirst(new Part(Source.DAMAGED_BATCH, stretch)));
+    segment
+        .damaged()
+        .forEach(stretch -> unread.addFirst(new Part(Source.DAMAGED_KEPT_BATCH, stretch)));
     for (Stretch proposal : segment.proposals(shard).reversed()) {
       unread.addFirst(new Part(Source.KEPT_ENTRY, proposal));
     }
@@ -227,6 +228,7 @@ public final class Remains {
     return switch (source) {
       case KEPT_SEGMENT, END_OF_KEPT_SEGMENT -> false;
       case KEPT_ENTRY -> !states.isInLog(key.sequence()) && states.mayBeKept(key.sequence());
+      case DAMAGED_KEPT_BATCH -> ownsHash.test(key.hash()) && isTakenFrom(Source.KEPT_ENTRY, key);
       case SPILL_FILE -> !states.isInLog(key.sequence());
       case LOG_ENTRY -> true;
       case DAMAGED_BATCH -> ownsHash.test(key.hash());
