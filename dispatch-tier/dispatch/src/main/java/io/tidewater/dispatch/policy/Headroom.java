@@ -70,7 +70,11 @@ final class Headroom<D extends Demand> {
     boolean assured = inSlots(running.shared() + running.in(Tier.TRIAL)) < assuredSlots();
     // Slots that will soon come back are as good as free.
     int available = free + held(Tier.BACKLOG);
-    int onTime = flowing ? held(Tier.PROMPT) + held(Tier.LONG) : 0;
+    // A type's own jobs do not count, since they are the ones in doubt.
+    int onTime =
+        flowing
+            ? Math.max(0, held(Tier.PROMPT) + held(Tier.LONG) - inSlots(flow.conduct.running()))
+            : 0;
     return switch (tier) {
       case PROMPT -> true;
       case UNTRIED ->
