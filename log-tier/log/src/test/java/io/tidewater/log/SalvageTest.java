@@ -11,6 +11,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.world.Host;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -346,8 +347,10 @@ class SalvageTest {
     assertThat(cluster.unfinishedOn(1)).isEqualTo(found);
   }
 
-  @Test
-  void wideDamageInTheOnlyLogCostsTheJobThatItHitOnceTheRiskIsAccepted() throws IOException {
+  @ParameterizedTest(name = "while it runs: {0}")
+  @ValueSource(booleans = {false, true})
+  void wideDamageInTheOnlyLogCostsTheJobThatItHitOnceTheRiskIsAccepted(boolean running)
+      throws IOException {
     LogCluster cluster = cluster(1, 1);
     cluster.enqueueAtOnce("a", 20);
     cluster.enqueueAtOnce("b", 20);
@@ -355,13 +358,19 @@ class SalvageTest {
     IntStream.range(0, 20).forEach(i -> expected.put("a" + i, lookUp(cluster, "a" + i)));
     Host<LogNode> host = cluster.host(1);
     host.crash();
+    if (running) {
+      host.mayStopOn(failure -> failure instanceof UncheckedIOException);
+      host.start();
+    }
     for (String name : host.drive().list("wal")) {
       int at = textOf(host, "wal/" + name).indexOf("|a7|a7|");
       if (at >= 0) {
         host.drive().garble("wal/" + name, at);
       }
     }
-    host.start();
+    if (!running) {
+      host.start();
+    }
     cluster.world.runFor(5_000);
     assertThat(troubleOn(host)).contains("may be gone");
 

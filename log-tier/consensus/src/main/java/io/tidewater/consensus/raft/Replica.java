@@ -12,8 +12,11 @@ import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.state.Position;
 import io.tidewater.consensus.wal.GroupStore;
 import io.tidewater.platform.Invariant;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -380,7 +383,12 @@ public final class Replica implements Group {
     LOG.error("Entry {} of group {} is damaged in the write-ahead log", index, store.group());
     if (index <= store.applied()) {
       unreadableThrough = Math.max(unreadableThrough, index);
-
+    } else if (log.membership().named().equals(Set.of(host.self()))) {
+      // No peer has the entries after it, and only recovery copies a log before cutting it short.
+      throw new UncheckedIOException(
+          new IOException(
+              "entry %d of group %d is damaged, and has no other copy; start the node again"
+                  .formatted(index, store.group())));
     } else {
       stepDown();
       keptFarewells.forget();
