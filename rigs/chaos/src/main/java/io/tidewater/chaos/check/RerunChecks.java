@@ -43,7 +43,13 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
         checkSurvival(id, job, run);
         checkNotStaleTooSoon(id, job, run);
         if (i > 0) {
-          checkRerun(id, job, job.runs.get(i - 1), run.delivery());
+          Run before = job.runs.get(i - 1);
+          if (run.delivery().attempt() < before.delivery().attempt()
+              && run.delivery().start() < before.delivery().end()) {
+            checkRerun(id, job, run, before.delivery()); // Its reply was held up, and overtaken.
+          } else {
+            checkRerun(id, job, before, run.delivery());
+          }
         }
       }
       if (job.runs.size() == 1

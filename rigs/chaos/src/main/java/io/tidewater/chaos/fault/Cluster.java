@@ -66,19 +66,23 @@ public final class Cluster implements AutoCloseable {
     for (Node node : members) {
       start(node);
     }
-    for (Node node : members) {
+    awaitAlive(members);
+    try (Tidewater client = Tidewater.builder(members.getFirst().address).build()) {
+      client.admin().init(copies, copies);
+    }
+    if (!awaitReady()) {
+      throw new IOException("the cluster did not become ready; its logs are in " + directory);
+    }
+  }
+
+  void awaitAlive(List<Node> nodes) throws IOException, InterruptedException {
+    for (Node node : nodes) {
       while (!node.isAlive()) {
         if (node.hasCrashed()) {
           throw new IOException("node " + node.id + " did not start; its log is in " + directory);
         }
         Thread.sleep(50);
       }
-    }
-    try (Tidewater client = Tidewater.builder(members.getFirst().address).build()) {
-      client.admin().init(copies, copies);
-    }
-    if (!awaitReady()) {
-      throw new IOException("the cluster did not become ready; its logs are in " + directory);
     }
   }
 

@@ -212,6 +212,7 @@ public final class Schedule {
   private void expectOutage(List<Node> returning) throws IOException, InterruptedException {
     long start = history.now();
     each(returning, cluster::start);
+    cluster.awaitAlive(returning); // On a busy machine that alone can outlast the probes.
     for (int probe = 0; probe < 40; probe++) {
       Thread.sleep(200);
       returning.stream()

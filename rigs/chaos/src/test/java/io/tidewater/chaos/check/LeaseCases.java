@@ -14,11 +14,13 @@ import io.tidewater.chaos.check.VerdictTest.Case;
 import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Event.Limit;
 import io.tidewater.chaos.history.Event.Paused;
 import io.tidewater.chaos.history.Event.SeenLeased;
 import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
 import java.util.List;
 
@@ -180,6 +182,17 @@ final class LeaseCases {
               Copy job = s.saved("a", 0);
               s.lease(job, 1, 10);
               s.finish(job, 2, s.pick(9_000, 5_000));
+            }),
+        new Case(
+            NO_RERUN,
+            "a job runs again while a paused gateway holds its lease",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.add(new Fault("pause", List.of(2), Story.at(5), Story.at(10_000)));
+              s.finish(job, 2, s.pick(9_000, 5_000));
+              s.add(
+                  new Delivery(
+                      -1, job, 1, Via.HTTP, 1, Kind.LEASE_MILLIS, Story.at(2), Story.at(10_000)));
             }),
         new Case(
             LEASES_SURVIVE,
