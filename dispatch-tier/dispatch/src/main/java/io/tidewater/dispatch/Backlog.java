@@ -47,12 +47,17 @@ final class Backlog {
    */
   private int pullJobs = PULL_JOBS_MAX;
 
-  private int meanJobBytes = 8 << 10;
+  
+/** Zero until one of its jobs has come. */
+ private int meanJobBytes;
+
   private int nextJobBytes;
   private long lastSat;
   private long oldestDueAtMillis;
 
-  boolean isEmpty() {
+  
+
+ boolean isEmpty() {
     return openPulls == 0 && pullable.isEmpty() && fetching.isEmpty();
   }
 
@@ -110,11 +115,13 @@ final class Backlog {
     return had;
   }
 
-  Pull nextPull(TypeName type, long bufferBytesMax) {
+  /** {@code usualJobBytes} is that of its queue, since a pull holds memory for all that it may bring. */
+ Pull nextPull(TypeName type, int usualJobBytes, long bufferBytesMax) {
+ int jobBytes = meanJobBytes > 0 ? meanJobBytes : usualJobBytes;
     int jobs = retryPullsLeft > 0 ? RETRY_PULL_JOBS : Math.min(windowJobs / 2, pullJobs);
     long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
-    long bytes = Math.min(bytesMax, jobs * (meanJobBytes + meanJobBytes / 4L));
-    long oneJobBytes = Math.max(nextJobBytes, Math.min(meanJobBytes, bufferBytesMax / 2));
+    long bytes = Math.min(bytesMax, jobs * (jobBytes + jobBytes / 4L));
+    long oneJobBytes = Math.max(nextJobBytes, Math.min(jobBytes, bufferBytesMax / 2));
     return new Pull(type, jobs, (int) Math.max(bytes, oneJobBytes), retryPullsLeft > 0);
   }
 
@@ -186,7 +193,7 @@ final class Backlog {
   }
 
   void arrived(BufferedJob job) {
-    meanJobBytes += (job.weightBytes - meanJobBytes) / 8;
+    meanJobBytes += (job.weightBytes - meanJobBytes) / (meanJobBytes > 0 ? 8 : 1);
     if (job.pulled) {
       aheadJobs++;
     }

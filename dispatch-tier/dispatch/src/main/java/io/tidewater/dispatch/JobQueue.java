@@ -35,9 +35,19 @@ final class JobQueue {
   /** Starts a second. It does not fall while jobs wait, since a drain will follow. */
   long loadPerSecond;
 
-  JobQueue(String name) {
-    this.name = name;
-  }
+  private int usualJobBytes = 8 << 10;
+
+ JobQueue(String name) {
+ this.name = name;
+ }
+
+ int usualJobBytes() {
+ return usualJobBytes;
+ }
+
+ void noteJob(int weightBytes) {
+ usualJobBytes += (weightBytes - usualJobBytes) / 32;
+ }
 
   void measureStarts(long elapsed) {
     startsPerSecond = starts * Nanos.SECOND / elapsed;
