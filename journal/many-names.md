@@ -41,7 +41,9 @@ What went wrong on the way:
 - The first eviction took types that had not yet run. In two minutes only 131 of 150 types had had a job started. It now takes those that have had a turn first, and a page that did not fit is asked for again.
 - Evicting the oldest worker looked like enough for workers that do not fit. Those that are refused ask again together, and the last of them never won. A draw came back, in eight lines.
 - Stats first listed only the cached types. The simulator's exact check failed, rightly, since the list had room. They now read the rest from the index.
-- Searching for idle types to evict was the dispatcher's largest cost in a drain of one-job types. It now searches only when it is short of jobs.
+- Searching for idle types to evict was the dispatcher's largest cost in a drain of one-job types. Searching only when short of jobs did not help: drains took 54 and 83 s.
+  The cause was that a new type's first pull held 40 KB, so a few hundred filled the buffer, and the types stayed busy. A first pull is now sized by its queue's jobs.
+  The search fell from 294 profile samples to 34, and every poll came back full.
 
 ## Figures
 
@@ -50,8 +52,10 @@ Three nodes on one machine of 32 cores, which others kept busy throughout, so ti
 | Load | Result |
 |---|---|
 | 60,000 queues with a waiting job | 0.3 cores at rest, of which an empty cluster took 0.15 |
-| 450,000 jobs drained by one HTTP worker, on nodes of 512 MB | 32.8 s with a type each, and 18.6 s with 4,000 types |
-| Stats for 40,000 types, on nodes of 512 MB | 0.7 s, and 1.15 s the first time |
+| 450,000 jobs drained by one HTTP worker, on nodes of 512 MB | 56 s and 170 CPU seconds with a type each, against 35 s and 109 with 4,000 types. The load average was over 100 |
+| A million types, on nodes of 1 GB | All saved, in a peak of 909 MiB. Stats took 1.3 to 2.6 s, a poll for one type 0.04 to 0.3 s (also after a restart), purging one type 12 s and purging all 35 s |
+| 100,000 queues, on nodes of 1 GB | All saved, in a peak of 767 MiB. Stats took 1.1 to 2.3 s, and purging all 4 s |
+| Stats for 40,000 types, on nodes of 512 MB | 0.45 to 0.74 s in one run, and 0.7 to 1.15 s in another |
 | `steady.json` at 0.4 of its scale, before and after the change | 265 and 345 us of CPU a job before, and 257 and 292 after. The noise is larger than any difference |
 
 ## Not solved

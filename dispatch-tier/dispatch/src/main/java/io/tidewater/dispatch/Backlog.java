@@ -47,17 +47,14 @@ final class Backlog {
    */
   private int pullJobs = PULL_JOBS_MAX;
 
-  
-/** Zero until one of its jobs has come. */
- private int meanJobBytes;
+  /** Zero until one of its jobs has come. */
+  private int meanJobBytes;
 
   private int nextJobBytes;
   private long lastSat;
   private long oldestDueAtMillis;
 
-  
-
- boolean isEmpty() {
+  boolean isEmpty() {
     return openPulls == 0 && pullable.isEmpty() && fetching.isEmpty();
   }
 
@@ -115,9 +112,12 @@ final class Backlog {
     return had;
   }
 
-  /** {@code usualJobBytes} is that of its queue, since a pull holds memory for all that it may bring. */
- Pull nextPull(TypeName type, int usualJobBytes, long bufferBytesMax) {
- int jobBytes = meanJobBytes > 0 ? meanJobBytes : usualJobBytes;
+  /**
+   * {@code usualJobBytes} is that of its queue, since a pull holds memory for all that it may
+   * bring.
+   */
+  Pull nextPull(TypeName type, int usualJobBytes, long bufferBytesMax) {
+    int jobBytes = meanJobBytes > 0 ? meanJobBytes : usualJobBytes;
     int jobs = retryPullsLeft > 0 ? RETRY_PULL_JOBS : Math.min(windowJobs / 2, pullJobs);
     long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
     long bytes = Math.min(bytesMax, jobs * (jobBytes + jobBytes / 4L));

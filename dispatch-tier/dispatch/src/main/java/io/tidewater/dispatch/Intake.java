@@ -251,7 +251,7 @@ final class Intake {
     var job = new BufferedJob(session, type, relayed, bytes, pulled, now, dueAt);
     session.jobs.put(sequence, job);
     type.add(job);
- type.queue.noteJob(bytes);
+    type.queue.noteJob(bytes);
     expiries.buffered(job);
     type.activeAt = now;
     agenda.offer(type);

@@ -37,17 +37,17 @@ final class JobQueue {
 
   private int usualJobBytes = 8 << 10;
 
- JobQueue(String name) {
- this.name = name;
- }
+  JobQueue(String name) {
+    this.name = name;
+  }
 
- int usualJobBytes() {
- return usualJobBytes;
- }
+  int usualJobBytes() {
+    return usualJobBytes;
+  }
 
- void noteJob(int weightBytes) {
- usualJobBytes += (weightBytes - usualJobBytes) / 32;
- }
+  void noteJob(int weightBytes) {
+    usualJobBytes += (weightBytes - usualJobBytes) / 32;
+  }
 
   void measureStarts(long elapsed) {
     startsPerSecond = starts * Nanos.SECOND / elapsed;

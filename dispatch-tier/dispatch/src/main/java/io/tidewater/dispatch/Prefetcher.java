@@ -110,7 +110,9 @@ final class Prefetcher {
     while (!types.isEmpty()) {
       JobType type = types.getFirst();
       if (wantsPull(type)) {
-        Pull pull = type.backlog.nextPull(type.fullName, type.queue.usualJobBytes(), memory.bufferBytesMax());
+        Pull pull =
+            type.backlog.nextPull(
+                type.fullName, type.queue.usualJobBytes(), memory.bufferBytesMax());
         boolean outsize = pull.bytesMax() > bufferBytesMax;
         if (pull.bytesMax() > (outsize ? memory.roomBytes() : roomBytes(bufferBytesMax))) {
           if (outsize) {
@@ -161,7 +163,10 @@ final class Prefetcher {
       if (wantsPull(type) && (hasIdleWorker(type, now) || isUnsuspected(type, now))) {
         workersIdle |= hasIdleWorker(type, now);
         urgent.addFirst(type);
-        neededBytes += type.backlog.nextPull(type.fullName, type.queue.usualJobBytes(), memory.bufferBytesMax()).bytesMax();
+        neededBytes +=
+            type.backlog
+                .nextPull(type.fullName, type.queue.usualJobBytes(), memory.bufferBytesMax())
+                .bytesMax();
       }
     }
     // Those that a worker is idle for go first of all.
