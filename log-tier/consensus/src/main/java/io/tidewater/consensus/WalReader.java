@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
 public interface WalReader {
   void read(long walPosition, ByteBuffer into) throws IOException;
 
+  /** Starts to bring these bytes into the page cache, and does not wait for them. */
+  void prefetch(long walPosition, int length);
+
   /** Checkpoints are falling behind, and proposals will soon wait for them. */
   boolean isFillingUp();
 }

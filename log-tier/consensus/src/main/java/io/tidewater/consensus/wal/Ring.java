@@ -113,6 +113,14 @@ public final class Ring implements WalReader, WalSegments {
   }
 
   @Override
+  public void prefetch(long walPosition, int length) {
+    Segment segment = segments.get(Segment.sequenceOf(walPosition));
+    if (segment != null) {
+      segment.file().prefetch(Segment.offsetOf(walPosition), length);
+    }
+  }
+
+  @Override
   public boolean isFillingUp() {
     return fillingUp;
   }

@@ -84,6 +84,13 @@ final class SegmentFile {
     }
   }
 
+  void prefetch(long offset, int length) {
+    DiskFile opened = file;
+    if (opened != null) {
+      opened.prefetch(offset, length);
+    }
+  }
+
   void read(long offset, ByteBuffer into) throws IOException {
     opened().read(offset, into);
   }

@@ -113,6 +113,11 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
     }
 
     @Override
+    public void prefetch(long position, int length) {
+      file.prefetch(position, length);
+    }
+
+    @Override
     public void truncate(long size) throws IOException {
       file.truncate(size);
       ballast.level();

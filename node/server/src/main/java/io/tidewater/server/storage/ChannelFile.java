@@ -97,6 +97,17 @@ final class ChannelFile implements DiskFile {
     }
   }
 
+  @Override
+  public void prefetch(long position, int length) {
+    natively(
+        path,
+        false,
+        descriptor -> {
+          Libc.fadvise(descriptor, position, length, Libc.FADV_WILLNEED);
+          return true;
+        });
+  }
+
   private static ByteBuffer nextStep(ByteBuffer bytes) {
     int length = bytes.isDirect() ? bytes.remaining() : Math.min(bytes.remaining(), STEP_BYTES);
     return bytes.slice(bytes.position(), length);

@@ -78,6 +78,8 @@ final class SpillWriter {
     // Only a leader reads its files. But small jobs are cheap to cache, and slow for the next one
     // to read.
     boolean cached = store.listener() != null || size / slots.size() < SMALL_JOB_BYTES;
+    // The log writes new files past the cache, and reading them back span by span falls behind.
+    store.reader().fetch(sources);
     String name = SpillNames.of(store.shard(), fileId);
     store.storage().writer().write(name, size, image -> fill(image, slots, damaged), cached);
     return slots;

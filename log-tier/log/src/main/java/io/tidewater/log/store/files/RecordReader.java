@@ -92,11 +92,15 @@ public final class RecordReader {
   }
 
   /**
-   * Brings cold records into the page cache. A busy disk is slow to answer, so several reads are
-   * kept going, but so few that the log's next sync does not wait long behind them.
+   * Brings records into the page cache. A busy disk is slow to answer, so several reads are kept
+   * going, but so few that the log's next sync does not wait long behind them.
    */
   public void fetch(List<Extent> unordered) throws IOException {
-    List<Extent> extents = unordered.stream().sorted(Extent.BY_PLACE).toList();
+    List<Extent> extents =
+        unordered.stream()
+            .filter(extent -> extent.position() >= 0)
+            .sorted(Extent.BY_PLACE)
+            .toList();
     ArrayDeque<Extent> begun = new ArrayDeque<>();
     long begunBytes = 0;
     for (int from = 0, to; from < extents.size(); from = to) {
@@ -111,9 +115,7 @@ public final class RecordReader {
       while (begun.size() >= FETCHES_MAX || begunBytes > FETCHING_BYTES_MAX) {
         begunBytes -= awaitFetch(begun.remove());
       }
-      try (ReadableFile file = open(SpillNames.of(shard, span.file()))) {
-        file.prefetch(span.position(), span.length());
-      }
+      beginFetch(span);
       begun.add(span);
       begunBytes += span.length();
     }
@@ -122,8 +124,19 @@ public final class RecordReader {
     }
   }
 
-  private int awaitFetch(Extent span) throws IOException {
+  private void beginFetch(Extent span) throws IOException {
+    if (span.file() == IN_WAL) {
+      wal.prefetch(span.position(), span.length());
+      return;
+    }
     try (ReadableFile file = open(SpillNames.of(shard, span.file()))) {
+      file.prefetch(span.position(), span.length());
+    }
+  }
+
+  private int awaitFetch(Extent span) throws IOException {
+    try (ReadableFile file =
+        span.file() == IN_WAL ? null : open(SpillNames.of(shard, span.file()))) {
       fill(file, span.end() - 1, ByteBuffer.allocate(1));
     }
     return span.length();

@@ -15,22 +15,23 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * The kept spills that the page cache holds, as far as a sample of each one's jobs shows, and how
- * much may be read ahead of the drain. That allowance grows with each spill that is read, and is
- * halved when the cache drops one whose jobs had yet to be taken.
+ * The kept spills that the page cache holds, and how much it is able to hold. Both are found by
+ * asking the system about a sample of each spill's jobs.
  */
 final class CachedSpills {
   private static final int SAMPLES = 16;
+
+  /** Jobs that wait to be taken may fill one part in so many of the cache. */
+  private static final int UNTAKEN_PARTS = 4;
+
   private static final long PROBE_EVERY_MILLIS = 50;
 
   private static final class Spill {
     final List<Extent> sample;
-    final long readBytes;
     long untakenBytes;
 
     Spill(List<Extent> sample, long readBytes) {
       this.sample = sample;
-      this.readBytes = readBytes;
       untakenBytes = readBytes;
     }
   }
@@ -45,7 +46,7 @@ final class CachedSpills {
   private final Map<SpillFile, Spill> spills = new LinkedHashMap<>();
 
   private long untakenBytes;
-  private long allowanceBytes;
+  private long capacityBytes;
   private long probeAtMillis = Long.MIN_VALUE;
   private int probes;
 
@@ -72,8 +73,6 @@ final class CachedSpills {
     forget(file);
     spills.put(file, new Spill(sample, liveBytes));
     untakenBytes += liveBytes;
-    // An allowance that goes unused has not been tested against the cache.
-    allowanceBytes = Math.min(allowanceBytes + liveBytes / 2, 2 * untakenBytes);
   }
 
   void taken(SpillFile file, int bytes) {
@@ -87,7 +86,7 @@ final class CachedSpills {
 
   /** Whether reading another spill is unlikely to push out jobs before they are taken. */
   boolean hasRoom() {
-    return untakenBytes <= fileBytesMax + allowanceBytes;
+    return untakenBytes <= Math.max(fileBytesMax, capacityBytes / UNTAKEN_PARTS);
   }
 
   /** To be called during a drain. It checks the oldest spill and the others by turns. */
@@ -117,9 +116,10 @@ final class CachedSpills {
         cached -> {
           probeAtMillis = clock.monotonicMillis() + (cached ? PROBE_EVERY_MILLIS : 0);
           if (!cached) {
-            allowanceBytes /= spill.untakenBytes > spill.readBytes / 8 ? 2 : 1;
             forget(file);
           }
+          long heldBytes = spills.keySet().stream().mapToLong(SpillFile::bytes).sum();
+          capacityBytes = cached ? Math.max(capacityBytes, heldBytes) : heldBytes;
         });
   }
 
