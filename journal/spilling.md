@@ -1,5 +1,7 @@
 # Spilling: copy the survivors, or keep the segment
 
+Dense segments are now kept after all: see [write-once.md](write-once.md). Sparse ones are still copied as described here.
+
 ## The problem
 
 When everything is slow, nearly every job outlives its log segment. Copying it to a spill file then doubles the writes just when
