@@ -93,7 +93,7 @@ A copy of `brownout.json` with only its total stall, cut to 15 s, in the third s
 | 2 | Keep | 35.4 | 52, 131, 1,949, 7,951 |
 
 The late failure was new. Timing the checkpoints on a busy machine showed keeping at 150 to 350 ms, but 0.4 to 1.8 s for the copies late in the recovery, when fewer than half of the jobs survive. The files that replace kept segments are written past the page cache,
-so those copies read the disk a span at a time, where they used to read memory. A copy now fetches its spans 16 at a time first. In one more run on the busy machine, the same node's slowest copy took 0.25 s. Both of those runs were short of CPU throughout, so they show only the copy's cost. The stall has not been run on a quiet machine since.
+so those copies read the disk a span at a time, where they used to read memory. A copy now fetches its spans 16 at a time first. In one more run on the busy machine, the same node's slowest copy took 0.25 s, and the slowest of any node 0.7 s. Both of those runs were short of CPU throughout, so they show only the copy's cost. The stall has not been run on a quiet machine since.
 
 ## The choice
 
