@@ -1,19 +1,20 @@
 package io.tidewater.client;
 
-import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.NodeList;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
-import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.message.ControlReply.PolicyState;
-import io.tidewater.protocol.message.ShardRequest.Operation;
-import io.tidewater.protocol.message.ShardRequest.Selection;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -60,12 +61,12 @@ public final class Admin {
   }
 
   /** A page of dead letters. Pass null at first, then each page's cursor until that is null. */
-  public Sweep.Page listDead(Selection selection, int limit, @Nullable String cursor) {
+  public JobPage listDead(Selection selection, int limit, @Nullable String cursor) {
     return engine.await(() -> async.listDead(selection, limit, cursor));
   }
 
   /** Likewise, for the jobs that wait to run, delayed ones included. */
-  public Sweep.Page listWaiting(Selection selection, int limit, @Nullable String cursor) {
+  public JobPage listWaiting(Selection selection, int limit, @Nullable String cursor) {
     return engine.await(() -> async.listWaiting(selection, limit, cursor));
   }
 
@@ -159,12 +160,12 @@ public final class Admin {
   }
 
   /** The cluster's figures. The sums lack the shards in {@code shardsMissing}. */
-  public ControlReply.Stats stats(boolean withTypes) {
+  public ClusterStats stats(boolean withTypes) {
     return engine.await(() -> async.stats(withTypes));
   }
 
   /** Likewise, with the types of one queue alone. */
-  public ControlReply.Stats statsOf(String queue) {
+  public ClusterStats statsOf(String queue) {
     return engine.await(() -> async.statsOf(queue));
   }
 
@@ -173,7 +174,7 @@ public final class Admin {
     return engine.await(() -> async.workers(queue, limit, cursor));
   }
 
-  public ControlReply.Nodes nodes() {
+  public NodeList nodes() {
     return engine.await(async::nodes);
   }
 
@@ -204,6 +205,6 @@ public final class Admin {
    * @param expectedNodes how many log nodes to wait for, if that is more than {@code copies}
    */
   public long init(int copies, int expectedNodes) {
-    return engine.await(() -> async.init(copies, expectedNodes)).clusterId();
+    return engine.await(() -> async.init(copies, expectedNodes));
   }
 }

@@ -4,20 +4,24 @@ import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.Defined;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.NodeList;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.message.ControlReply.Defined;
 import io.tidewater.protocol.message.ControlReply.Done;
-import io.tidewater.protocol.message.ControlReply.PolicyState;
 import io.tidewater.protocol.message.ControlRequest;
-import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,20 +62,20 @@ public final class AsyncAdmin {
         core -> core.cancel(queue, id).thenApply(job -> job.map(Compression::expand)));
   }
 
-  public CompletableFuture<Sweep.Page> listDead(
-      ShardRequest.Selection selection, int limit, @Nullable String cursor) {
-    return step(ShardRequest.Operation.LIST_DEAD, selection, false, limit, cursor);
+  public CompletableFuture<JobPage> listDead(
+      Selection selection, int limit, @Nullable String cursor) {
+    return step(Operation.LIST_DEAD, selection, false, limit, cursor);
   }
 
-  public CompletableFuture<Sweep.Page> listWaiting(
-      ShardRequest.Selection selection, int limit, @Nullable String cursor) {
-    return step(ShardRequest.Operation.LIST_WAITING, selection, false, limit, cursor);
+  public CompletableFuture<JobPage> listWaiting(
+      Selection selection, int limit, @Nullable String cursor) {
+    return step(Operation.LIST_WAITING, selection, false, limit, cursor);
   }
 
   /** One step of a bulk operation, for a caller that keeps the cursor. The first has none. */
-  public CompletableFuture<Sweep.Page> step(
-      ShardRequest.Operation operation,
-      ShardRequest.Selection selection,
+  public CompletableFuture<JobPage> step(
+      Operation operation,
+      Selection selection,
       boolean dryRun,
       int limit,
       @Nullable String cursor) {
@@ -80,13 +84,14 @@ public final class AsyncAdmin {
             .thenApply(AsyncAdmin::expand));
   }
 
-  public BulkOperation bulk(ShardRequest.Operation operation, ShardRequest.Selection selection) {
+  public BulkOperation bulk(Operation operation, Selection selection) {
     return new BulkOperation(engine, operation, selection);
   }
 
   public CompletableFuture<PolicyState> policy(String queue, String type) {
     TypeName name = new TypeName(queue, type);
-    return ask(PolicyState.class, id -> new ControlRequest.GetPolicy(id, name));
+    return ask(ControlReply.PolicyFound.class, id -> new ControlRequest.GetPolicy(id, name))
+        .thenApply(ControlReply.PolicyFound::state);
   }
 
   public CompletableFuture<PolicyState> changePolicy(
@@ -95,7 +100,10 @@ public final class AsyncAdmin {
     String problem = change.check(name);
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
-        : ask(PolicyState.class, id -> new ControlRequest.ChangePolicy(id, name, change));
+        : ask(
+                ControlReply.PolicyFound.class,
+                id -> new ControlRequest.ChangePolicy(id, name, change))
+            .thenApply(ControlReply.PolicyFound::state);
   }
 
   public CompletableFuture<Map<TypeName, Policy>> policies() {
@@ -105,7 +113,9 @@ public final class AsyncAdmin {
   /** Null deletes it. */
   public CompletableFuture<Defined> putLimit(String name, @Nullable Limit limit) {
     Objects.requireNonNull(name, "name");
-    return ask(Defined.class, id -> new ControlRequest.PutLimit(id, name, limit));
+    return ask(
+            ControlReply.DefinitionsFound.class, id -> new ControlRequest.PutLimit(id, name, limit))
+        .thenApply(ControlReply.DefinitionsFound::defined);
   }
 
   /** Null deletes it. */
@@ -114,13 +124,18 @@ public final class AsyncAdmin {
     String problem = schedule == null ? null : schedule.check();
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
-        : ask(Defined.class, id -> new ControlRequest.PutSchedule(id, name, schedule));
+        : ask(
+                ControlReply.DefinitionsFound.class,
+                id -> new ControlRequest.PutSchedule(id, name, schedule))
+            .thenApply(ControlReply.DefinitionsFound::defined);
   }
 
   /** The limits and schedules with this name, or all if it is empty. */
   public CompletableFuture<Defined> definitions(String name) {
     Objects.requireNonNull(name, "name");
-    return ask(Defined.class, id -> new ControlRequest.GetDefinitions(id, name));
+    return ask(
+            ControlReply.DefinitionsFound.class, id -> new ControlRequest.GetDefinitions(id, name))
+        .thenApply(ControlReply.DefinitionsFound::defined);
   }
 
   public CompletableFuture<Topology> topology() {
@@ -137,16 +152,18 @@ public final class AsyncAdmin {
     });
   }
 
-  public CompletableFuture<ControlReply.Stats> stats(boolean withTypes) {
-    return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, withTypes));
+  public CompletableFuture<ClusterStats> stats(boolean withTypes) {
+    return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, withTypes))
+        .thenApply(ControlReply.Stats::stats);
   }
 
   /**
    * With the types of one queue alone, which are then listed however many other queues there are.
    */
-  public CompletableFuture<ControlReply.Stats> statsOf(String queue) {
+  public CompletableFuture<ClusterStats> statsOf(String queue) {
     Objects.requireNonNull(queue, "queue");
-    return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, true, queue));
+    return ask(ControlReply.Stats.class, id -> new ControlRequest.GetStats(id, true, true, queue))
+        .thenApply(ControlReply.Stats::stats);
   }
 
   public CompletableFuture<WorkerView.Page> workers(
@@ -155,12 +172,13 @@ public final class AsyncAdmin {
     return engine.call(core -> core.workers(queue, limit, cursor));
   }
 
-  public CompletableFuture<ControlReply.Nodes> nodes() {
-    return ask(ControlReply.Nodes.class, ControlRequest.ListNodes::new);
+  public CompletableFuture<NodeList> nodes() {
+    return ask(ControlReply.Nodes.class, ControlRequest.ListNodes::new)
+        .thenApply(ControlReply.Nodes::list);
   }
 
-  public CompletableFuture<Done> setDuty(int node, ClusterMap.Duty duty) {
-    return ask(Done.class, id -> new ControlRequest.SetDuty(id, node, duty));
+  public CompletableFuture<Long> setDuty(int node, ClusterMap.Duty duty) {
+    return change(id -> new ControlRequest.SetDuty(id, node, duty));
   }
 
   public CompletableFuture<List<String>> objectionsToStopping(List<Integer> nodes) {
@@ -169,26 +187,31 @@ public final class AsyncAdmin {
         .thenApply(ControlReply.StopVerdict::objections);
   }
 
-  public CompletableFuture<Done> acceptRisk(int shard) {
-    return ask(Done.class, id -> new ControlRequest.AcceptRisk(id, shard));
+  public CompletableFuture<Long> acceptRisk(int shard) {
+    return change(id -> new ControlRequest.AcceptRisk(id, shard));
   }
 
-  public CompletableFuture<Done> raiseFormat(int formatVersion) {
-    return ask(Done.class, id -> new ControlRequest.RaiseFormat(id, formatVersion));
+  public CompletableFuture<Long> raiseFormat(int formatVersion) {
+    return change(id -> new ControlRequest.RaiseFormat(id, formatVersion));
   }
 
-  public CompletableFuture<Done> init(int copies, int expectedNodes) {
-    return ask(Done.class, id -> new ControlRequest.Init(id, copies, expectedNodes));
+  public CompletableFuture<Long> init(int copies, int expectedNodes) {
+    return change(id -> new ControlRequest.Init(id, copies, expectedNodes));
+  }
+
+  /** Gives the cluster's ID. */
+  private CompletableFuture<Long> change(LongFunction<ControlRequest> request) {
+    return ask(Done.class, request).thenApply(Done::clusterId);
   }
 
   /** Sends any node the request that the function makes from a request ID. */
-  public <R extends ControlReply> CompletableFuture<R> ask(
+  private <R extends ControlReply> CompletableFuture<R> ask(
       Class<R> replyType, LongFunction<ControlRequest> request) {
     return engine.call(core -> core.control(request).thenApply(replyType::cast));
   }
 
-  private static Sweep.Page expand(Sweep.Page page) {
-    return new Sweep.Page(
+  private static JobPage expand(JobPage page) {
+    return new JobPage(
         page.count(), page.jobs().stream().map(Compression::expand).toList(), page.cursor());
   }
 }

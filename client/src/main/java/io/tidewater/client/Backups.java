@@ -4,10 +4,11 @@ import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Restores;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.message.ShardRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -80,12 +81,12 @@ public final class Backups {
         out,
         new BackupFile.Start(map.clusterId(), map.policies(), admin.limits(), admin.schedules()));
 
-    Sweep export = new Sweep(ShardRequest.Operation.EXPORT, Selections.all(), false);
+    Sweep export = new Sweep(Operation.EXPORT, Selections.all(), false);
     long written = 0;
     long damaged = 0;
     for (String next = ""; next != null; ) {
       String cursor = next;
-      Sweep.Page page =
+      JobPage page =
           engine.await(() -> engine.call(core -> core.sweep(export, JOBS_PER_PART, cursor)));
       List<BackupFile.Kept> jobs =
           page.jobs().stream()
@@ -150,7 +151,7 @@ public final class Backups {
           Failure.INVALID,
           "this backup was taken from this very cluster; restore it into a new one");
     }
-    ControlReply.Stats stats = admin.stats(false);
+    ClusterStats stats = admin.stats(false);
     if (!merge && stats.unfinished() + stats.dead() > 0) {
       throw new TidewaterException.NotDone(
           Failure.INVALID, "the cluster has jobs already; restore into an empty one, or merge");

@@ -1,7 +1,8 @@
 package io.tidewater.client;
 
 import io.tidewater.client.core.Sweep;
-import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,8 +20,8 @@ public final class BulkOperation {
   private static final int STEPS_PER_SECOND = 10;
 
   private final Engine engine;
-  private final ShardRequest.Operation operation;
-  private final ShardRequest.Selection selection;
+  private final Operation operation;
+  private final Selection selection;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private final AtomicBoolean started = new AtomicBoolean();
   private final AtomicLong count = new AtomicLong();
@@ -31,7 +32,7 @@ public final class BulkOperation {
   private volatile boolean stopping;
   private boolean resting;
 
-  BulkOperation(Engine engine, ShardRequest.Operation operation, ShardRequest.Selection selection) {
+  BulkOperation(Engine engine, Operation operation, Selection selection) {
     this.engine = engine;
     this.operation = operation;
     this.selection = selection;

@@ -3,10 +3,10 @@ package io.tidewater.client;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Poll;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerTag;
-import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,13 +24,13 @@ public final class Leases {
 
   /** A wait for jobs. */
   public final class Request {
-    private final CompletableFuture<List<WorkerReply.Delivery>> jobs = new CompletableFuture<>();
+    private final CompletableFuture<List<Delivery>> jobs = new CompletableFuture<>();
     private @Nullable Poll poll;
 
     private Request() {}
 
     /** The jobs as soon as there is one, or none after the wait. Cancelling it gives them back. */
-    public CompletableFuture<List<WorkerReply.Delivery>> jobs() {
+    public CompletableFuture<List<Delivery>> jobs() {
       return jobs;
     }
 
@@ -49,11 +49,11 @@ public final class Leases {
       });
     }
 
-    private void conclude(List<WorkerReply.Delivery> leased, @Nullable Throwable thrown) {
+    private void conclude(List<Delivery> leased, @Nullable Throwable thrown) {
       if (thrown != null) {
         jobs.completeExceptionally(TidewaterException.translate(thrown));
       } else {
-        List<WorkerReply.Delivery> usable = expand(leased);
+        List<Delivery> usable = expand(leased);
         if (!jobs.complete(usable)) {
           usable.forEach(this::release);
         }
@@ -61,10 +61,10 @@ public final class Leases {
     }
 
     /** A dispatcher bounds a delivery by its compressed size, so the plain size is bounded here. */
-    private List<WorkerReply.Delivery> expand(List<WorkerReply.Delivery> leased) {
-      List<WorkerReply.Delivery> usable = new ArrayList<>(leased.size());
+    private List<Delivery> expand(List<Delivery> leased) {
+      List<Delivery> usable = new ArrayList<>(leased.size());
       long bytes = 0;
-      for (WorkerReply.Delivery each : leased) {
+      for (Delivery each : leased) {
         bytes += each.job().plainBytes();
         if (bytes > EXPANDED_BYTES_MAX) {
           release(each);
@@ -72,7 +72,7 @@ public final class Leases {
         }
         try {
           usable.add(
-              new WorkerReply.Delivery(
+              new Delivery(
                   each.lease(),
                   Compression.expand(each.job()),
                   each.leaseMillis(),
@@ -88,7 +88,7 @@ public final class Leases {
       return usable;
     }
 
-    private void release(WorkerReply.Delivery job) {
+    private void release(Delivery job) {
       engine.core().report(Outcome.of(job.lease(), Outcome.Action.RELEASE));
     }
   }

@@ -1,7 +1,7 @@
 package io.tidewater.client;
 
 import io.tidewater.protocol.JobKey;
-import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.Selection;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -10,31 +10,29 @@ import java.util.List;
 public final class Selections {
   private Selections() {}
 
-  public static ShardRequest.Selection all() {
+  public static Selection all() {
     return type("", "");
   }
 
-  public static ShardRequest.Selection queue(String queue) {
+  public static Selection queue(String queue) {
     return type(queue, "");
   }
 
   /** An empty queue or type matches all. */
-  public static ShardRequest.Selection type(String queue, String type) {
-    return new ShardRequest.Selection(queue, type, 0, Long.MAX_VALUE, List.of());
+  public static Selection type(String queue, String type) {
+    return new Selection(queue, type, 0, Long.MAX_VALUE, List.of());
   }
 
   /** Exactly these jobs. No keys select nothing. */
-  public static ShardRequest.Selection keys(Collection<JobKey> keys) {
-    return new ShardRequest.Selection(
-        "", "", 0, keys.isEmpty() ? 0 : Long.MAX_VALUE, List.copyOf(keys));
+  public static Selection keys(Collection<JobKey> keys) {
+    return new Selection("", "", 0, keys.isEmpty() ? 0 : Long.MAX_VALUE, List.copyOf(keys));
   }
 
   /**
    * Those of a selection that died, or if unfinished were enqueued, from one time until another.
    */
-  public static ShardRequest.Selection between(
-      ShardRequest.Selection selection, Instant from, Instant until) {
-    return new ShardRequest.Selection(
+  public static Selection between(Selection selection, Instant from, Instant until) {
+    return new Selection(
         selection.queue(),
         selection.type(),
         Math.max(selection.fromMillis(), from.toEpochMilli()),

@@ -14,13 +14,13 @@ import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import io.tidewater.client.Worker;
-import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
-import io.tidewater.protocol.message.WorkerReply;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -215,7 +215,7 @@ final class ClientTest {
     List<JobView> dead = new ArrayList<>();
     String cursor = null;
     do {
-      Sweep.Page page = admin.listDead(Selections.queue(queue), 4, cursor);
+      JobPage page = admin.listDead(Selections.queue(queue), 4, cursor);
       dead.addAll(page.jobs());
       cursor = page.cursor();
     } while (cursor != null);
@@ -243,8 +243,7 @@ final class ClientTest {
         .singleElement()
         .matches(type -> type.bytes() < payload.length / 10);
     assertThat(admin.lookUp(id).orElseThrow().job().payload()).isEqualTo(payload);
-    WorkerReply.Delivery got =
-        client.leases().lease(queue, List.of(), 1, 20_000, 0).jobs().get().getFirst();
+    Delivery got = client.leases().lease(queue, List.of(), 1, 20_000, 0).jobs().get().getFirst();
     assertThat(got.job().payload()).isEqualTo(payload);
     client.leases().report(List.of(Outcome.of(got.lease(), Outcome.Action.FAIL_PERMANENTLY))).get();
     assertThat(admin.listDead(Selections.queue(queue), 1, null).jobs().getFirst().job().payload())
@@ -276,8 +275,7 @@ final class ClientTest {
     NewJob zeros = JobRequest.of("t", new byte[Limits.PAYLOAD_BYTES_MAX]).queue(queue).toNewJob();
     client.submitAll(Collections.nCopies(60, zeros)).get();
     for (int dead = 0; dead < 60; ) {
-      List<WorkerReply.Delivery> got =
-          client.leases().lease(queue, List.of(), 100, 20_000, 0).jobs().get();
+      List<Delivery> got = client.leases().lease(queue, List.of(), 100, 20_000, 0).jobs().get();
       assertThat(got).hasSizeBetween(1, 10);
       dead +=
           client
@@ -292,7 +290,7 @@ final class ClientTest {
     Set<JobKey> listed = new HashSet<>();
     String cursor = null;
     do {
-      Sweep.Page page = client.admin().listDead(Selections.queue(queue), 100, cursor);
+      JobPage page = client.admin().listDead(Selections.queue(queue), 100, cursor);
       assertThat(page.jobs()).hasSizeLessThanOrEqualTo(20).allMatch(view -> listed.add(view.key()));
       cursor = page.cursor();
     } while (cursor != null);
@@ -311,8 +309,7 @@ final class ClientTest {
   void aCancelledRequestForJobsHoldsNone() throws Exception {
     client.leases().lease(queue, List.of(), 1, 30_000, 0).jobs().cancel(false);
     client.enqueue(job("t"));
-    WorkerReply.Delivery got =
-        client.leases().lease(queue, List.of(), 1, 20_000, 0).jobs().get().getFirst();
+    Delivery got = client.leases().lease(queue, List.of(), 1, 20_000, 0).jobs().get().getFirst();
     assertThat(got.lease().attempt()).isEqualTo(1);
     assertThat(
             client.leases().report(List.of(Outcome.of(got.lease(), Outcome.Action.COMPLETE))).get())

@@ -3,8 +3,8 @@ package io.tidewater.examples;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Leases;
 import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Outcome;
-import io.tidewater.protocol.message.WorkerReply;
 import java.time.Duration;
 import java.util.List;
 
@@ -17,8 +17,7 @@ public final class PullJobs {
       tidewater.enqueue(
           JobRequest.of("remind", "tea").queue("later").delay(Duration.ofMillis(500)));
       Leases leases = tidewater.leases();
-      for (WorkerReply.Delivery got :
-          leases.lease("later", List.of(), 10, 20_000, 0).jobs().join()) {
+      for (Delivery got : leases.lease("later", List.of(), 10, 20_000, 0).jobs().join()) {
         Outcome done = Outcome.of(got.lease(), Outcome.Action.COMPLETE);
         System.out.println(got.job().type() + ": " + leases.report(List.of(done)).join().get(0));
       }

@@ -2,6 +2,7 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
@@ -145,7 +146,7 @@ public final class ClientCore {
   }
 
   /** Takes one step, of at most {@code limit} jobs. The first has no cursor. */
-  public CompletableFuture<Sweep.Page> sweep(Sweep sweep, int limit, @Nullable String cursor) {
+  public CompletableFuture<JobPage> sweep(Sweep sweep, int limit, @Nullable String cursor) {
     return sweeps.step(sweep, limit, cursor);
   }
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param types empty for all
  * @param count a worker's slots, or the most jobs that a poll takes
  * @param leaseMillis 0 for the policy's
- * @param chargesEachExpiry for a poll: an expired lease costs an attempt even if the whole batch
- *     was lost
+ * @param visibilityTimeouts for a poll: every receive counts as an attempt, and none is the last,
+ *     as in SQS
  * @param tag null for a worker that is not to be listed
  */
 public record Demand(
@@ -20,11 +20,11 @@ public record Demand(
     List<String> types,
     int count,
     long leaseMillis,
-    boolean chargesEachExpiry,
+    boolean visibilityTimeouts,
     @Nullable WorkerTag tag) {
   public Demand(
-      String queue, List<String> types, int count, long leaseMillis, boolean chargesEachExpiry) {
-    this(queue, types, count, leaseMillis, chargesEachExpiry, null);
+      String queue, List<String> types, int count, long leaseMillis, boolean visibilityTimeouts) {
+    this(queue, types, count, leaseMillis, visibilityTimeouts, null);
   }
 
   public Demand(String queue, List<String> types, int count, long leaseMillis) {
@@ -49,7 +49,7 @@ public record Demand(
   }
 
   public Demand with(WorkerTag newTag) {
-    return new Demand(queue, types, count, leaseMillis, chargesEachExpiry, newTag);
+    return new Demand(queue, types, count, leaseMillis, visibilityTimeouts, newTag);
   }
 
   /** What is wrong with it, naming the field, or null. */

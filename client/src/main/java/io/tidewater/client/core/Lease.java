@@ -1,11 +1,11 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.message.WorkerReply;
 
 /** A job that a {@link Subscription} holds, from its delivery until its outcome. */
 public final class Lease {
-  private final WorkerReply.Delivery delivery;
+  private final Delivery delivery;
   final long receivedAtMillis;
   long slackEndsAtMillis = Long.MIN_VALUE;
   long renewAtMillis;
@@ -15,13 +15,13 @@ public final class Lease {
   boolean writtenOff;
   private volatile boolean lost;
 
-  Lease(WorkerReply.Delivery delivery, long nowMillis) {
+  Lease(Delivery delivery, long nowMillis) {
     this.delivery = delivery;
     receivedAtMillis = nowMillis;
     renewAtMillis = nowMillis + renewalMillis();
   }
 
-  public WorkerReply.Delivery delivery() {
+  public Delivery delivery() {
     return delivery;
   }
 

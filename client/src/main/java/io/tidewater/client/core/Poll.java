@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
@@ -33,7 +34,7 @@ public final class Poll {
   private long typesDigest;
 
   private int listsRefused;
-  private final CompletableFuture<List<WorkerReply.Delivery>> result = new CompletableFuture<>();
+  private final CompletableFuture<List<Delivery>> result = new CompletableFuture<>();
   private final List<Leg> legs = new ArrayList<>(2);
   private final Scheduler.Alarm alarm;
   private long endMillis;
@@ -58,7 +59,7 @@ public final class Poll {
   }
 
   /** The jobs, or none after the wait. If the caller completes it first, they are given back. */
-  public CompletableFuture<List<WorkerReply.Delivery>> jobs() {
+  public CompletableFuture<List<Delivery>> jobs() {
     return result;
   }
 
@@ -134,7 +135,7 @@ public final class Poll {
     return Math.max(0, endMillis - cluster.scheduler.now());
   }
 
-  private void finish(List<WorkerReply.Delivery> jobs) {
+  private void finish(List<Delivery> jobs) {
     if (close()) {
       cluster.scheduler.defer(() -> polls.handOver(jobs, result));
     }
@@ -186,7 +187,7 @@ public final class Poll {
           demand.count(),
           remainingMillis(),
           demand.leaseMillis(),
-          demand.chargesEachExpiry(),
+          demand.visibilityTimeouts(),
           whole ? 0 : typesDigest,
           demand.tag());
     }

@@ -1,6 +1,6 @@
 package io.tidewater.client.core;
 
-import io.tidewater.protocol.message.WorkerReply.Delivery;
+import io.tidewater.protocol.Delivery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.message.WorkerReply;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,7 +60,7 @@ final class Polls implements Part {
     return true;
   }
 
-  void favour(List<WorkerReply.Delivery> jobs) {
+  void favour(List<Delivery> jobs) {
     String queue = jobs.get(0).job().queue();
     Habit habit = habits.get(queue);
     if (habit == null) {
@@ -74,8 +74,7 @@ final class Polls implements Part {
     habit.dispatcher = jobs.get(0).lease().dispatcher();
   }
 
-  void handOver(
-      List<WorkerReply.Delivery> jobs, CompletableFuture<List<WorkerReply.Delivery>> result) {
+  void handOver(List<Delivery> jobs, CompletableFuture<List<Delivery>> result) {
     PolledJobs.await(
         jobs,
         cluster.scheduler,
@@ -88,7 +87,7 @@ final class Polls implements Part {
   }
 
   /** Their dispatcher lost a race, and goes first in the next so that its jobs do not starve. */
-  void giveBack(List<WorkerReply.Delivery> jobs) {
+  void giveBack(List<Delivery> jobs) {
     if (!jobs.isEmpty()) {
       favour(jobs);
       settlements.release(jobs);

@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Message;
@@ -70,7 +71,7 @@ final class Settlements extends Courier<Settlements.Pending> {
    * Puts a limited job's lease on record, so that it counts whichever node fails. The result is
    * whether the job may start. If it may not, the caller gives it back.
    */
-  CompletableFuture<Boolean> record(WorkerReply.Delivery job) {
+  CompletableFuture<Boolean> record(Delivery job) {
     long millis =
         job.leaseMillis() <= Limits.LEASE_MILLIS_MAX ? job.leaseMillis() : Outcome.BY_POLICY;
     return report(new Outcome(job.lease(), Outcome.Action.EXTEND, "", millis))
@@ -79,7 +80,7 @@ final class Settlements extends Courier<Settlements.Pending> {
 
   /** Gives back jobs that nobody is going to start. */
   @SuppressWarnings("FutureReturnValueIgnored") // At worst the lease expires.
-  void release(List<WorkerReply.Delivery> jobs) {
+  void release(List<Delivery> jobs) {
     jobs.forEach(job -> report(Outcome.of(job.lease(), Outcome.Action.RELEASE)));
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply;
@@ -263,7 +264,7 @@ public final class Subscription implements Part {
     @Override
     public void delivered(WorkerReply.Deliveries deliveries) {
       long now = scheduler.now();
-      for (WorkerReply.Delivery job : deliveries.jobs()) {
+      for (Delivery job : deliveries.jobs()) {
         Lease lease = new Lease(job, now);
         lease.slackEndsAtMillis = now + deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS;
         if (stopping) {

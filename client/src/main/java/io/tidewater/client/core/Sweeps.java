@@ -1,7 +1,9 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
@@ -38,7 +40,7 @@ final class Sweeps {
     this.shards = shards;
   }
 
-  CompletableFuture<Sweep.Page> step(Sweep sweep, int limit, @Nullable String cursor) {
+  CompletableFuture<JobPage> step(Sweep sweep, int limit, @Nullable String cursor) {
     List<Position> left =
         cursor == null || cursor.isEmpty() ? List.of(new Position(0, START)) : parse(cursor);
     if (left == null || limit < 1) {
@@ -102,7 +104,7 @@ final class Sweeps {
     }
 
     /** With keys, shards that have none of them are passed over. */
-    CompletableFuture<Sweep.Page> fromHash(long hash, List<Position> left) {
+    CompletableFuture<JobPage> fromHash(long hash, List<Position> left) {
       return keys.isEmpty()
           ? from(skipTo(hash, left))
           : keys.stream()
@@ -112,7 +114,7 @@ final class Sweeps {
               .orElseGet(() -> page(null));
     }
 
-    private CompletableFuture<Sweep.Page> from(List<Position> left) {
+    private CompletableFuture<JobPage> from(List<Position> left) {
       if (count >= limit || bytes >= BYTES_PER_STEP_MAX || requests++ >= REQUESTS_PER_STEP_MAX) {
         return page(print(left));
       }
@@ -123,15 +125,15 @@ final class Sweeps {
     }
 
     private ShardRequest request(long requestId, int shard, Position position) {
-      ShardRequest.Selection all = sweep.selection();
+      Selection all = sweep.selection();
       lastHash = Objects.requireNonNull(cluster.topology().shardOf(position.hash)).lastHash();
       List<JobKey> own =
           keys.stream()
               .filter(key -> key.hash() >= position.hash && key.hash() <= lastHash)
               .toList();
       // No keys would mean every job, which a cursor from another sweep must not bring about.
-      ShardRequest.Selection part =
-          new ShardRequest.Selection(
+      Selection part =
+          new Selection(
               all.queue(),
               all.type(),
               all.fromMillis(),
@@ -148,7 +150,7 @@ final class Sweeps {
           lastHash);
     }
 
-    private CompletableFuture<Sweep.Page> after(List<Position> left, ShardReply.Page page) {
+    private CompletableFuture<JobPage> after(List<Position> left, ShardReply.Page page) {
       long pageBytes =
           page.jobs().stream()
               .mapToLong(view -> view.job().weightBytes() + view.job().plainBytes())
@@ -172,8 +174,8 @@ final class Sweeps {
       return lastHash == Long.MAX_VALUE ? page(null) : fromHash(lastHash + 1, left);
     }
 
-    private CompletableFuture<Sweep.Page> page(@Nullable String cursor) {
-      return CompletableFuture.completedFuture(new Sweep.Page(count, jobs, cursor));
+    private CompletableFuture<JobPage> page(@Nullable String cursor) {
+      return CompletableFuture.completedFuture(new JobPage(count, jobs, cursor));
     }
   }
 }

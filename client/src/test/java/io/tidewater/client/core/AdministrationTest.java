@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.client.core.FakeCluster.Arrival;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -24,19 +27,16 @@ import org.junit.jupiter.api.Test;
 @NullUnmarked
 final class AdministrationTest {
   private static final Sweep DELETE_ALL =
-      new Sweep(
-          ShardRequest.Operation.DELETE_DEAD,
-          new ShardRequest.Selection("", "", 0, Long.MAX_VALUE, List.of()),
-          false);
+      new Sweep(Operation.DELETE_DEAD, new Selection("", "", 0, Long.MAX_VALUE, List.of()), false);
 
   private final FakeCluster cluster = new FakeCluster();
 
   @Test
   void aSweepResumesFromItsCursorAndFindsAShardSplitOffMeanwhile() {
-    CompletableFuture<Sweep.Page> one = cluster.core.sweep(DELETE_ALL, 10, null);
+    CompletableFuture<JobPage> one = cluster.core.sweep(DELETE_ALL, 10, null);
     page(cluster.expect(ShardRequest.Sweep.class, 10), 10, List.of(), new byte[] {42});
     cluster.publish(2, Map.of());
-    CompletableFuture<Sweep.Page> two = cluster.core.sweep(DELETE_ALL, 10, one.join().cursor());
+    CompletableFuture<JobPage> two = cluster.core.sweep(DELETE_ALL, 10, one.join().cursor());
     Arrival<ShardRequest.Sweep> stale = cluster.expect(ShardRequest.Sweep.class, 10);
     assertThat(stale.message().lastHash()).isEqualTo(Long.MAX_VALUE);
     stale.answer(new Refusal.Redirect(stale.message().requestId(), stale.node(), Long.MAX_VALUE));
@@ -48,22 +48,22 @@ final class AdministrationTest {
     assertThat(List.of(child.message().shard(), child.message().limit())).containsExactly(2, 7);
     assertThat(child.message().cursor()).containsExactly(42);
     page(child, 4, List.of(), new byte[0]);
-    assertThat(two).isCompletedWithValue(new Sweep.Page(7, List.of(), null));
+    assertThat(two).isCompletedWithValue(new JobPage(7, List.of(), null));
   }
 
   @Test
   void aSweepByKeyAsksOnlyTheShardsThatHaveOne() {
     cluster.publish(3, Map.of());
     List<JobKey> keys = List.of(new JobKey(Long.MAX_VALUE, 1), new JobKey(5, 1));
-    ShardRequest.Selection selection = new ShardRequest.Selection("", "", 0, Long.MAX_VALUE, keys);
-    CompletableFuture<Sweep.Page> done =
-        cluster.core.sweep(new Sweep(ShardRequest.Operation.REDRIVE, selection, false), 10, null);
+    Selection selection = new Selection("", "", 0, Long.MAX_VALUE, keys);
+    CompletableFuture<JobPage> done =
+        cluster.core.sweep(new Sweep(Operation.REDRIVE, selection, false), 10, null);
     for (JobKey key : List.of(keys.get(1), keys.get(0))) {
       Arrival<ShardRequest.Sweep> step = cluster.expect(ShardRequest.Sweep.class, 10);
       assertThat(step.message().selection().keys()).containsExactly(key);
       page(step, 1, List.of(), new byte[0]);
     }
-    assertThat(done).isCompletedWithValue(new Sweep.Page(2, List.of(), null));
+    assertThat(done).isCompletedWithValue(new JobPage(2, List.of(), null));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -14,7 +15,6 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
-import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -162,10 +162,10 @@ final class FakeCluster implements Dialer, Clock {
     return taken.get(0);
   }
 
-  static WorkerReply.Delivery delivery(int dispatcher, long number) {
+  static Delivery delivery(int dispatcher, long number) {
     Job job = new Job("job-" + number, QUEUE, "t", 0, 0, Map.of(), new byte[0]);
     LeaseToken lease = new LeaseToken(new JobKey(number, number), 1, dispatcher, number);
-    return new WorkerReply.Delivery(lease, job, 3_000, 10_000);
+    return new Delivery(lease, job, 3_000, 10_000);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Refusal;
@@ -98,7 +99,7 @@ final class PollTest {
   }
 
   private void deliver(Arrival<WorkerRequest.Poll> leg, long... numbers) {
-    List<WorkerReply.Delivery> jobs =
+    List<Delivery> jobs =
         Arrays.stream(numbers)
             .mapToObj(number -> FakeCluster.delivery(leg.node(), number))
             .toList();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Outcome.Status;
@@ -420,7 +421,7 @@ final class SubscriptionTest implements Subscription.Listener {
 
   private void deliver(int dispatcher, int count, int slackMillis) {
     Arrival<Subscribe> feed = feeds.get(dispatcher);
-    List<WorkerReply.Delivery> jobs =
+    List<Delivery> jobs =
         Stream.generate(() -> FakeCluster.delivery(dispatcher, ++delivered)).limit(count).toList();
     feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), jobs, slackMillis));
     cluster.run(1);

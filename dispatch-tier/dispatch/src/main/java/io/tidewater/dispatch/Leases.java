@@ -62,7 +62,7 @@ final class Leases {
 
   Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type;
-    long id = ++lastLeaseId | (taker.chargesEachExpiry ? LeaseToken.VISIBILITY_BIT : 0);
+    long id = ++lastLeaseId | (taker.visibilityTimeouts ? LeaseToken.VISIBILITY_BIT : 0);
     var token =
         new LeaseToken(
             job.key,
@@ -335,7 +335,7 @@ final class Leases {
         agenda.offer(type);
       }
       type.breaker.completed();
-    } else if (action == Action.FAIL && !lease.taker.chargesEachExpiry) {
+    } else if (action == Action.FAIL && !lease.taker.visibilityTimeouts) {
       faultyWorkers.ran(lease, false, now);
       if (lease.token.attempt() == 1) {
         type.firstAttemptFailed(now);

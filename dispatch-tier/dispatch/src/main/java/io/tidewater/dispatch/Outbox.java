@@ -1,8 +1,8 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.Memory.Use;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.message.WorkerReply.Deliveries;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -57,7 +57,7 @@ final class Quarantine {
     if (taker.pool.key.polled()) {
       // One connection may carry the polls of many workers, so only a batch is known to be one's.
       taker.lostBatch |= taker.busy > 1;
-      return taker.lostBatch && !taker.chargesEachExpiry;
+      return taker.lostBatch && !taker.visibilityTimeouts;
     }
     Worker worker = taker.worker;
     if (!taker.ended && now - lease.startedAt >= lease.type.policy.maxRunMillis() * Nanos.MILLI) {

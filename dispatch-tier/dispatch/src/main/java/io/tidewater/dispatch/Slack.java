@@ -1,6 +1,6 @@
 package io.tidewater.dispatch;
 
-import io.tidewater.protocol.message.WorkerReply.Delivery;
+import io.tidewater.protocol.Delivery;
 import java.util.List;
 
 /**

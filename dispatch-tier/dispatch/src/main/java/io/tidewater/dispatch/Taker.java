@@ -1,7 +1,7 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.WorkerTag;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class Taker {
   int slots;
   int busy;
   boolean ended;
-  boolean chargesEachExpiry;
+  boolean visibilityTimeouts;
 
   /** Whether a poll has lost a lease while it had others open. */
   boolean lostBatch;

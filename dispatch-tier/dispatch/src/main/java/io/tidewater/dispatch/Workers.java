@@ -142,7 +142,7 @@ final class Workers {
     if (poll != null) {
       poll.slots = request.max();
       poll.leaseMillis = request.leaseMillis();
-      poll.chargesEachExpiry = request.chargesEachExpiry();
+      poll.visibilityTimeouts = request.visibilityTimeouts();
       poll.deadline = now + Math.max(POLL_WAIT_MIN, request.waitMillis() * Nanos.MILLI);
       poll.deadlineMax = now + POLL_WAIT_FOR_PULLS;
       takers.awaitDeadline(poll);

@@ -4,6 +4,7 @@ import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -149,7 +150,7 @@ final class CostBenchmark implements Clock, Network {
     public void send(Message message, Runnable gone) {
       sent.add(() -> {
         calls.add(gone);
-        for (WorkerReply.Delivery job : ((WorkerReply.Deliveries) message).jobs()) {
+        for (Delivery job : ((WorkerReply.Deliveries) message).jobs()) {
           delivered++;
           running.add(new Running(millis + 20, this, job.lease()));
         }

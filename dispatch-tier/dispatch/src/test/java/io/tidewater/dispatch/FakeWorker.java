@@ -1,11 +1,11 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -10,8 +10,10 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Link;
@@ -295,20 +297,13 @@ final class LogCluster {
 
   /** One step of a purge of shard 1. */
   ShardReply.Page purge(String type, byte[] cursor) {
-    var selection = new ShardRequest.Selection("q", type, 0, Long.MAX_VALUE, List.of());
+    var selection = new Selection("q", type, 0, Long.MAX_VALUE, List.of());
     return (ShardReply.Page)
         ask(
             "",
             shard ->
                 new ShardRequest.Sweep(
-                    1,
-                    shard,
-                    ShardRequest.Operation.PURGE,
-                    selection,
-                    false,
-                    100,
-                    cursor,
-                    Long.MAX_VALUE));
+                    1, shard, Operation.PURGE, selection, false, 100, cursor, Long.MAX_VALUE));
   }
 
   /** Plays another program that takes every byte that is freed. */

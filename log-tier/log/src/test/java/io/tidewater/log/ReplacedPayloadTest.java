@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.message.ShardRequest.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of a job whose payload is replaced just then are answered at once, and with a payload. */
 class ReplacedPayloadTest {
-  private static final ShardRequest.Selection ALL =
-      new ShardRequest.Selection("", "", 0, Long.MAX_VALUE, List.of());
+  private static final Selection ALL = new Selection("", "", 0, Long.MAX_VALUE, List.of());
 
   private static LogCluster cluster(int copies) {
     var nodes = IntStream.rangeClosed(1, copies).boxed().toList();

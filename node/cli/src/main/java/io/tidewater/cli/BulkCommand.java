@@ -2,7 +2,7 @@ package io.tidewater.cli;
 
 import io.tidewater.client.BulkOperation;
 import io.tidewater.client.Tidewater;
-import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.Operation;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,11 +27,11 @@ abstract class BulkCommand extends ClientCommand {
   @Option(names = "--rate", paramLabel = "N", description = "At most so many jobs a second.")
   private @Nullable Double rate;
 
-  private final ShardRequest.Operation operation;
+  private final Operation operation;
   private final String verb;
 
   /** {@code verb} is a past participle, and also names the count in JSON. */
-  BulkCommand(ShardRequest.Operation operation, String verb) {
+  BulkCommand(Operation operation, String verb) {
     this.operation = operation;
     this.verb = verb;
   }
@@ -87,14 +87,14 @@ abstract class BulkCommand extends ClientCommand {
   @Command(name = "purge", header = "Remove unfinished jobs for good.")
   static final class Purge extends BulkCommand {
     Purge() {
-      super(ShardRequest.Operation.PURGE, "purged");
+      super(Operation.PURGE, "purged");
     }
   }
 
   @Command(name = "retry-now", header = "End the wait of jobs that are in backoff.")
   static final class RetryNow extends BulkCommand {
     RetryNow() {
-      super(ShardRequest.Operation.RETRY_NOW, "retried");
+      super(Operation.RETRY_NOW, "retried");
     }
   }
 }

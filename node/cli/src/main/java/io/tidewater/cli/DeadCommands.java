@@ -1,6 +1,6 @@
 package io.tidewater.cli;
 
-import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.Operation;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -18,7 +18,7 @@ final class DeadCommands {
       description = "With --json each is a line, payload included.")
   static final class ListDead extends ListCommand {
     ListDead() {
-      super(ShardRequest.Operation.LIST_DEAD, "DIED");
+      super(Operation.LIST_DEAD, "DIED");
     }
   }
 
@@ -28,14 +28,14 @@ final class DeadCommands {
       description = "One whose ID is in use stays dead.")
   static final class Redrive extends BulkCommand {
     Redrive() {
-      super(ShardRequest.Operation.REDRIVE, "redriven");
+      super(Operation.REDRIVE, "redriven");
     }
   }
 
   @Command(name = "delete", header = "Remove dead letters for good.")
   static final class Delete extends BulkCommand {
     Delete() {
-      super(ShardRequest.Operation.DELETE_DEAD, "deleted");
+      super(Operation.DELETE_DEAD, "deleted");
     }
   }
 }

@@ -4,8 +4,8 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Text;
-import io.tidewater.protocol.message.ShardRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -119,7 +119,7 @@ final class JobCommands {
       description = "With --json each is a line, payload included.")
   static final class ListWaiting extends ListCommand {
     ListWaiting() {
-      super(ShardRequest.Operation.LIST_WAITING, "DUE");
+      super(Operation.LIST_WAITING, "DUE");
     }
   }
 }

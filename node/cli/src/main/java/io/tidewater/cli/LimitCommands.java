@@ -2,8 +2,8 @@ package io.tidewater.cli;
 
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.DefinitionForms;
+import io.tidewater.protocol.Defined;
 import io.tidewater.protocol.Limit;
-import io.tidewater.protocol.message.ControlReply.Defined;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.protocol.Excerpt;
 import io.tidewater.protocol.JobView;
-import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.Operation;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -21,10 +21,10 @@ abstract class ListCommand extends ClientCommand {
   @Option(names = "--limit", paramLabel = "N", description = "Default: 100, or all with --json.")
   private @Nullable Integer limit;
 
-  private final ShardRequest.Operation operation;
+  private final Operation operation;
   private final String timeHeading;
 
-  ListCommand(ShardRequest.Operation operation, String timeHeading) {
+  ListCommand(Operation operation, String timeHeading) {
     this.operation = operation;
     this.timeHeading = timeHeading;
   }

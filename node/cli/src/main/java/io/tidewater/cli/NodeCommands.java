@@ -4,7 +4,8 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.ClusterMap;
-import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.NodeList;
+import io.tidewater.protocol.NodeView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -30,11 +31,11 @@ final class NodeCommands {
   static final class ListNodes extends ClientCommand {
     @Override
     boolean run(Tidewater client) {
-      ControlReply.Nodes nodes = client.admin().nodes();
+      NodeList nodes = client.admin().nodes();
       Table table =
           new Table(
               "NODE", "ADDRESS", "ZONE", "ROLES", "STATE", "DUTY", "REPLICAS", "LEADS", "DISK");
-      for (ControlReply.NodeView node : nodes.nodes()) {
+      for (NodeView node : nodes.nodes()) {
         ClusterMap.Member member = node.member();
         table.add(
             member.id(),
@@ -56,7 +57,7 @@ final class NodeCommands {
       return true;
     }
 
-    private static JsonObject formOf(ControlReply.NodeView node) {
+    private static JsonObject formOf(NodeView node) {
       JsonObject fields =
           json ->
               json.writeNumberProperty("id", node.member().id())
@@ -73,7 +74,7 @@ final class NodeCommands {
       return fields.and(Output.strings("roles", rolesOf(node)));
     }
 
-    private static List<String> rolesOf(ControlReply.NodeView node) {
+    private static List<String> rolesOf(NodeView node) {
       return Stream.of(
               node.member().log() ? "log" : "",
               node.member().dispatch() ? "dispatch" : "",
@@ -82,7 +83,7 @@ final class NodeCommands {
           .toList();
     }
 
-    private static String stateOf(ControlReply.NodeView node) {
+    private static String stateOf(NodeView node) {
       if (!node.responsive()) {
         return node.member().down() ? "down" : "silent";
       }
@@ -105,7 +106,7 @@ final class NodeCommands {
     }
 
     /** Waits for as long as the node's view matches. A removed node has none. */
-    boolean assign(Tidewater client, Predicate<ControlReply.NodeView> waitWhile, String result)
+    boolean assign(Tidewater client, Predicate<NodeView> waitWhile, String result)
         throws InterruptedException {
       client.admin().setDuty(id, duty);
       int replicasShown = -1;

@@ -7,10 +7,10 @@ import io.tidewater.gateway.json.PolicyForms;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.ControlReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,11 +47,11 @@ final class PolicyCommands {
         description = "Left out or *: the default for each type of the queue.")
     String type = TypeName.ANY;
 
-    abstract ControlReply.PolicyState apply(Admin admin);
+    abstract PolicyState apply(Admin admin);
 
     @Override
     boolean run(Tidewater client) {
-      ControlReply.PolicyState state = apply(client.admin());
+      PolicyState state = apply(client.admin());
       output.print(
           PolicyForms.of(new TypeName(queue, type), state.own(), state.inForce()),
           describe(state.inForce()));
@@ -119,7 +119,7 @@ final class PolicyCommands {
   @Command(name = "show", aliases = "get", header = "Show the policy in force.")
   static final class Show extends OnePolicy {
     @Override
-    ControlReply.PolicyState apply(Admin admin) {
+    PolicyState apply(Admin admin) {
       return admin.policy(queue, type);
     }
   }
@@ -209,7 +209,7 @@ final class PolicyCommands {
     private List<String> clear = new ArrayList<>();
 
     @Override
-    ControlReply.PolicyState apply(Admin admin) {
+    PolicyState apply(Admin admin) {
       Policy set =
           new Policy(
                   waits(),
@@ -255,7 +255,7 @@ final class PolicyCommands {
   @Command(name = "delete", header = "Let every setting inherit again.")
   static final class Delete extends OnePolicy {
     @Override
-    ControlReply.PolicyState apply(Admin admin) {
+    PolicyState apply(Admin admin) {
       return admin.deletePolicy(queue, type);
     }
   }
@@ -265,7 +265,7 @@ final class PolicyCommands {
       header = "Stop offering a queue's or a type's jobs. They are still saved.")
   static final class Pause extends OnePolicy {
     @Override
-    ControlReply.PolicyState apply(Admin admin) {
+    PolicyState apply(Admin admin) {
       var state = admin.changePolicy(queue, type, new PolicyEdit().paused(true));
       noteTypesThatDiffer(admin, true);
       return state;
@@ -278,7 +278,7 @@ final class PolicyCommands {
      * Clearing, where that is enough, lets a later pause of the whole queue cover this type too.
      */
     @Override
-    ControlReply.PolicyState apply(Admin admin) {
+    PolicyState apply(Admin admin) {
       var state =
           admin.changePolicy(queue, type, new PolicyEdit().clear(PolicyChange.Field.PAUSED));
       noteTypesThatDiffer(admin, false);

@@ -2,7 +2,7 @@ package io.tidewater.cli;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.Selection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,12 +48,12 @@ final class SelectionOptions {
     return queue == null && keys.isEmpty();
   }
 
-  ShardRequest.Selection toSelection() {
+  Selection toSelection() {
     if (since.isAfter(until)) {
       throw new UserError(
           "--since must be before --until, but they are " + since + " and " + until);
     }
-    return new ShardRequest.Selection(
+    return new Selection(
         nameOrAll("--queue", queue),
         nameOrAll("--type", type),
         since.toEpochMilli(),

@@ -6,10 +6,10 @@ import io.tidewater.gateway.json.Refusals;
 import io.tidewater.gateway.json.StatsForms;
 import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.Topology;
-import io.tidewater.protocol.message.ControlReply;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,8 +37,7 @@ final class StatusCommand extends ClientCommand {
 
   @Override
   boolean run(Tidewater client) {
-    ControlReply.Stats stats =
-        queue == null ? client.admin().stats(true) : client.admin().statsOf(queue);
+    ClusterStats stats = queue == null ? client.admin().stats(true) : client.admin().statsOf(queue);
     Topology topology = client.admin().topology();
     long now = stats.timeMillis();
     List<TypeSummary> types =
@@ -71,7 +70,7 @@ final class StatusCommand extends ClientCommand {
     return stats.shardsMissing().isEmpty() && Refusals.describe(stats) == null;
   }
 
-  private static String troubles(ControlReply.Stats stats) {
+  private static String troubles(ClusterStats stats) {
     List<String> lines = new ArrayList<>();
     String refusal = Refusals.describe(stats);
     if (refusal != null) {
@@ -101,7 +100,7 @@ final class StatusCommand extends ClientCommand {
     return String.join("\n", lines);
   }
 
-  private static String nodes(ControlReply.Stats stats, Topology topology) {
+  private static String nodes(ClusterStats stats, Topology topology) {
     Table table =
         new Table(
             "NODE",

@@ -7,12 +7,12 @@ import io.tidewater.client.JobRequest;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Routing;
-import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.security.TokenFile;
 import io.tidewater.transport.Handshake;
@@ -116,7 +116,7 @@ class SecureClusterTest {
 
       LeaseToken foreign = lease(root, "pay");
       assertThatThrownBy(() -> complete(own, foreign)).hasMessageContaining("no work right");
-      var byKey = new ShardRequest.Selection("mail", "", 0, Long.MAX_VALUE, List.of(foreign.key()));
+      var byKey = new Selection("mail", "", 0, Long.MAX_VALUE, List.of(foreign.key()));
       assertThat(own.admin().purge(byKey).run()).isZero();
       assertThat(root.admin().lookUp("p1")).isPresent();
 

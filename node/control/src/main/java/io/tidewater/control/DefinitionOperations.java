@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import io.tidewater.cron.Ticks;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Defined;
 import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.Limit;
@@ -97,13 +98,14 @@ final class DefinitionOperations {
   }
 
   /** Those with the name, or all if it is empty. */
-  static ControlReply.Defined reply(long requestId, Definitions all, String name, long nowMillis) {
+  static ControlReply.DefinitionsFound reply(
+      long requestId, Definitions all, String name, long nowMillis) {
     var named = new Definitions(named(all.limits(), name), named(all.schedules(), name));
     Map<String, Long> next = new TreeMap<>();
     named
         .schedules()
         .forEach((key, each) -> next.put(key, Ticks.of(each.schedule()).after(nowMillis)));
-    return new ControlReply.Defined(requestId, named, next);
+    return new ControlReply.DefinitionsFound(requestId, new Defined(named, next));
   }
 
   private static @Nullable Rejected define(long requestId, Definitions after, Draft draft) {

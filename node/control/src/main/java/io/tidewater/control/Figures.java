@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
@@ -101,7 +102,9 @@ public record Figures(
       }
     }
     return new ControlReply.Stats(
-        requestId, nodes, List.copyOf(silent), missing, unfinished, dead, logTypes, dispatchTypes);
+        requestId,
+        new ClusterStats(
+            nodes, List.copyOf(silent), missing, unfinished, dead, logTypes, dispatchTypes));
   }
 
   /** Why those nodes should not stop together, going by the replicas that are healthy now. */

@@ -4,8 +4,11 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Duty;
 import io.tidewater.protocol.ClusterMap.Member;
+import io.tidewater.protocol.NodeList;
+import io.tidewater.protocol.NodeView;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
@@ -62,12 +65,13 @@ final class Operations {
         || request instanceof ControlRequest.ListNodes);
   }
 
-  static ControlReply.PolicyState policyState(long requestId, Topology topology, TypeName name) {
-    return new ControlReply.PolicyState(
+  static ControlReply.PolicyFound policyState(long requestId, Topology topology, TypeName name) {
+    return new ControlReply.PolicyFound(
         requestId,
-        topology.map().version(),
-        topology.map().policies().getOrDefault(name, Policy.EMPTY),
-        topology.policyOf(name.queue(), name.type()));
+        new PolicyState(
+            topology.map().version(),
+            topology.map().policies().getOrDefault(name, Policy.EMPTY),
+            topology.policyOf(name.queue(), name.type())));
   }
 
   static Refusal.Rejected unknownNode(long requestId, int node) {
@@ -208,21 +212,21 @@ final class Operations {
         group.replicas().forEach(node -> replicas.merge(node, 1, Integer::sum));
       }
     }
-    List<ControlReply.NodeView> views = new ArrayList<>();
+    List<NodeView> views = new ArrayList<>();
     for (Member member : map.members()) {
       ControlMessage.Heartbeat last = roster.lastHeartbeat(member.id());
       boolean responsive = roster.isResponsive(member.id(), map, clock.monotonicMillis());
       boolean control = map.controlNodes().contains(member.id());
       int held = replicas.getOrDefault(member.id(), 0);
       if (last == null) {
-        views.add(new ControlReply.NodeView(member, false, false, control, held, 0, 0, 0, 0));
+        views.add(new NodeView(member, false, false, control, held, 0, 0, 0, 0));
       } else {
         long led =
             last.led().stream()
                 .filter(each -> responsive && each.group() != ClusterMap.CONTROL_GROUP)
                 .count();
         views.add(
-            new ControlReply.NodeView(
+            new NodeView(
                 member,
                 responsive,
                 responsive && last.ready(),
@@ -234,7 +238,7 @@ final class Operations {
                 last.formatVersionMax()));
       }
     }
-    return new ControlReply.Nodes(requestId, map.formatVersion(), self, views);
+    return new ControlReply.Nodes(requestId, new NodeList(map.formatVersion(), self, views));
   }
 
   private static long bytesOf(TypeName name, Policy policy) {

@@ -45,8 +45,8 @@ class LargeClusterTest {
     cluster.world.runFor(2_000);
     var stats =
         (ControlReply.Stats) cluster.ask(2, id -> new ControlRequest.GetStats(id, true, false));
-    assertThat(stats.silent()).isEqualTo(zone);
-    assertThat(stats.shardsMissing()).isEmpty();
+    assertThat(stats.stats().silent()).isEqualTo(zone);
+    assertThat(stats.stats().shardsMissing()).isEmpty();
     cluster.await(
         "the control group has left the zone",
         () -> Collections.disjoint(cluster.map().controlNodes(), zone),
@@ -79,7 +79,7 @@ class LargeClusterTest {
     var stats =
         (ControlReply.Stats) cluster.ask(3, id -> new ControlRequest.GetStats(id, true, false));
 
-    assertThat(stats.nodes()).hasSize(150);
+    assertThat(stats.stats().nodes()).hasSize(150);
     assertThat(paths).hasSizeLessThanOrEqualTo(pathsAtFirst + StatsTree.FAN_OUT);
   }
 
@@ -100,9 +100,11 @@ class LargeClusterTest {
     var stats =
         (ControlReply.Stats) cluster.ask(60, id -> new ControlRequest.GetStats(id, true, true));
 
-    assertThat(stats.nodes()).extracting(NodeStats::id).hasSize(60).isSorted();
-    assertThat(stats.shardsMissing()).isEmpty();
-    assertThat(stats.logTypes()).extracting(NodeStats.LogType::unfinished).containsExactly(8L);
+    assertThat(stats.stats().nodes()).extracting(NodeStats::id).hasSize(60).isSorted();
+    assertThat(stats.stats().shardsMissing()).isEmpty();
+    assertThat(stats.stats().logTypes())
+        .extracting(NodeStats.LogType::unfinished)
+        .containsExactly(8L);
     assertThat(askedForTypes).hasSizeBetween(8, 9);
   }
 

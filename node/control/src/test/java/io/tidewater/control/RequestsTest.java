@@ -3,11 +3,11 @@ package io.tidewater.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.NodeView;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.message.ControlReply.PolicyState;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ControlRequest.ChangePolicy;
 import io.tidewater.protocol.message.ControlRequest.FetchMap;
@@ -37,7 +37,7 @@ class RequestsTest {
         .allMatch(node -> policy(5_000L, 2.5).equals(node.map().policies().get(MAIL)));
 
     var cleared =
-        (PolicyState)
+        (ControlReply.PolicyFound)
             cluster.ask(
                 2,
                 id ->
@@ -45,8 +45,8 @@ class RequestsTest {
                         id,
                         MAIL,
                         new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.LEASE_MS))));
-    assertThat(cleared.own()).isEqualTo(policy(null, 2.5));
-    assertThat(cleared.inForce().leaseMillis()).isEqualTo(30_000);
+    assertThat(cleared.state().own()).isEqualTo(policy(null, 2.5));
+    assertThat(cleared.state().inForce().leaseMillis()).isEqualTo(30_000);
 
     cluster.ask(4, id -> new ChangePolicy(id, MAIL, PolicyChange.DELETE));
     assertThat(cluster.node(4).map().policies()).isEmpty();
@@ -72,7 +72,7 @@ class RequestsTest {
     for (long lease = 1; lease <= 20; lease++) {
       Policy policy = policy(lease, null);
       assertThat(cluster.ask(1 + (int) lease % 6, id -> new ChangePolicy(id, MAIL, set(policy))))
-          .isInstanceOf(PolicyState.class);
+          .isInstanceOf(ControlReply.PolicyFound.class);
     }
     cluster.world.runFor(1_000);
     assertThat(cluster.running())
@@ -92,7 +92,7 @@ class RequestsTest {
       Map<String, String> labels = Map.of("round", round + "x".repeat(20_000));
       var policy = new Policy(null, null, null, null, null, null, null, null, null, labels);
       assertThat(cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy))))
-          .isInstanceOf(PolicyState.class);
+          .isInstanceOf(ControlReply.PolicyFound.class);
     }
     cluster.machine(3).start();
     cluster.awaitSteady();
@@ -105,8 +105,9 @@ class RequestsTest {
     cluster.machine(2).start();
     cluster.awaitSteady();
     var state =
-        (PolicyState) cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy(7L, null))));
-    assertThat(state.own().labels()).isEqualTo(Map.of("round", "199" + "x".repeat(20_000)));
+        (ControlReply.PolicyFound)
+            cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy(7L, null))));
+    assertThat(state.state().own().labels()).isEqualTo(Map.of("round", "199" + "x".repeat(20_000)));
   }
 
   @Test
@@ -118,7 +119,9 @@ class RequestsTest {
     assertThat(cluster.ask(3, id -> new ChangePolicy(id, MAIL, PolicyChange.DELETE)))
         .isInstanceOf(Refusal.Redirect.class);
     assertThat(
-            ((PolicyState) cluster.ask(3, id -> new ControlRequest.GetPolicy(id, MAIL)))
+            ((ControlReply.PolicyFound)
+                    cluster.ask(3, id -> new ControlRequest.GetPolicy(id, MAIL)))
+                .state()
                 .inForce()
                 .leaseMillis())
         .isEqualTo(5_000);
@@ -156,13 +159,13 @@ class RequestsTest {
         });
     var stats = (ControlReply.Stats) cluster.ask(60, id -> new GetStats(id, true, true));
 
-    assertThat(stats.silent()).isEqualTo(lost);
-    assertThat(stats.nodes()).hasSize(57);
-    assertThat(stats.unfinished()).isEqualTo(60);
-    assertThat(stats.logTypes())
+    assertThat(stats.stats().silent()).isEqualTo(lost);
+    assertThat(stats.stats().nodes()).hasSize(57);
+    assertThat(stats.stats().unfinished()).isEqualTo(60);
+    assertThat(stats.stats().logTypes())
         .singleElement()
         .satisfies(type -> {
-          assertThat(type.unfinished()).isEqualTo(60 - stats.shardsMissing().size());
+          assertThat(type.unfinished()).isEqualTo(60 - stats.stats().shardsMissing().size());
           assertThat(type.oldestDueAtMillis()).isEqualTo(1_001);
         });
     assertThat(answersToTheRoot[0]).isLessThan(15);
@@ -197,11 +200,10 @@ class RequestsTest {
     cluster.machine(1).powerLoss();
     cluster.world.runFor(4_000);
     var list = (ControlReply.Nodes) cluster.ask(3, ControlRequest.ListNodes::new);
-    assertThat(list.nodes())
-        .extracting(ControlReply.NodeView::responsive)
+    assertThat(list.list().nodes())
+        .extracting(NodeView::responsive)
         .containsExactly(false, true, true);
-    assertThat(list.nodes().stream().mapToInt(ControlReply.NodeView::leaderships).sum())
-        .isEqualTo(3);
+    assertThat(list.list().nodes().stream().mapToInt(NodeView::leaderships).sum()).isEqualTo(3);
   }
 
   private static List<String> objections(TestCluster cluster, Integer... nodes) {

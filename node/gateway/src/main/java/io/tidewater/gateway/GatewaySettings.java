@@ -3,8 +3,8 @@ package io.tidewater.gateway;
 import io.netty.handler.ssl.SslContext;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.http.HttpLimits;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.access.Tokens;
-import io.tidewater.protocol.message.ControlReply;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -32,4 +32,4 @@ public record GatewaySettings(
     Supplier<Tokens> tokens,
     Supplier<Tidewater.Builder> clients,
     BooleanSupplier ready,
-    Supplier<CompletableFuture<ControlReply.Stats>> localStats) {}
+    Supplier<CompletableFuture<ClusterStats>> localStats) {}

@@ -78,10 +78,10 @@ public final class Founder implements AutoCloseable {
     try {
       if (!(ask(address, new ControlRequest.GetStats(1, false, false))
               instanceof ControlReply.Stats stats)
-          || stats.nodes().isEmpty()) {
+          || stats.stats().nodes().isEmpty()) {
         return "it has not joined the cluster";
       }
-      NodeStats node = stats.nodes().getFirst();
+      NodeStats node = stats.stats().nodes().getFirst();
       return node.ready()
           ? null
           : node.replicas().stream()

@@ -8,7 +8,7 @@ import io.tidewater.gateway.http.HttpLimits;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
-import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.net.Clients;
 import io.tidewater.server.net.Doorman;
@@ -139,10 +139,10 @@ final class Life implements AutoCloseable {
         this::ownStats);
   }
 
-  private CompletableFuture<ControlReply.Stats> ownStats() {
+  private CompletableFuture<ClusterStats> ownStats() {
     OwnRequest request = new OwnRequest();
     loop.execute(() -> node.receive(request, new ControlRequest.GetStats(1, false, true)));
-    return request.reply.thenApply(ControlReply.Stats.class::cast);
+    return request.reply.thenApply(ClusterStats.class::cast);
   }
 
   private <T extends AutoCloseable> T open(T resource) {

@@ -223,21 +223,23 @@ public final class Simulation {
   private static boolean isExact(
       ControlReply.Stats stats, Map<TypeName, Long> dead, int deadInAll) {
     Map<TypeName, Long> reported =
-        stats.logTypes().stream()
+        stats.stats().logTypes().stream()
             .filter(type -> type.dead() != 0)
             .collect(Collectors.toMap(NodeStats.LogType::name, NodeStats.LogType::dead));
     Map<Integer, Set<Long>> deadByShard = new HashMap<>();
-    for (NodeStats node : stats.nodes()) {
+    for (NodeStats node : stats.stats().nodes()) {
       for (NodeStats.Replica replica : node.replicas()) {
         deadByShard.computeIfAbsent(replica.shard(), _ -> new HashSet<>()).add(replica.dead());
       }
     }
-    return stats.unfinished() == 0
-        && stats.dead() == deadInAll
+    return stats.stats().unfinished() == 0
+        && stats.stats().dead() == deadInAll
         && reported.equals(dead)
         && deadByShard.values().stream().allMatch(counts -> counts.size() == 1)
-        && stats.logTypes().stream().allMatch(type -> type.unfinished() == 0 && type.delayed() == 0)
-        && stats.dispatchTypes().stream().allMatch(type -> type.buffered() + type.running() == 0);
+        && stats.stats().logTypes().stream()
+            .allMatch(type -> type.unfinished() == 0 && type.delayed() == 0)
+        && stats.stats().dispatchTypes().stream()
+            .allMatch(type -> type.buffered() + type.running() == 0);
   }
 
   private void await(Check check, BooleanSupplier condition) {

@@ -48,12 +48,12 @@ public sealed interface ControlRequest extends Request {
   @Tag(51)
   record Init(long requestId, int copies, int expectedNodes) implements ControlRequest {}
 
-  /** Answered by {@link ControlReply.PolicyState}. {@link PolicyChange#DELETE} deletes. */
+  /** Answered by {@link ControlReply.PolicyFound}. {@link PolicyChange#DELETE} deletes. */
   @Tag(52)
   record ChangePolicy(long requestId, TypeName name, PolicyChange change) implements ForLeader {}
 
   /**
-   * Answered by {@link ControlReply.PolicyState}, from the node's cache if the control group is
+   * Answered by {@link ControlReply.PolicyFound}, from the node's cache if the control group is
    * down. The map lists every policy.
    */
   @Tag(53)
@@ -98,16 +98,20 @@ public sealed interface ControlRequest extends Request {
   @Tag(59)
   record RaiseFormat(long requestId, int formatVersion) implements ForLeader {}
 
-  /** Answered by {@link ControlReply.Defined} with that limit alone. Null deletes it. */
+  /** Answered by {@link ControlReply.DefinitionsFound} with that limit alone. Null deletes it. */
   @Tag(62)
   record PutLimit(long requestId, String name, @Nullable Limit limit) implements ForLeader {}
 
-  /** Answered by {@link ControlReply.Defined} with that schedule alone. Null deletes it. */
+  /**
+   * Answered by {@link ControlReply.DefinitionsFound} with that schedule alone. Null deletes it.
+   */
   @Tag(63)
   record PutSchedule(long requestId, String name, @Nullable Schedule schedule)
       implements ForLeader {}
 
-  /** Answered by {@link ControlReply.Defined}: those with this name, or all if it is empty. */
+  /**
+   * Answered by {@link ControlReply.DefinitionsFound}: those with this name, or all if it is empty.
+   */
   @Tag(64)
   record GetDefinitions(long requestId, String name) implements ForLeader {}
 }

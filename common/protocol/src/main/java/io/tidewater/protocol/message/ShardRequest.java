@@ -1,9 +1,10 @@
 package io.tidewater.protocol.message;
 
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -102,27 +103,4 @@ public sealed interface ShardRequest extends Request {
       }
     }
   }
-
-  /** The first three apply to dead jobs, and the others but {@code EXPORT} to unfinished ones. */
-  enum Operation {
-    LIST_DEAD,
-    REDRIVE,
-    DELETE_DEAD,
-    PURGE,
-    RETRY_NOW,
-    /** Lists every job, whatever its state. */
-    EXPORT,
-    LIST_WAITING;
-
-    /** Whether it returns the jobs, and changes nothing. */
-    public boolean lists() {
-      return this == LIST_DEAD || this == EXPORT || this == LIST_WAITING;
-    }
-  }
-
-  /**
-   * Jobs by key or, with no keys, by name and time. An empty queue or type matches all. The time is
-   * that of death for a dead job and of enqueue for any other, from inclusive and to exclusive.
-   */
-  record Selection(String queue, String type, long fromMillis, long toMillis, List<JobKey> keys) {}
 }

@@ -1,7 +1,6 @@
 package io.tidewater.protocol.message;
 
-import io.tidewater.protocol.Job;
-import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.wire.Tag;
@@ -35,6 +34,4 @@ public sealed interface WorkerReply extends Reply {
 
   @Tag(48)
   record Listed(long requestId, List<WorkerView> workers) implements WorkerReply {}
-
-  record Delivery(LeaseToken lease, Job job, long leaseMillis, long maxRunMillis) {}
 }

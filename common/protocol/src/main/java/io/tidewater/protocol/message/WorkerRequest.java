@@ -54,7 +54,7 @@ public sealed interface WorkerRequest extends Message {
   /**
    * Asks for one {@link WorkerReply.Deliveries}: when there is a job, or empty after the wait.
    *
-   * @param chargesEachExpiry an expired lease costs an attempt even if the whole batch was lost,
+   * @param visibilityTimeouts an expired lease costs an attempt even if the whole batch was lost,
    *     and each lease {@link LeaseToken#isVisibilityTimeout}
    * @param typesDigest if not 0, it stands for a list that an earlier poll of the queue gave, and
    *     {@code types} is ignored. A dispatcher that no longer has the list answers {@link
@@ -68,7 +68,7 @@ public sealed interface WorkerRequest extends Message {
       int max,
       long waitMillis,
       long leaseMillis,
-      boolean chargesEachExpiry,
+      boolean visibilityTimeouts,
       long typesDigest,
       @Nullable WorkerTag tag)
       implements WorkerRequest, Request {
@@ -81,8 +81,8 @@ public sealed interface WorkerRequest extends Message {
         int max,
         long waitMillis,
         long leaseMillis,
-        boolean chargesEachExpiry) {
-      this(requestId, queue, types, max, waitMillis, leaseMillis, chargesEachExpiry, 0, null);
+        boolean visibilityTimeouts) {
+      this(requestId, queue, types, max, waitMillis, leaseMillis, visibilityTimeouts, 0, null);
     }
 
     /** Never 0. */

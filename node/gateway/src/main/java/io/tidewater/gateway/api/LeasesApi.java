@@ -6,8 +6,8 @@ import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

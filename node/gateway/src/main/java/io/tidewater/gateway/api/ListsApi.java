@@ -6,8 +6,8 @@ import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.gateway.json.WorkerForms;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.message.ShardRequest.Operation;
-import io.tidewater.protocol.message.ShardRequest.Selection;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -3,8 +3,8 @@ package io.tidewater.gateway.api;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.PolicyForms;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.ControlReply;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and changes policies. */
@@ -48,7 +48,7 @@ final class PoliciesApi {
     return name;
   }
 
-  private static Response reply(TypeName name, ControlReply.PolicyState state) {
+  private static Response reply(TypeName name, PolicyState state) {
     return Response.json(PolicyForms.of(name, state.own(), state.inForce()));
   }
 }

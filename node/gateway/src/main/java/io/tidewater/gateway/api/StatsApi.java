@@ -4,9 +4,9 @@ import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.gateway.json.StatsForms;
 import io.tidewater.gateway.json.TypeSummary;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.access.Token;
-import io.tidewater.protocol.message.ControlReply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,8 +34,7 @@ record StatsApi(Executor heavyWork) {
             heavyWork);
   }
 
-  private static List<TypeSummary> visibleTypes(
-      Call call, ControlReply.Stats stats, Topology topology) {
+  private static List<TypeSummary> visibleTypes(Call call, ClusterStats stats, Topology topology) {
     Token token = call.cluster().token();
     return TypeSummary.of(stats, topology).stream()
         .filter(type -> token == null || token.allowsAnything(type.name().queue()))

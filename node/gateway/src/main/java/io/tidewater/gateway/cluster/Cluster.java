@@ -7,11 +7,11 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.core.Demand;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Request;
+import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.access.Token;
-import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +38,7 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
       int max,
       long waitMillis,
       long leaseMillis,
-      boolean chargesEachExpiry,
+      boolean visibilityTimeouts,
       String worker) {
     /** For a worker that gives no name. */
     public Poll(
@@ -47,8 +47,8 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
         int max,
         long waitMillis,
         long leaseMillis,
-        boolean chargesEachExpiry) {
-      this(queue, types, max, waitMillis, leaseMillis, chargesEachExpiry, "");
+        boolean visibilityTimeouts) {
+      this(queue, types, max, waitMillis, leaseMillis, visibilityTimeouts, "");
     }
   }
 
@@ -62,7 +62,7 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
     var tag = WorkerTag.ofPoller(poll.queue, poll.worker, caller.callerHost(), poll.max);
     var demand =
         new Demand(
-            poll.queue, types.types(), poll.max, poll.leaseMillis, poll.chargesEachExpiry, tag);
+            poll.queue, types.types(), poll.max, poll.leaseMillis, poll.visibilityTimeouts, tag);
     CompletableFuture<List<Delivery>> jobs = client.leases().lease(demand, poll.waitMillis).jobs();
     var _ = jobs.whenComplete((_, _) -> types.release());
     CompletableFuture<List<Delivery>> answer =
@@ -84,17 +84,17 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
   }
 
   /** Statistics that cover every shard: a sum that lacks one could pass for an empty queue. */
-  public CompletableFuture<ControlReply.Stats> wholeStats(boolean withTypes) {
+  public CompletableFuture<ClusterStats> wholeStats(boolean withTypes) {
     return wholeStats(() -> admin().stats(withTypes), System.nanoTime() + STATS_WAIT.toNanos());
   }
 
   /** Likewise, with the types of one queue. */
-  public CompletableFuture<ControlReply.Stats> wholeStatsOf(String queue) {
+  public CompletableFuture<ClusterStats> wholeStatsOf(String queue) {
     return wholeStats(() -> admin().statsOf(queue), System.nanoTime() + STATS_WAIT.toNanos());
   }
 
-  private CompletableFuture<ControlReply.Stats> wholeStats(
-      Supplier<CompletableFuture<ControlReply.Stats>> ask, long deadlineNanos) {
+  private CompletableFuture<ClusterStats> wholeStats(
+      Supplier<CompletableFuture<ClusterStats>> ask, long deadlineNanos) {
     return ask.get()
         .thenCompose(stats -> {
           if (stats.shardsMissing().isEmpty()) {

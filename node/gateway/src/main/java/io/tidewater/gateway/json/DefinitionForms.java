@@ -1,8 +1,8 @@
 package io.tidewater.gateway.json;
 
+import io.tidewater.protocol.Defined;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Schedule;
-import io.tidewater.protocol.message.ControlReply.Defined;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

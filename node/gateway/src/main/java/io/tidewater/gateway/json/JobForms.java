@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;

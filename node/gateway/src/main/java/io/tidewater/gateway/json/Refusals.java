@@ -1,8 +1,8 @@
 package io.tidewater.gateway.json;
 
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.LogType;
-import io.tidewater.protocol.message.ControlReply;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +15,7 @@ public final class Refusals {
   private Refusals() {}
 
   /** A few sentences for an operator, or null if nothing is refused. */
-  public static @Nullable String describe(ControlReply.Stats stats) {
+  public static @Nullable String describe(ClusterStats stats) {
     if (stats.nodes().stream().anyMatch(node -> node.space().exhausted())) {
       return "Enqueues are refused, as the disk quota is exhausted. "
           + (stats.unfinished() + stats.dead() == 0
@@ -40,7 +40,7 @@ public final class Refusals {
                 .toList());
   }
 
-  static List<String> fullQueues(ControlReply.Stats stats) {
+  static List<String> fullQueues(ClusterStats stats) {
     return stats.nodes().stream()
         .map(NodeStats::space)
         .flatMap(space -> space.fullQueues().stream())

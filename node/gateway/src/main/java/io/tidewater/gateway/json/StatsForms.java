@@ -1,9 +1,9 @@
 package io.tidewater.gateway.json;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
-import io.tidewater.protocol.message.ControlReply;
 import java.util.List;
 
 /** The cluster's statistics as JSON. */
@@ -11,7 +11,7 @@ public final class StatsForms {
   private StatsForms() {}
 
   /** The totals and the nodes. {@code members} gives the nodes their addresses. */
-  public static JsonObject of(ControlReply.Stats stats, Topology members) {
+  public static JsonObject of(ClusterStats stats, Topology members) {
     String refusal = Refusals.describe(stats);
     JsonObject totals =
         out -> {

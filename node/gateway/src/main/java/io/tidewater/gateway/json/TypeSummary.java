@@ -2,12 +2,12 @@ package io.tidewater.gateway.json;
 
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.ControlReply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +19,12 @@ import java.util.stream.Collectors;
 /** One type as both tiers see it. A tier that does not know the type contributes zeros. */
 public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
   /** In order of name, and with no regard to policies. */
-  public static List<TypeSummary> of(ControlReply.Stats stats) {
+  public static List<TypeSummary> of(ClusterStats stats) {
     return of(stats, List.of(), _ -> false);
   }
 
   /** In order of name. A type that its own policy pauses is there even with no job. */
-  public static List<TypeSummary> of(ControlReply.Stats stats, Topology topology) {
+  public static List<TypeSummary> of(ClusterStats stats, Topology topology) {
     Predicate<TypeName> paused = name -> topology.policyOf(name.queue(), name.type()).paused();
     return of(
         stats,
@@ -36,7 +36,7 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
   }
 
   private static List<TypeSummary> of(
-      ControlReply.Stats stats, List<TypeName> more, Predicate<TypeName> paused) {
+      ClusterStats stats, List<TypeName> more, Predicate<TypeName> paused) {
     Map<TypeName, LogType> logs = new HashMap<>();
     Map<TypeName, DispatchType> dispatches = new HashMap<>();
     stats.logTypes().forEach(type -> logs.put(type.name(), type));

@@ -7,9 +7,9 @@ import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.HttpTraffic;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.TypeSummary;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.access.Token;
-import io.tidewater.protocol.message.ControlReply;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a scrape with this node's share, so that sums over nodes describe the cluster. */
 public final class Metrics {
-  private final Supplier<CompletableFuture<ControlReply.Stats>> localStats;
+  private final Supplier<CompletableFuture<ClusterStats>> localStats;
   private final DoubleSupplier certificateExpiry;
   private final Executor heavyWork;
   private final HttpTraffic traffic;
   private final QueueCounters queues = new QueueCounters();
 
   public Metrics(
-      Supplier<CompletableFuture<ControlReply.Stats>> localStats,
+      Supplier<CompletableFuture<ClusterStats>> localStats,
       DoubleSupplier certificateExpiry,
       HttpTraffic traffic,
       Executor heavyWork) {
@@ -54,7 +54,7 @@ public final class Metrics {
             heavyWork);
   }
 
-  private synchronized byte[] textOf(ControlReply.Stats stats) {
+  private synchronized byte[] textOf(ClusterStats stats) {
     Families families = new Families();
     stats.nodes().forEach(node -> addNode(families, node));
     List<TypeSummary> types = TypeSummary.of(stats);

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;

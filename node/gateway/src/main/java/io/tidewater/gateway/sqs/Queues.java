@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.gateway.http.Response;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.ControlReply;
-import io.tidewater.protocol.message.ShardRequest.Operation;
-import io.tidewater.protocol.message.ShardRequest.Selection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -134,7 +134,7 @@ final class Queues {
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 
-  private static Map<String, String> countsOf(String queue, ControlReply.Stats stats) {
+  private static Map<String, String> countsOf(String queue, ClusterStats stats) {
     long running =
         stats.dispatchTypes().stream()
             .filter(type -> type.name().queue().equals(queue))

@@ -2,10 +2,10 @@ package io.tidewater.gateway.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;

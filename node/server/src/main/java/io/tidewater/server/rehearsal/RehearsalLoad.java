@@ -1,6 +1,7 @@
 package io.tidewater.server.rehearsal;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
@@ -85,7 +86,7 @@ final class RehearsalLoad {
   private void receive(int node, Message message) {
     if (message instanceof WorkerReply.Deliveries deliveries) {
       Link link = Objects.requireNonNull(links.get(node));
-      for (WorkerReply.Delivery delivery : deliveries.jobs()) {
+      for (Delivery delivery : deliveries.jobs()) {
         var outcome = Outcome.of(delivery.lease(), Outcome.Action.COMPLETE);
         long millis = delivery.job().type().startsWith("slow") ? SLOW_MILLIS : 1;
         world.afterMillis(

@@ -1,5 +1,6 @@
 package io.tidewater.server.security;
 
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -63,7 +64,7 @@ public final class Audit {
     };
   }
 
-  private static String describe(ShardRequest.Selection jobs) {
+  private static String describe(Selection jobs) {
     if (!jobs.keys().isEmpty()) {
       return jobs.keys().size()
           + " keys, such as "

@@ -1,7 +1,9 @@
 package io.tidewater.server.security;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Definitions;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.NodeStats;
@@ -31,8 +33,8 @@ final class Screen {
     };
   }
 
-  private static WorkerReply.Delivery sealed(LeaseSeals seals, WorkerReply.Delivery delivery) {
-    return new WorkerReply.Delivery(
+  private static Delivery sealed(LeaseSeals seals, Delivery delivery) {
+    return new Delivery(
         seals.seal(delivery.lease(), delivery.job().queue()),
         delivery.job(),
         delivery.leaseMillis(),
@@ -55,18 +57,20 @@ final class Screen {
             space.fullQueues().stream().filter(token::allowsAnything).toList()));
   }
 
-  private static ControlReply.Stats stats(Token token, ControlReply.Stats stats) {
+  private static ControlReply.Stats stats(Token token, ControlReply.Stats reply) {
+    ClusterStats stats = reply.stats();
     return new ControlReply.Stats(
-        stats.requestId(),
-        stats.nodes().stream().map(node -> node(token, node)).toList(),
-        stats.silent(),
-        stats.shardsMissing(),
-        stats.unfinished(),
-        stats.dead(),
-        stats.logTypes().stream().filter(t -> token.allowsAnything(t.name().queue())).toList(),
-        stats.dispatchTypes().stream()
-            .filter(t -> token.allowsAnything(t.name().queue()))
-            .toList());
+        reply.requestId(),
+        new ClusterStats(
+            stats.nodes().stream().map(node -> node(token, node)).toList(),
+            stats.silent(),
+            stats.shardsMissing(),
+            stats.unfinished(),
+            stats.dead(),
+            stats.logTypes().stream().filter(t -> token.allowsAnything(t.name().queue())).toList(),
+            stats.dispatchTypes().stream()
+                .filter(t -> token.allowsAnything(t.name().queue()))
+                .toList()));
   }
 
   /** Every client is sent the map, and a schedule holds a payload. */

@@ -3,6 +3,7 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 /** What clients meet while a leader, a dispatcher or a connection is replaced. */
 class HandOverTest {
   private final SmallCluster cluster = new SmallCluster(1);
-  private final List<WorkerReply.Delivery> deliveries = new ArrayList<>();
+  private final List<Delivery> deliveries = new ArrayList<>();
 
   @BeforeEach
   void settle() {
@@ -117,7 +118,7 @@ class HandOverTest {
     subscribe(dispatcher(0), 77);
     IntStream.range(0, 3).forEach(i -> cluster.enqueue("job" + i));
     cluster.world.runFor(100);
-    List<LeaseToken> sent = deliveries.stream().map(WorkerReply.Delivery::lease).toList();
+    List<LeaseToken> sent = deliveries.stream().map(Delivery::lease).toList();
     deliveries.clear();
 
     Connection again = subscribe(dispatcher(0), 78);

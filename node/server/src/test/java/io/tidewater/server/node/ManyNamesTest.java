@@ -7,6 +7,7 @@ import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Dialer;
 import io.tidewater.client.core.Failure;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
@@ -17,7 +18,6 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Host;
 import io.tidewater.world.Program;
@@ -64,14 +64,18 @@ class ManyNamesTest {
             message instanceof RelayMessage.RelayHeartbeat
                 || message instanceof RelayMessage.DispatcherHeartbeat);
     var all = (ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true));
-    assertThat(all.logTypes()).extracting(NodeStats.LogType::name).contains(TypeName.OTHERS);
-    assertThat(all.logTypes().stream().mapToLong(NodeStats.LogType::unfinished).sum())
+    assertThat(all.stats().logTypes())
+        .extracting(NodeStats.LogType::name)
+        .contains(TypeName.OTHERS);
+    assertThat(all.stats().logTypes().stream().mapToLong(NodeStats.LogType::unfinished).sum())
         .isEqualTo(NAMES);
     for (int queue : List.of(0, 9_999, NAMES / 2, NAMES - 1)) {
       var stats =
           (ControlReply.Stats)
               cluster.ask(1, new ControlRequest.GetStats(1, true, true, LONG + queue));
-      assertThat(stats.logTypes()).extracting(NodeStats.LogType::unfinished).containsExactly(1L);
+      assertThat(stats.stats().logTypes())
+          .extracting(NodeStats.LogType::unfinished)
+          .containsExactly(1L);
       CompletableFuture<List<Delivery>> jobs = poll(LONG + queue, List.of(), 0);
       cluster.world.await("the poll ends", jobs::isDone, 200);
       assertThat(jobs.join()).hasSize(1);
@@ -83,7 +87,7 @@ class ManyNamesTest {
     enqueue(i -> new TypeName("default", "type" + i));
     cluster.world.runFor(3_000);
     var stats = (ControlReply.Stats) cluster.ask(1, new ControlRequest.GetStats(1, true, true));
-    assertThat(stats.logTypes())
+    assertThat(stats.stats().logTypes())
         .hasSize(NAMES)
         .extracting(NodeStats.LogType::unfinished)
         .containsOnly(1L);

@@ -6,6 +6,8 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult.Status;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Routing;
@@ -63,18 +65,11 @@ class RepeatedAfterRestartTest {
   }
 
   private void purge() {
-    var all = new ShardRequest.Selection("", "", 0, Long.MAX_VALUE, List.of());
+    var all = new Selection("", "", 0, Long.MAX_VALUE, List.of());
     Message reply =
         passOn(
             new ShardRequest.Sweep(
-                8,
-                shard.id(),
-                ShardRequest.Operation.PURGE,
-                all,
-                false,
-                10,
-                new byte[0],
-                shard.lastHash()));
+                8, shard.id(), Operation.PURGE, all, false, 10, new byte[0], shard.lastHash()));
     assertThat(((ShardReply.Page) reply).count()).isEqualTo(1);
   }
 

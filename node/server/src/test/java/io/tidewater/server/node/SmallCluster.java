@@ -3,6 +3,7 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -98,7 +99,7 @@ final class SmallCluster {
             .orElseThrow();
     var poll = new WorkerRequest.Poll(1, QUEUE, types, jobsMax, 3_000, leaseMillis);
     return ((WorkerReply.Deliveries) ask(dispatcher, poll))
-        .jobs().stream().map(WorkerReply.Delivery::lease).toList();
+        .jobs().stream().map(Delivery::lease).toList();
   }
 
   Outcome.Status tellDispatcher(Outcome outcome) {

@@ -2,6 +2,7 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
@@ -10,7 +11,6 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.WorkerReply;
-import io.tidewater.protocol.message.WorkerReply.Delivery;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Connection;
 import java.util.ArrayList;
@@ -80,19 +80,19 @@ class WorkerCrashTest {
         new ControlRequest.ChangePolicy(
             1, new TypeName(SmallCluster.QUEUE, "a"), new PolicyChange(policy, List.of()));
     assertThat(IntStream.rangeClosed(1, 3).mapToObj(node -> cluster.ask(node, change)))
-        .anyMatch(ControlReply.PolicyState.class::isInstance);
+        .anyMatch(ControlReply.PolicyFound.class::isInstance);
     cluster.world.runFor(1_000);
     IntStream.range(0, 20).forEach(i -> cluster.enqueue("job-" + i));
   }
 
   /** A worker's life. It completes what it has every 100 ms, unless that includes the poison. */
-  private void work(boolean polls, boolean chargesEachExpiry) {
+  private void work(boolean polls, boolean visibilityTimeouts) {
     List<Message> replies = new ArrayList<>();
     Connection link = cluster.host(dispatcher()).connect(replies::add);
     link.send(
         polls
             ? new WorkerRequest.Poll(
-                1, SmallCluster.QUEUE, List.of(), 8, 500, LEASE_MILLIS, chargesEachExpiry)
+                1, SmallCluster.QUEUE, List.of(), 8, 500, LEASE_MILLIS, visibilityTimeouts)
             : new WorkerRequest.Subscribe(
                 1, SmallCluster.QUEUE, List.of(), 8, LEASE_MILLIS, List.of()));
     for (int round = 0; round < 10; round++) {

@@ -61,7 +61,7 @@ class ZoneLossTest {
     nodes.get(lost).connect(replies::add).send(new ControlRequest.GetStats(1, true, false));
     world.await("a survivor reports", () -> !replies.isEmpty(), 5_000);
     var stats = (ControlReply.Stats) replies.getFirst();
-    assertThat(stats.shardsMissing()).isEmpty();
-    assertThat(stats.unfinished()).isZero();
+    assertThat(stats.stats().shardsMissing()).isEmpty();
+    assertThat(stats.stats().unfinished()).isZero();
   }
 }

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
@@ -26,8 +29,6 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Cancel;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import io.tidewater.protocol.message.ShardRequest.Lookup;
-import io.tidewater.protocol.message.ShardRequest.Operation;
-import io.tidewater.protocol.message.ShardRequest.Selection;
 import io.tidewater.protocol.message.ShardRequest.Settle;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import io.tidewater.protocol.message.WorkerReply;
@@ -60,8 +61,7 @@ class GuardTest {
 
     LeaseToken lease(String queue) {
       guard.send(
-          new WorkerReply.Deliveries(1, List.of(new WorkerReply.Delivery(LEASE, job(queue), 1, 1))),
-          () -> {});
+          new WorkerReply.Deliveries(1, List.of(new Delivery(LEASE, job(queue), 1, 1))), () -> {});
       return ((WorkerReply.Deliveries) heard.removeLast()).jobs().getFirst().lease();
     }
 

@@ -8,10 +8,10 @@ import io.tidewater.client.Admin;
 import io.tidewater.client.PolicyEdit;
 import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.ControlReply.Stats;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,7 +55,7 @@ public final class Inspector implements AutoCloseable {
   List<NodeStats> nodesAtRest() {
     List<NodeStats> nodes = new ArrayList<>();
     for (Admin admin : admins) {
-      Stats stats = admin.stats(false);
+      ClusterStats stats = admin.stats(false);
       unfinishedOfOthers.put(admin, stats.unfinished());
       nodes.addAll(stats.nodes());
     }

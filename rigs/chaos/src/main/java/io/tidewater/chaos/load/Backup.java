@@ -5,7 +5,7 @@ import io.tidewater.chaos.history.Event.Restored;
 import io.tidewater.client.Admin;
 import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
-import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.JobPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,10 +32,10 @@ public record Backup(Path file, List<String> queues, long start, long end) {
     }
   }
 
-  private static void addAll(List<Copy> jobs, Function<@Nullable String, Sweep.Page> pages) {
+  private static void addAll(List<Copy> jobs, Function<@Nullable String, JobPage> pages) {
     String cursor = null;
     do {
-      Sweep.Page page = pages.apply(cursor);
+      JobPage page = pages.apply(cursor);
       page.jobs().forEach(view -> jobs.add(JavaPort.found(view).job()));
       cursor = page.cursor();
     } while (cursor != null);

@@ -15,7 +15,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
-import io.tidewater.protocol.message.ShardRequest.Selection;
+import io.tidewater.protocol.Selection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tidewater.simulator.history;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
-import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.simulator.history.JobStory.Run;
 import io.tidewater.world.Describe;
 import io.tidewater.world.Host;
@@ -49,7 +49,7 @@ public final class RunAudit {
     promptFrom = history.now();
   }
 
-  JobStory delivered(WorkerReply.Delivery delivery) {
+  JobStory delivered(Delivery delivery) {
     JobStory story = history.seen(delivery.lease().key(), delivery.job());
     long now = history.now();
     Run run = new Run(delivery.lease(), now, now + delivery.leaseMillis() * History.MILLI);

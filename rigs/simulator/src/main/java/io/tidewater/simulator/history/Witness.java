@@ -1,5 +1,6 @@
 package io.tidewater.simulator.history;
 
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
@@ -99,7 +100,7 @@ public final class Witness {
     }
   }
 
-  private void delivered(WorkerReply.Delivery delivery) {
+  private void delivered(Delivery delivery) {
     JobStory story = runs.delivered(delivery);
     Check.COMPLETED_STAYS_COMPLETED.require(
         !completionsConfirmed.contains(EditAudit.Version.of(delivery.lease())),

@@ -4,6 +4,7 @@ import io.tidewater.client.core.Demand;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
@@ -12,7 +13,6 @@ import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
-import io.tidewater.protocol.message.ShardRequest.Operation;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Console;
 import io.tidewater.simulator.cluster.Scenario;
@@ -129,9 +129,11 @@ public final class Load {
     History history = cluster.audits().history();
     history.expect(SCHEDULE, schedule);
     var defined =
-        (ControlReply.Defined) console.call(new ControlRequest.PutSchedule(1, SCHEDULE, schedule));
+        (ControlReply.DefinitionsFound)
+            console.call(new ControlRequest.PutSchedule(1, SCHEDULE, schedule));
     history.scheduleBegan(
-        Objects.requireNonNull(defined.definitions().schedules().get(SCHEDULE)).sinceMillis());
+        Objects.requireNonNull(defined.defined().definitions().schedules().get(SCHEDULE))
+            .sinceMillis());
   }
 
   public void sendBeacon() {

@@ -1,8 +1,8 @@
 package io.tidewater.simulator.load;
 
 import io.tidewater.client.core.Demand;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Outcome;
-import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.simulator.history.LimitAudit;
 import io.tidewater.world.World;
 import java.util.List;
@@ -25,12 +25,12 @@ final class PollWorker {
     client.when(
         client.core().poll(demand, world.chance(0.2) ? 0 : 2_000).jobs(),
         jobs -> {
-          Objects.requireNonNullElse(jobs, List.<WorkerReply.Delivery>of()).forEach(this::run);
+          Objects.requireNonNullElse(jobs, List.<Delivery>of()).forEach(this::run);
           client.after(world.random().nextLong(20), this::poll);
         });
   }
 
-  private void run(WorkerReply.Delivery delivery) {
+  private void run(Delivery delivery) {
     limits.started(delivery.lease());
     if (world.chance(0.02)) {
       world.count("lease abandoned");

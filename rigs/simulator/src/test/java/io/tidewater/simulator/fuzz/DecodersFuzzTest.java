@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
@@ -90,7 +91,7 @@ class DecodersFuzzTest {
     if (lone.host.isUp() && lone.becomesReady()) {
       var worker = new WorkerRequest.Subscribe(1, LoneNode.QUEUE, List.of(), 100, 0, List.of());
       for (Message message : lone.exchange(List.of(worker))) {
-        for (WorkerReply.Delivery delivery : ((WorkerReply.Deliveries) message).jobs()) {
+        for (Delivery delivery : ((WorkerReply.Deliveries) message).jobs()) {
           NewJob sent = LoneNode.job(Integer.parseInt(delivery.job().id()));
           assertThat(delivery.job().payload()).isEqualTo(sent.payload());
         }

@@ -1,0 +1,24 @@
+package io.tidewater.protocol;
+
+import java.util.List;
+
+/**
+ * Each node's figures, with the types taken out of them and summed, in order of name.
+ *
+ * @param silent members that did not answer
+ * @param shardsMissing shards for which no leader answered: the types lack them, and the totals use
+ *     a follower's figures
+ */
+public record ClusterStats(
+    List<NodeStats> nodes,
+    List<Integer> silent,
+    List<Integer> shardsMissing,
+    long unfinished,
+    long dead,
+    List<NodeStats.LogType> logTypes,
+    List<NodeStats.DispatchType> dispatchTypes) {
+  /** Cluster time, by which the jobs' times are to be read. */
+  public long timeMillis() {
+    return nodes.stream().mapToLong(NodeStats::timeMillis).max().orElse(0);
+  }
+}

@@ -1,0 +1,12 @@
+package io.tidewater.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one step of a listing or a bulk operation did.
+ *
+ * @param jobs empty unless the operation lists them
+ * @param cursor where to go on from; null after the last step
+ */
+public record JobPage(int count, List<JobView> jobs, @Nullable String cursor) {}

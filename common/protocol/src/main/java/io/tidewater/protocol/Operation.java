@@ -1,0 +1,18 @@
+package io.tidewater.protocol;
+
+/** The first three apply to dead jobs, and the others but {@code EXPORT} to unfinished ones. */
+public enum Operation {
+  LIST_DEAD,
+  REDRIVE,
+  DELETE_DEAD,
+  PURGE,
+  RETRY_NOW,
+  /** Lists every job, whatever its state. */
+  EXPORT,
+  LIST_WAITING;
+
+  /** Whether it returns the jobs, and changes nothing. */
+  public boolean lists() {
+    return this == LIST_DEAD || this == EXPORT || this == LIST_WAITING;
+  }
+}
