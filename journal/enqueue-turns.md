@@ -37,3 +37,12 @@ Both were wrong. In the recovery of `brownout-short.json` at scale 2, with 90,00
 - After a stall, hundreds of ordinary producers each had over 64 KB to send, and all shared one small window. Each now keeps its 64 KB outside the window.
 
 The drain's share is measured, and is no fraction of a thread: the backlog must keep shrinking by a quarter of the intake. So when a node cannot do both, it is the senders that slow down.
+
+At first the drain yielded once enqueues waited 5 ms on average. That cut the drain of `bench depth` with 5 KB jobs from 92,000 a second to under 70,000, and bought nothing. On `brownout-short.json` at scale 1.5,
+in different sittings, the enqueue p99 was 58 ms with 5 ms and 57 ms with 20, while the drain reached 122,000 and 141,000 jobs a second. So it is 20 ms: the governor prevents starvation, and does not cure tails.
+`bench depth` has not been run to its end with that.
+
+## What is left
+
+With five million 40-byte jobs flat out on five cores, the others' p99 from send to start is 147 ms, where the aim was 100. And a crowd of light senders is never slowed, as each keeps its 64 KB:
+at twice its capacity such a cluster goes on saving jobs while few complete ([busy-or-dead.md](busy-or-dead.md)).

@@ -49,7 +49,7 @@ one machine, the one that had rehearsed used 3.3%, 1.4% and 0.6% more CPU than t
 with it, and 2.4 to 4.4 s without. We took that cost to halve the pause. Nodes under four cores or 1 GB of heap skip it, since there it would compete with recovery,
 and a machine may hold dozens of them. Leaving it out is one line in `ServerCommand`.
 
-A class archive was not tried. It needs a training run for each build and JDK, and compiles nothing. A first comparison of CPU was void:
+The JDK's [ahead-of-time cache](aot-cache.md) does much less. A first comparison of CPU was void:
 `bench` had given each node three cores, so none rehearsed, and identical runs on one machine still cost 162 and 212 us a job.
 
 ## Does a trailing follower slow a failover?

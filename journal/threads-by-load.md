@@ -58,6 +58,9 @@ At scale 0.2 a node began an entry whenever the last had committed, and the log 
 What tells those from a crowd is not the rate but who is waiting: if most senders already are, no company can come. So an entry waits up to 4 ms only while under a sixth of the recent senders are in it.
 The log writer fell from 80 to 54 us, the whole from 274 to 256, and the enqueue p99 rose from 5.4 to 7.2 ms.
 
+The threads' own pacing had the same flaw: it began only at 8,000 events a second, to spare a lone caller. It now also begins at 2,000 jobs a second from 40 senders or more. In a later sitting that took
+scale 0.2 from 209 to 188 us, and the enqueue p99 from 6.3 to 8.6 ms. The probe for slow nodes subtracts these rounds, or a node that dispatches would look slow beside its standby.
+
 ## What lost, or was not built
 
 | Candidate | Result |
@@ -67,4 +70,17 @@ The log writer fell from 80 to 54 us, the whole from 274 to 256, and the enqueue
 | Generational Shenandoah with huge pages | 80 against 87, but the generator, which had not changed, was as much cheaper in that run |
 | G1 with huge pages | Fell seconds behind at scale 2 |
 | Payloads that stay in their buffer | Not built. Every copy and checksum together is 2.5 us, and it would put reference counts into the state machines |
+| Forbidding the compiler to throw code away (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) | A log showed hundreds of methods thrown away as the load changed shape. But on `brownout-short.json` at scale 1.5 it gave 121 us and an enqueue p99 of 79 ms, against 113 and 57 |
 | Several log threads a node | Not built, for lack of time. It is the next step: see below |
+
+## Where it ended
+
+| us a job, one run each | ff5f4c3 | After, with others' changes of the same days |
+|---|---|---|
+| Servers at scale 1 | 128 | 87 |
+| Servers at scale 0.2 | 403 | 256, before the last pacing above |
+| The Java client's threads at scale 1 | 88 | 63 |
+
+The aim was missed. `brownout-short.json` at scale 1.5 costs 113 to 115 us with the machine half idle, and fails with an enqueue p99 of 57 to 58 ms, nearly all from the seconds in which spilling or a drain begins.
+At scale 2 it fell seconds behind in the recovery. The log's one thread needs 24 to 30 us a job, which at 30,000 jobs/s a node leaves no room for a drain, and its profile has no peak to cut.
+So a higher scale needs several log threads a node. Even then the sockets alone take 48 us, as a full fleet reports and is refilled one job at a time.

@@ -10,7 +10,9 @@ import io.tidewater.relay.DrainMeter;
 public final class DrainGovernor {
   public static final int TICKS_PER_REVIEW = 5;
 
-  private static final long QUEUED_NANOS_BORNE = 5_000_000;
+  /** A drain at full speed adds some milliseconds, which slowing it does not win back. */
+  private static final long QUEUED_NANOS_BORNE = 20_000_000;
+
   private static final double SURPLUS_KEPT = 0.25;
   private static final double MEMORY_SECONDS = 0.2;
   private static final double CUT = 0.85;
