@@ -1,5 +1,7 @@
 # Sharing worker slots
 
+This entry is about the lanes, which [a feedback controller](slot-controller.md) has since replaced.
+
 When a database slows down, the types that call it keep their slots while they wait, and fill the fleet in about a second. The
 queue does not know which types those are. Healthy types must keep starting within 100 ms, the database must stay busy, and a
 backlog with nobody to harm must get the whole fleet.

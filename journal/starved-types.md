@@ -1,5 +1,7 @@
 # Types that the lanes starved
 
+This entry is about the lanes, which [a feedback controller](slot-controller.md) has since replaced.
+
 Three faults outlived [the slot policy's](slot-policy.md) tuning. Figures are from its model, on seeds 2 to 9, unless they say otherwise.
 
 ## A rare type with very long jobs
