@@ -40,7 +40,7 @@ The drain's share is measured, and is no fraction of a thread: the backlog must 
 
 At first the drain yielded once enqueues waited 5 ms on average. That cut the drain of `bench depth` with 5 KB jobs from 92,000 a second to under 70,000, and bought nothing. On `brownout-short.json` at scale 1.5,
 in different sittings, the enqueue p99 was 58 ms with 5 ms and 57 ms with 20, while the drain reached 122,000 and 141,000 jobs a second. So it is 20 ms: the governor prevents starvation, and does not cure tails.
-`bench depth` has not been run to its end with that.
+One short run of `bench depth` with 20 ms, on a busy machine, drained 70,000 a second, so its rate is not shown to be back.
 
 ## What is left
 
