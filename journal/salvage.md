@@ -60,7 +60,7 @@ Asking the leaders before the node has a log would end the problem for good, but
 - A job that the surviving copy finishes during the salvage runs again. Recording the survivor's next sequence number at the accepted loss would prevent most of that.
 - Records are found by their checksums. A payload that itself holds a job's record, in a job that is half trimmed or damaged, would be salvaged as a job.
 - A node whose ballast is spent when its index is damaged has no room to start, and so no way to learn that it may delete the old files. It waits for an operator.
-- The copy of a damaged log may pass the quota. The alternatives were to drop entries that could bring jobs back, or to keep an eighth of every small quota free for it.
+- The copy of a damaged log may pass the quota, if the reserve and the ballast together cannot hold it. Seed 21030747 did so by 2% at 1444074a, before the ballast gave way. The alternatives were to drop entries that could bring jobs back, or to keep an eighth of every small quota free for it.
 - A diverged replica sets all the node's replicas aside, because they share an index. It waits until the others are well.
 
 The first test found a fault in consensus: a replica that had just installed a checkpoint from before the accepted loss took a late heartbeat as proof that it had diverged.

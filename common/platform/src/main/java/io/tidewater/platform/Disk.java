@@ -64,6 +64,9 @@ public interface Disk {
   /** The room that a folder takes, with all below it. A file with two names there counts once. */
   long usedBytes(String folder) throws IOException;
 
+  /** At start-up, gives up what it can spare if so many more bytes would pass the node's quota. */
+  default void makeRoom(long bytes) throws IOException {}
+
   /** What the file system can still take. */
   long usableBytes() throws IOException;
 }

@@ -42,6 +42,8 @@ public record SetAside(Disk disk, String folder) {
   /** Keeps a damaged log as it is, before recovery cuts it short. */
   public static void copyOfLog(Disk disk) throws IOException {
     try {
+      disk.makeRoom(disk.usedBytes(WAL));
+      // Nothing else keeps these entries, so they come before the quota.
       copyLog(disk, Long.MAX_VALUE);
       touch(disk, COPYING + "/" + LOG_ONLY);
       disk.moveFolder(COPYING, freeName(disk));

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.SetAside;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +23,20 @@ class BallastTest {
     long heldBytes = host.program().ballast.heldBytes();
     host.powerLoss();
     assertThat(host.drive().fileSizes()).containsEntry("ballast", (int) heldBytes);
+  }
+
+  @Test
+  void itGivesWayToTheCopyOfADamagedLogInAFullQuota() throws IOException {
+    Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
+    Disk disk = host.program().ballast.platform().disk();
+    try (DiskFile file = disk.open("spill/x")) {
+      file.write(0, ByteBuffer.allocate((int) (3_950_000 - disk.usedBytes(""))));
+    }
+
+    SetAside.copyOfLog(disk);
+
+    assertThat(disk.list("damaged/1/wal")).isEqualTo(disk.list("wal"));
+    assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(4_000_000);
   }
 
   @ParameterizedTest(name = "{0} bytes, with a hole of {1}")

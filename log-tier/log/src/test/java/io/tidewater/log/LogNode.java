@@ -32,9 +32,9 @@ final class LogNode implements Program {
 
   LogNode(Platform bare, long quotaBytes) throws IOException {
     bare.disk().syncAll();
-    ballast = new Ballast(bare);
+    ballast = new Ballast(bare, quotaBytes);
     Platform platform = ballast.platform();
-    Salvage.makeRoomToStart(ballast, quotaBytes);
+    Salvage.makeRoomToStart(ballast);
     consensus = new Consensus(platform, LogTier.walBytesFor(quotaBytes));
     log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, this::attach);
   }

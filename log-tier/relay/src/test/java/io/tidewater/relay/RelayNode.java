@@ -33,7 +33,7 @@ final class RelayNode implements Program {
 
   RelayNode(Platform bare, Topology topology) throws IOException {
     bare.disk().syncAll();
-    Ballast ballast = new Ballast(bare);
+    Ballast ballast = new Ballast(bare, QUOTA_BYTES);
     Platform platform = ballast.platform();
     consensus = new Consensus(platform, LogTier.walBytesFor(QUOTA_BYTES));
     relays = new RelayTier(platform, LANE_BYTES);

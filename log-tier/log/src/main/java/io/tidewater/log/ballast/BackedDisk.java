@@ -90,6 +90,11 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
   }
 
   @Override
+  public void makeRoom(long bytes) throws IOException {
+    ballast.makeRoom(bytes);
+  }
+
+  @Override
   public long usableBytes() throws IOException {
     return disk.usableBytes();
   }

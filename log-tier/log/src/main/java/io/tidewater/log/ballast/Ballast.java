@@ -28,12 +28,14 @@ public final class Ballast {
 
   private final Platform bare;
   private final Disk disk;
+  private final long quotaBytes;
   private final NavigableMap<Long, Long> bytesByPiece = new TreeMap<>();
   private volatile long heldBytes;
   private volatile long wantedBytes;
 
   /** Picks up the files that an earlier life left. */
-  public Ballast(Platform bare) throws IOException {
+  public Ballast(Platform bare, long quotaBytes) throws IOException {
+    this.quotaBytes = quotaBytes;
     this.bare = bare;
     disk = bare.disk();
     for (String name : disk.list("")) {
@@ -76,6 +78,12 @@ public final class Ballast {
   /** All that the node can still write: the free space, and the ballast. */
   public synchronized long roomBytes() throws IOException {
     return disk.usableBytes() + heldBytes;
+  }
+
+  /** Shrinks by as much as so many more bytes would take the directory past its quota. */
+  public void makeRoom(long bytes) throws IOException {
+    want(heldBytes - Math.clamp(disk.usedBytes("") + bytes - quotaBytes, 0, heldBytes));
+    level();
   }
 
   /** Comes as near to the wanted size as the free space allows. */

@@ -57,15 +57,13 @@ public final class Salvage {
    * Frees what it safely can for a new write-ahead log. Only a node that has started can learn that
    * the rest may go. Blocks.
    */
-  public static void makeRoomToStart(Ballast ballast, long quotaBytes) throws IOException {
+  public static void makeRoomToStart(Ballast ballast) throws IOException {
     Disk disk = ballast.platform().disk();
     if (SetAside.on(disk).isEmpty()) {
       return;
     }
     // The ballast is as large as a new log and the index's room.
-    long overBytes = disk.usedBytes("") + ballast.heldBytes() - quotaBytes;
-    ballast.want(ballast.heldBytes() - Math.clamp(overBytes, 0, ballast.heldBytes()));
-    ballast.level();
+    ballast.makeRoom(ballast.heldBytes());
     if (SetAside.tookLog(disk)) {
       for (SetAside aside : SetAside.on(disk)) {
         if (Remains.holdsNoJob(aside)) {

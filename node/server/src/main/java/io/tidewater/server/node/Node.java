@@ -74,11 +74,11 @@ public final class Node implements Side {
   /** Recovers from the disk, and so blocks. */
   public Node(Platform bare, NodeSettings settings, AddressBook book) throws IOException {
     clock = new ClusterClock(bare);
-    Ballast ballast = new Ballast(bare.withClock(clock));
+    Ballast ballast = new Ballast(bare.withClock(clock), settings.diskQuotaBytes());
     Platform platform = ballast.platform();
     this.self = platform.self();
     this.settings = settings;
-    Salvage.makeRoomToStart(ballast, settings.diskQuotaBytes());
+    Salvage.makeRoomToStart(ballast);
     consensus = new Consensus(platform, LogTier.walBytesFor(settings.diskQuotaBytes()));
     relays = new RelayTier(platform, settings.logMemoryBytes() / 4);
     log =
