@@ -45,3 +45,15 @@ past the one busy dispatcher. The evidence about throughput has to come from rea
 - With 30,000 workers and 3,000 producers on 64 nodes, a node needed 3,500 connections and had 9,200. The rest were second connections, witnesses and dispatchers that workers had left, all kept for 30 to 60 s, or for
   ever beside a busy first connection. Seven nodes reached their limit, and clients that were turned away then tried through witnesses too. Such connections now close after 3 s, and a full node is tried only directly.
 - My first model of a busy host took peers' and clients' events strictly in turn, and flushed after each. That starved the peers as no real node does, and nothing was batched.
+
+## Past capacity, on real processes
+
+This target is missed. Three nodes on separate machines each shared one core with two busy loops, and had 60 producers and 600 workers with small jobs. They kept up with 10,000 jobs a second.
+Offered 18,000 for a minute, they went on saving about 17,000, while completions fell to 2,000 or 3,000. No leader or dispatcher changed. Enqueues get cheaper as they bunch up and deliveries do not,
+and a sender with under 64 KB unanswered is outside the window that slows senders, so a crowd of them is never slowed. The backlog then spilled, and drained at 2,000 to 4,000 a second while the busy loops ran.
+
+I tried limiting a node's intake whenever workers' messages wait over 40 ms and the backlog grows ([busy-or-dead-intake-limit.patch](busy-or-dead-intake-limit.patch), on b84e372). In one run it was worse where it mattered most:
+it held enqueues for 2 to 7 s at rates that the nodes had carried before, since a starved node lags that much at any load, and at 20,000 a second completions still fell to between 1,300 and 7,000.
+Held senders build large batches, which pass a limit in jobs a second in lumps. A cure probably has to share the thread's time between enqueues and workers, and not count jobs.
+
+Thirty such nodes kept up with all that sixteen generators could offer, 180,000 a second, so overload was not reached at that size.

@@ -45,6 +45,9 @@ if the others' median is worse than its own figures were when it was relieved, a
 On 48 machines at 450,000 jobs a second, relief fed itself. Each node that took over a shard slowed down, and nine were relieved within ten seconds, leaving some others with commits of 100 to 200 ms.
 Where the median is itself past the harmless level, a node must now be four times as bad.
 
+Among 1,008 new processes, each dispatcher in turn lagged while its code was compiled, was marked slow, and passed the queue to another as cold. Twelve nodes were relieved in 22 s, and jobs waited 34 s.
+A node is now not judged in its first 20 s of a role, and the fifth that may be relieved is of the nodes at work. The longest wait was then 1.2 s. The first run also began while nodes were still starting, so not all of the gain is this change's.
+
 ## Generated IDs
 
 A client that makes its own IDs can avoid a slow shard sooner than the cluster can. It keeps two home shards and leaves the slower. Homes also change every megabyte or 10 s, or one bulk producer would fill two shards' disks and feed two dispatchers.

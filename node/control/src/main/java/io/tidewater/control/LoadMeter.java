@@ -52,7 +52,8 @@ final class LoadMeter {
         intake,
         dispatched,
         arrivals.report(),
-        last.lag().micros(SAMPLES_MIN),
+        // The longer the lag, the fewer its samples.
+        last.lag().micros(1),
         last.commits().micros(SAMPLES_MIN));
   }
 

@@ -27,6 +27,9 @@ final class SlowNodes {
   /** A collection or a burst of compiling is over sooner. */
   private static final long PATIENCE_MILLIS = 3_500;
 
+  /** A JVM is slow at whatever work is new to it, and the next node would be no quicker. */
+  private static final long WARM_UP_MILLIS = 20_000;
+
   private static final int RELIEVED_SHARE_MAX = 5;
   private static final int DOUBLINGS_MAX = 5;
 
@@ -36,6 +39,8 @@ final class SlowNodes {
 
     long keepsWorkUntilMillis = Long.MIN_VALUE;
     long harmMicros = Long.MAX_VALUE;
+    long ledMillis;
+    long dispatchedMillis;
     long returnsAtMillis;
     long relievedAtMillis;
     int relapses = -1;
@@ -65,10 +70,14 @@ final class SlowNodes {
     slow.removeIf(node -> !histories.containsKey(node));
     long elapsed = nowMillis - updatedAtMillis;
     updatedAtMillis = nowMillis;
+    long atWork =
+        reports.values().stream().filter(load -> load.intake() + startsOf(load) > 0).count();
     long usualLag = median(reports, Load::lagMicros);
     long usualCommit = median(reports, Load::commitMicros);
     reports.forEach((node, load) -> {
       History history = historyOf(node);
+      history.ledMillis += load.intake() > 0 ? elapsed : 0;
+      history.dispatchedMillis += startsOf(load) > 0 ? elapsed : 0;
       // With no node at work there is nothing to compare with.
       boolean behind =
           usualLag + usualCommit > 0
@@ -88,9 +97,9 @@ final class SlowNodes {
       } else if (history.behindMillis >= PATIENCE_MILLIS) {
         if (otherCure.test(load)) {
           history.behindMillis = 0;
-        } else if (isAtWork(load)
+        } else if (isWarmAndAtWork(load, history)
             && nowMillis >= history.keepsWorkUntilMillis
-            && slow.size() < Math.max(1, reports.size() / RELIEVED_SHARE_MAX)) {
+            && slow.size() < Math.max(1, atWork / RELIEVED_SHARE_MAX)) {
           history.harmMicros = load.lagMicros() + Math.max(load.commitMicros(), usualCommit);
           relieve(node, nowMillis);
         }
@@ -115,9 +124,14 @@ final class SlowNodes {
     return Math.max(harmless, TIMES_THE_MEDIAN * usual * (usual > harmless ? 2 : 1));
   }
 
-  private static boolean isAtWork(Load load) {
-    long started = load.dispatched().values().stream().mapToLong(QueueLoad::jobsPerSecond).sum();
-    return load.intake() + started > 0;
+  private static boolean isWarmAndAtWork(Load load, History history) {
+    return load.intake() + startsOf(load) > 0
+        && (load.intake() == 0 || history.ledMillis >= WARM_UP_MILLIS)
+        && (startsOf(load) == 0 || history.dispatchedMillis >= WARM_UP_MILLIS);
+  }
+
+  private static long startsOf(Load load) {
+    return load.dispatched().values().stream().mapToLong(QueueLoad::jobsPerSecond).sum();
   }
 
   private History historyOf(int node) {

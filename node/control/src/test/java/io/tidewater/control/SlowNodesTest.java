@@ -19,6 +19,14 @@ class SlowNodesTest {
 
   SlowNodesTest() {
     IntStream.rangeClosed(1, 10).forEach(node -> report(node, 1, 4));
+    after(20);
+  }
+
+  @Test
+  void aNodeThatIsNewToItsWorkHasTimeToWarmUp() {
+    report(11, 30, 40);
+    assertThat(after(19)).isEmpty();
+    assertThat(after(2)).containsExactly(11);
   }
 
   @Test

@@ -49,7 +49,7 @@ class SpreadingTest {
     var traffic = new Traffic(world, FIRST_CLIENT, List.of("1"));
     traffic.setRate(90);
     Host<HostedNode> slow = hosts.get(topology().dispatchersOf("default", 0).getFirst() - 1);
-    world.runFor(3_000);
+    world.runFor(21_000);
 
     runAtAThird(slow, 10_000);
     traffic.enqueueMillis.clear();
