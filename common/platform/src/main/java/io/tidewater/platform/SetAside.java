@@ -42,7 +42,7 @@ public record SetAside(Disk disk, String folder) {
   /** Keeps a damaged log as it is, before recovery cuts it short. */
   public static void copyOfLog(Disk disk) throws IOException {
     try {
-      disk.makeRoom(disk.usedBytes(WAL));
+      disk.makeRoom(disk.usedBytes(WAL) + DiskFile.BLOCK_BYTES);
       // Nothing else keeps these entries, so they come before the quota.
       copyLog(disk, Long.MAX_VALUE);
       touch(disk, COPYING + "/" + LOG_ONLY);
