@@ -4,6 +4,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -141,25 +143,32 @@ public final class Simulation {
     if (!holdsInTime(this::leadersHaveNoJobs)) {
       // Nobody can count the leases of a shard that waits, so limited jobs wait with it.
       boolean anyWaits = cluster.map().shards().stream().anyMatch(faults::waitsForLostCopy);
+      // Nor can a type be resumed while the control group waits.
+      boolean controlWaits =
+          cluster.map().groups().stream()
+              .anyMatch(group -> group.id() == 0 && faults.waitsForLostCopy(group));
+      Topology topology = new Topology(cluster.map());
+      Predicate<TypeName> held =
+          name ->
+              (anyWaits && cluster.audits().history().isLimited(name))
+                  || (controlWaits && topology.policyOf(name.queue(), name.type()).paused());
       Check.DRAINS_ON_A_FULL_DISK.require(
           undrainedShards().stream()
-              .allMatch(shard ->
-                  faults.waitsForLostCopy(shard) || (anyWaits && hasOnlyLimitedJobs(shard))),
+              .allMatch(shard -> faults.waitsForLostCopy(shard) || hasOnlyJobsOf(held, shard)),
           cluster::describe);
       world.count("a lost copy found no room, and its shard needed it");
     }
   }
 
   /** Statistics are by node, so this also asks it of the leader's other shards. */
-  private boolean hasOnlyLimitedJobs(ClusterMap.Shard shard) {
+  private boolean hasOnlyJobsOf(Predicate<TypeName> types, ClusterMap.Shard shard) {
     return cluster.nodes().stream()
         .filter(host ->
             Cluster.replicasOf(host).stream()
                 .anyMatch(replica -> replica.shard() == shard.id() && replica.leading()))
         .anyMatch(host ->
             host.program().node().stats(true).logTypes().stream()
-                .allMatch(type ->
-                    type.unfinished() == 0 || cluster.audits().history().isLimited(type.name())));
+                .allMatch(type -> type.unfinished() == 0 || types.test(type.name())));
   }
 
   private boolean leadersHaveNoJobs() {

@@ -25,7 +25,9 @@ final class LostCopies {
     int lacking = 0;
     boolean lostOneLacks = false;
     for (Host<WatchedNode> host : cluster.nodes()) {
-      if (host.drive().usableBytes() > 0 || !shard.replicas().contains(host.id())) {
+      // Once faults have ended, only want of room keeps a node from starting.
+      boolean hasRoom = host.isUp() && host.drive().usableBytes() > 0;
+      if (hasRoom || !shard.replicas().contains(host.id())) {
         continue;
       }
       Optional<NodeStats.Replica> replica = replicaOf(host, shard);
