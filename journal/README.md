@@ -1,7 +1,7 @@
 # The journal
 
 Each entry settles one question: the problem, the options tried with their numbers, the wrong guesses and the choice. Entries keep the words and figures of their time, so
-read the [manual](../README.md#manual) for today's product. A `.patch` beside an entry is a design that lost, and its first line names the commit that it applies to.
+read the [manual](../README.md#manual) for today's product. A `.patch` beside an entry is a design that lost, and its opening lines name the commit that it applies to.
 
 ## The shape of the system
 
@@ -60,6 +60,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Buffered writes or O_DIRECT? | [log-writes](log-writes.md) |
 | Must a finished job be written three times? | [trailing-follower](trailing-follower.md) |
 | Are survivors copied, or segments kept? | [spilling](spilling.md) |
+| How is a backlog written only once? | [write-once](write-once.md) |
 | How does a spill not hold up the log? | [spill-latency](spill-latency.md) |
 | Why is a deep backlog cheap? | [depth](depth.md) |
 | How is a new ID found to be new? | [id-lookups](id-lookups.md) |
@@ -115,6 +116,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Where does a worker go, and how wide is a queue? | [placing-workers](placing-workers.md) |
 | How is work taken off a slow node? | [relieving-slow-nodes](relieving-slow-nodes.md) |
 | How was scale first measured? | [scale](scale.md) |
+| What happened at ten times the load? | [scale-out](scale-out.md) |
 
 ## Interfaces
 
