@@ -95,8 +95,12 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
     if (run.confirmed(Action.FAIL).findAny().isPresent() || run.delivery().via() == Via.SQS) {
       return Set.of(1);
     }
-    // It expired. That is free if the poller seems to have died with other jobs too.
-    long end = deadline(run, false);
+    // It expired. That is free if several jobs were unreported when the batch's first lease ended.
+    long end =
+        history.batchOf(run.delivery()).stream()
+            .mapToLong(each -> deadline(each, false))
+            .min()
+            .orElseThrow();
     List<Run> company =
         history.batchOf(run.delivery()).stream()
             .filter(other ->
