@@ -17,3 +17,20 @@ A job that a dispatcher holds may be starting, and only the dispatcher knows. It
 that no dispatcher holds. A pull that meets an overdue job expires it there, so a drain never reads the payloads of an hour of stale jobs.
 
 Should a retry expire too? "Has not started" was taken at its word. A job that has run may have done half its work, and its retry schedule already says when to give up.
+
+## A lease that costs no attempt
+
+A fault run (`chaos` seed 385413, at b09bb417) saw 4 of 34,711 jobs with an expiry start at attempt 1, up to 680 ms late, in one poll soon after all nodes had restarted. No client had seen an earlier lease.
+The log of that moment was gone, so the path is inferred. In one shard the two late jobs were older than jobs that the same dispatcher had handed out a second before, and a lease is recorded after a second.
+A client silently releases what a poll's slower dispatcher sends it, and so does a dispatcher whose deliveries were lost.
+
+A status has one time. Recording a lease overwrote the due time with the lease's end, and a release then made the job due "now", with a whole new life. Leases that were lost together were worse, as such jobs never expired.
+`ExpiryTest` showed both. The simulator's `EXPIRES_ON_TIME` judges only a job's first delivery, so it does not see a second one.
+
+| Option | Against it |
+|---|---|
+| Put the old due time back at the release | It must be stored all the same, and a status in the past may lie behind a relay's cursor |
+| Count from the enqueue | It is wrong after a delay, a snooze or a new payload |
+| Keep the time that the expiry counts from beside the due time (chosen) | A few bytes in each recorded lease of a first attempt. They are kept with no expiry too, since a policy may come later |
+
+The shard cannot tell a lease that never arrived from one whose worker was stopped half way. So the rule is the one that a user can see: a job can expire until it has used an attempt. One that was cut short becomes a dead letter, and can be redriven.

@@ -43,13 +43,12 @@ final class Expiries {
   }
 
   void forgetIdle() {
-    earliest.keySet().removeIf(type -> type.buffered == 0);
+    earliest.keySet().removeIf(type -> !type.hasJobs());
   }
 
   private long giveBackUpTo(long horizon, JobType type, long now) {
     long next = NEVER;
-    for (BufferedJob job = type.oldest(), newer; job != null; job = newer) {
-      newer = job.newer;
+    for (BufferedJob job : type.allJobs()) {
       long deadline = deadlineOf(job);
       if (deadline <= horizon) {
         prefetcher.giveBack(job);
@@ -72,7 +71,10 @@ final class Expiries {
     Relayed relayed = job.relayed;
     Long own = relayed.job().expiresInMillis();
     long millis = own != null ? own : job.type.policy.expiresInMillis();
-    boolean mayExpire = millis > 0 && relayed.attempts() == 0 && relayed.sharedLosses() == 0;
-    return mayExpire ? relayed.dueAtMillis() + millis : NEVER;
+    if (millis == 0 || relayed.attempts() > 0) {
+      return NEVER;
+    }
+    Long from = relayed.expiresFromMillis();
+    return (from != null ? from : relayed.dueAtMillis()) + millis;
   }
 }

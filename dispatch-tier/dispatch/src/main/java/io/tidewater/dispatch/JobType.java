@@ -159,6 +159,15 @@ final class JobType implements Throttle.Owner {
     return suspects == null ? null : suspects.getFirst();
   }
 
+  /** A copy. */
+  List<BufferedJob> allJobs() {
+    List<BufferedJob> jobs = new ArrayList<>(suspects == null ? List.of() : suspects);
+    for (BufferedJob job = oldest; job != null; job = job.newer) {
+      jobs.add(job);
+    }
+    return jobs;
+  }
+
   void add(BufferedJob job) {
     backlog.arrived(job);
     if (job.relayed.runsAlone()) {

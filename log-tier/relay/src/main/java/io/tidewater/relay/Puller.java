@@ -288,7 +288,14 @@ final class Puller {
       if (job != null && job.weightBytes() <= bytesLeft && isUnchanged(to, ref)) {
         bytesLeft -= job.weightBytes();
         var status = ref.statusOrInitial();
-        jobs.add(new Relayed(ref.key(), status.attempts(), status.losses(), ref.atMillis(), job));
+        jobs.add(
+            new Relayed(
+                ref.key(),
+                status.attempts(),
+                status.losses(),
+                ref.atMillis(),
+                job,
+                status.fellDueAtMillis()));
       } else {
         nextBytes = job != null && jobs.isEmpty() && nextBytes == 0 ? job.weightBytes() : nextBytes;
         inFlight.takeBack(to, ref.sequence());

@@ -4,6 +4,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -186,11 +187,22 @@ public sealed interface RelayMessage extends Message {
 
   /**
    * {@code attempts} have been charged, and {@code sharedLosses} more leases were lost along with
-   * others of their worker. {@code dueAtMillis} is when it last fell due.
+   * others of their worker. {@code dueAtMillis} is when it last fell due. Its expiry counts from
+   * then, or from {@code expiresFromMillis} if that is given.
    */
-  record Relayed(JobKey key, int attempts, int sharedLosses, long dueAtMillis, Job job) {
+  record Relayed(
+      JobKey key,
+      int attempts,
+      int sharedLosses,
+      long dueAtMillis,
+      Job job,
+      @Extension(93) @Nullable Long expiresFromMillis) {
     /** Most workers die of something other than a job, so one loss proves nothing. */
     public static final int LOSSES_TO_RUN_ALONE = 2;
+
+    public Relayed(JobKey key, int attempts, int sharedLosses, long dueAtMillis, Job job) {
+      this(key, attempts, sharedLosses, dueAtMillis, job, null);
+    }
 
     public boolean runsAlone() {
       return sharedLosses >= LOSSES_TO_RUN_ALONE;

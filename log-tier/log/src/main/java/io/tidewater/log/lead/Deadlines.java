@@ -39,7 +39,7 @@ final class Deadlines implements Proposals.Watcher {
     }
     Long own = status == null ? null : status.expiresInMillis();
     long millis = own != null ? own : policies.get().expiresInMillis(job.name());
-    return millis == 0 ? NEVER : job.atMillis() + millis;
+    return millis == 0 ? NEVER : job.statusOrInitial().expiresFromMillis() + millis;
   }
 
   @Override

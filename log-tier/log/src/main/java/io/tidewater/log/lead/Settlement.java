@@ -110,23 +110,27 @@ public final class Settlement {
     boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
     if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
       handBack(job, status.attempts(), 0, EXPIRED, 0);
-    } else if (isLast && status.losses() < Relayed.LOSSES_TO_RUN_ALONE && keepsLosses()) {
+    } else if (isLast && status.losses() < Relayed.LOSSES_TO_RUN_ALONE && hasFormat3()) {
       spare(job, status.attempts(), Relayed.LOSSES_TO_RUN_ALONE);
     } else {
       fail(job, status.attempts(), 0, EXPIRED, Outcome.BY_POLICY, false);
     }
   }
 
-  private boolean keepsLosses() {
+  private boolean hasFormat3() {
     return leader.policies().topology().map().hasFormat(3);
   }
 
   /** Lets the job run again at once, and gives it the attempt back. */
   private void spare(JobRef job, int attempt, int losses) {
-    long now = leader.clock.wallMillis();
-    proposals.setStatus(
-        job.with(
-            job.statusOrInitial().next(State.WAITING, attempt - 1, now, 0).withLosses(losses)));
+    proposals.setStatus(job.with(uncharged(job.statusOrInitial(), attempt).withLosses(losses)));
+  }
+
+  /** The lease may never have reached a worker, so it must not put off the job's expiry. */
+  private Status uncharged(Status status, int attempt) {
+    return status
+        .next(State.WAITING, attempt - 1, leader.clock.wallMillis(), 0)
+        .withExpiryClockOf(status);
   }
 
   /** Memory holds an error until a checkpoint writes it. At quota, draining goes first. */
@@ -300,15 +304,17 @@ public final class Settlement {
           return false;
         }
         long endsAt = now + 1 + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
-        proposals.setStatus(
-            job.with(
-                Versions.beforeRecording(lease, job)
-                    .next(State.LEASED, attempt, endsAt, lease.leaseId())));
+        Status leased =
+            Versions.beforeRecording(lease, job)
+                .next(State.LEASED, attempt, endsAt, lease.leaseId());
+        proposals.setStatus(job.with(hasFormat3() ? leased.withExpiryClockOf(status) : leased));
       }
       case RELEASE -> {
-        if (recorded || millis > 0) {
-          long dueAt = millis > 0 ? now + millis + 1 : now;
+        if (millis > 0) {
+          long dueAt = now + millis + 1;
           proposals.setStatus(job.with(status.next(State.WAITING, attempt - 1, dueAt, 0)));
+        } else if (recorded) {
+          proposals.setStatus(job.with(uncharged(status, attempt)));
         }
       }
       case EXPIRE -> {
@@ -318,7 +324,7 @@ public final class Settlement {
         }
         if (LeaseToken.isVisibilityTimeout(lease.leaseId())) {
           handBack(job, attempt, 0, EXPIRED, 0);
-        } else if (source.sharedLoss() && status.losses() < SHARED_LOSSES_MAX && keepsLosses()) {
+        } else if (source.sharedLoss() && status.losses() < SHARED_LOSSES_MAX && hasFormat3()) {
           spare(job, attempt, status.losses() + 1);
         } else {
           fail(job, attempt, 0, EXPIRED, Outcome.BY_POLICY, false);

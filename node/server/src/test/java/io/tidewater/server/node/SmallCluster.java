@@ -6,6 +6,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
@@ -84,6 +85,15 @@ final class SmallCluster {
         .results()
         .getFirst()
         .status();
+  }
+
+  /** Dead letters too. */
+  List<JobView> lookUp(String id) {
+    return askShard(
+            JobKey.hashOf(id),
+            shard -> new ShardRequest.Lookup(1, shard, List.of(QUEUE), id, true),
+            ShardReply.Page.class)
+        .jobs();
   }
 
   /** Polls the queue's first dispatcher that is up. */

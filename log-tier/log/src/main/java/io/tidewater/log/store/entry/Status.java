@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param sharedLosses how often its lease was lost along with others, which costs no attempt, since
  *     a worker last reported on it; null for never
  * @param expiresInMillis a copy of the job's, so that finding it takes no read of the record
+ * @param fellDueAtMillis what its expiry counts from, once a lease at its first attempt has taken
+ *     that time out of {@code atMillis}
  */
 public record Status(
     State state,
@@ -24,7 +26,8 @@ public record Status(
     String error,
     @Extension(50) @Nullable Integer sharedLosses,
     @Extension(88) @Nullable Long expiresInMillis,
-    @Extension(89) @Nullable Version version) {
+    @Extension(89) @Nullable Version version,
+    @Extension(92) @Nullable Long fellDueAtMillis) {
   /** The status of a record that is only a later payload of another job, and goes with that job. */
   public static final Status PAYLOAD = new Status(State.REMEMBERED, 0, Long.MAX_VALUE, 0, "");
 
@@ -44,7 +47,7 @@ public record Status(
   public record Version(long sequence, long rerunAtMillis) {}
 
   public Status(State state, int attempts, long atMillis, long leaseId, String error) {
-    this(state, attempts, atMillis, leaseId, error, null, null, null);
+    this(state, attempts, atMillis, leaseId, error, null, null, null, null);
   }
 
   public int losses() {
@@ -60,16 +63,26 @@ public record Status(
         error,
         losses == 0 ? null : losses,
         expiresInMillis,
-        version);
+        version,
+        fellDueAtMillis);
   }
 
   public Status withError(String text) {
     return new Status(
-        state, attempts, atMillis, leaseId, text, sharedLosses, expiresInMillis, version);
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        text,
+        sharedLosses,
+        expiresInMillis,
+        version,
+        fellDueAtMillis);
   }
 
   public Status withExpiry(@Nullable Long millis) {
-    return new Status(state, attempts, atMillis, leaseId, error, sharedLosses, millis, version);
+    return new Status(
+        state, attempts, atMillis, leaseId, error, sharedLosses, millis, version, fellDueAtMillis);
   }
 
   public Status withVersion(long sequence, long rerunAtMillis) {
@@ -81,10 +94,30 @@ public record Status(
         error,
         sharedLosses,
         expiresInMillis,
-        new Version(sequence, rerunAtMillis));
+        new Version(sequence, rerunAtMillis),
+        fellDueAtMillis);
   }
 
-  /** Keeps its options, and what its earlier runs have shown: the error and the losses. */
+  /** Undoes what {@link #next} did to the clock of its expiry. */
+  public Status withExpiryClockOf(Status earlier) {
+    Long fellDueAt =
+        earlier.isUnstarted() ? Long.valueOf(earlier.expiresFromMillis()) : earlier.fellDueAtMillis;
+    return new Status(
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        version,
+        fellDueAt);
+  }
+
+  /**
+   * Keeps its options, and what its earlier runs have shown: the error and the losses. The clock of
+   * its expiry starts again.
+   */
   public Status next(State nextState, int nextAttempts, long nextAtMillis, long nextLeaseId) {
     return new Status(
         nextState,
@@ -94,16 +127,22 @@ public record Status(
         error,
         sharedLosses,
         expiresInMillis,
-        version);
+        version,
+        null);
   }
 
   public boolean isPayload() {
     return equals(PAYLOAD);
   }
 
-  /** Whether it waits for its first start, as far as the log knows. Only then can it expire. */
+  /** Whether it waits, and has used no attempt. Only then can it expire. */
   public boolean isUnstarted() {
-    return state == State.WAITING && attempts == 0 && sharedLosses == null;
+    return state == State.WAITING && attempts == 0;
+  }
+
+  /** For a job that {@link #isUnstarted}. */
+  public long expiresFromMillis() {
+    return fellDueAtMillis != null ? fellDueAtMillis : atMillis;
   }
 
   public boolean hasOwnDeadline() {

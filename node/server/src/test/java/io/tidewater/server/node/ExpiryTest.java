@@ -1,0 +1,115 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.world.Host;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lease that costs no attempt leaves a job's deadline where it was. */
+class ExpiryTest {
+  private static final long EXPIRY_MILLIS = 10_000;
+  private static final long LONG_LEASE_MILLIS = 60_000;
+
+  private final SmallCluster cluster = new SmallCluster(1);
+  private long deadline;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatIsReleasedAfterItsDeadlineNeverStarts(boolean restarts) {
+    enqueue(1);
+    LeaseToken lease = leaseOne();
+    if (restarts) {
+      cluster.world.runFor(2_000);
+      cluster.hosts.forEach(Host::crash);
+      cluster.hosts.forEach(Host::start);
+      cluster.awaitReady();
+    }
+    runUntil(deadline + 100);
+    assertThat(cluster.tellShard(Outcome.of(lease, Action.RELEASE))).isEqualTo(Outcome.Status.OK);
+
+    assertAllExpired(1);
+  }
+
+  @Test
+  void aJobThatIsReleasedInTimeRunsAgainUntilItsFirstDeadline() {
+    enqueue(1);
+    for (int i = 0; i < 3; i++) {
+      LeaseToken lease = leaseOne();
+      cluster.world.runFor(2_500);
+      cluster.tellDispatcher(Outcome.of(lease, Action.RELEASE));
+    }
+    runUntil(deadline + 100);
+
+    assertAllExpired(1);
+  }
+
+  /** After two losses they wait apart from other jobs, to run alone. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void jobsWhoseLeasesWereLostTogetherKeepTheirDeadline(int losses) {
+    enqueue(2);
+    for (int i = 0; i < losses; i++) {
+      assertThat(cluster.lease(List.of(), 2, 4_200)).hasSize(2);
+      cluster.world.runFor(4_500);
+    }
+    runUntil(deadline + 100);
+
+    assertAllExpired(2);
+  }
+
+  @Test
+  void aSnoozeStartsTheClockAgain() {
+    enqueue(1);
+    LeaseToken lease = leaseOne();
+    runUntil(deadline + 100);
+    cluster.tellDispatcher(new Outcome(lease, Action.RELEASE, "", 1_000));
+    cluster.world.runFor(EXPIRY_MILLIS - 1_000);
+
+    assertThat(leaseOne().attempt()).isEqualTo(1);
+  }
+
+  private void enqueue(int jobs) {
+    var policy = new Policy(null, null, null, null, null, null, null, null, null);
+    var change =
+        new ControlRequest.ChangePolicy(
+            1,
+            new TypeName(SmallCluster.QUEUE, "a"),
+            new PolicyChange(policy.withExpiry(EXPIRY_MILLIS), List.of()));
+    IntStream.rangeClosed(1, 3).forEach(node -> cluster.ask(node, change));
+    cluster.world.runFor(1_000);
+    IntStream.range(0, jobs).forEach(i -> cluster.enqueue("job-" + i));
+    deadline = cluster.world.nowMillis() + EXPIRY_MILLIS;
+  }
+
+  private LeaseToken leaseOne() {
+    List<LeaseToken> leases = cluster.lease(LONG_LEASE_MILLIS);
+    assertThat(leases).hasSize(1);
+    return leases.getFirst();
+  }
+
+  private void runUntil(long millis) {
+    cluster.world.runFor(millis - cluster.world.nowMillis());
+  }
+
+  private void assertAllExpired(int jobs) {
+    assertThat(cluster.lease(LONG_LEASE_MILLIS)).isEmpty();
+    for (int i = 0; i < jobs; i++) {
+      assertThat(cluster.lookUp("job-" + i))
+          .singleElement()
+          .returns(JobView.State.DEAD, JobView::state)
+          .returns("expired", JobView::lastError);
+    }
+  }
+}
