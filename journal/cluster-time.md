@@ -21,6 +21,8 @@ So nodes at rest compare clocks twice a minute, and once a second while in doubt
 ## Details that took thought
 
 - **A right clock is used as it is.** Time from a peer is uncertain by half a round trip, which would have made every node a little different from NTP's time. Only an outvoted node uses a peer's.
+- **An outvoted node keeps refining.** The first version kept the reading that it had adopted. On separate machines a cold JVM's round trip left one node 120 ms off for as long as its clock was wrong, and
+  154 delayed jobs ran up to 126 ms early. Each later reading now moves the time just far enough to lie within that reading's error.
 - **A starting node holds back consensus messages until its time is agreed.** Any node that can send it one can also tell it the time, so this costs one round trip and no availability.
 - **Most clocks win only after a minute,** since one bad time server moves them all together. The price is that a lone node follows a real correction a minute late.
 - **Two nodes that start cold and disagree** cannot know who is right. Each stores a time that has passed, once a minute, and they take the earlier clock that is not before it.

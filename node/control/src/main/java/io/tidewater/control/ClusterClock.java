@@ -239,6 +239,10 @@ public final class ClusterClock implements Clock {
         adopt(middle);
       }
       outvoted = majority != null ? !majority.agreesWith(ownMachine()) : outvoted;
+      if (majority != null && outvoted) {
+        // The reading that was adopted may have come by a slow round trip, as at a start.
+        offsetMillis = majority.nearestTo(offsetMillis);
+      }
       return;
     }
     doubtedAtMillis = Math.min(doubtedAtMillis, monotonicMillis());

@@ -19,6 +19,11 @@ final class TimeVote {
       return Math.abs(offsetMillis - other.offsetMillis)
           <= TOLERANCE_MILLIS + errorMillis + other.errorMillis;
     }
+
+    /** Of the offsets that this reading allows. */
+    long nearestTo(long offset) {
+      return Math.clamp(offset, offsetMillis - errorMillis, offsetMillis + errorMillis);
+    }
   }
 
   private final int voters;

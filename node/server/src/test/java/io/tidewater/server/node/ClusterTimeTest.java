@@ -57,6 +57,20 @@ class ClusterTimeTest {
   }
 
   @Test
+  void aTimeThatCameByASlowRoundTripIsRefined() {
+    cluster.host(1).crash();
+    cluster.host(1).jumpWallClock(HOUR);
+    cluster.host(2).pause();
+    cluster.host(3).pause();
+    cluster.host(1).start();
+    cluster.world.runFor(400);
+    cluster.host(2).resume();
+    cluster.host(3).resume();
+    cluster.world.runFor(3_000);
+    assertTimeIsOffBy(0, 1, 2, 3);
+  }
+
+  @Test
   void mostClocksMoveClusterTimeOnlyIfTheyStayMoved() {
     cluster.host(1).jumpWallClock(HOUR);
     cluster.host(2).jumpWallClock(HOUR);
