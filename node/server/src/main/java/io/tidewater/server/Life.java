@@ -9,6 +9,7 @@ import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.net.Clients;
 import io.tidewater.server.net.Doorman;
@@ -142,7 +143,7 @@ final class Life implements AutoCloseable {
   private CompletableFuture<ClusterStats> ownStats() {
     OwnRequest request = new OwnRequest();
     loop.execute(() -> node.receive(request, new ControlRequest.GetStats(1, false, true)));
-    return request.reply.thenApply(ClusterStats.class::cast);
+    return request.reply.thenApply(reply -> ((ControlReply.Stats) reply).stats());
   }
 
   private <T extends AutoCloseable> T open(T resource) {
