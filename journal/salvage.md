@@ -22,7 +22,8 @@ Only the third was built.
 **The node keeps its log.** It used to lose its terms, its votes and the control group with the index. Now the log is copied, and a shard whose log reaches back to its start is rebuilt exactly, with no operator.
 
 **When to delete.** "Once this replica has caught up" deadlocks on a disk that is over half full, as the old files take the room. The node instead asks the leader, which answers after a commit. Such an answer with no accepted loss means that a majority has
-every job, whether or not this replica is part of it. The accepted loss is read from the term, so a node that was down at the time learns of it too.
+every job, whether or not this replica is part of it. That alone deadlocked too, once the old files counted against the quota (seed 22090281 at 9457a99c): the other followers were full, so the commit needed this replica, which needed the room.
+A leader that stays elected for 3 s without a commit therefore answers as well. It may then have the only copy of a few jobs until the replica has caught up, which we preferred to a shard that stops for good. The accepted loss is read from the term, so a node that was down at the time learns of it too.
 
 **Which jobs had finished.** Spill files keep finished jobs until they are trimmed. Finishing is final, so any readable row or log entry that says so can be believed, however stale the rest is. The absence of a row is never believed, since the index may have a hole.
 A remembered ID is stored as a job with no payload. If its state is unreadable it becomes a dead letter, so that no worker gets an empty job.

@@ -330,6 +330,25 @@ class SalvageTest {
   }
 
   @Test
+  void oldFilesMakeWayForAReplicaWithoutWhichItsShardCannotCommit() {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    cluster.host(2).drive().setCapacityBytes(QUOTA_BYTES / 4);
+    for (int part = 0; cluster.enqueue("probe" + part) == EnqueueResult.Status.SAVED; part++) {
+      cluster.enqueueBacklog("a-job-of-two-kilobytes-" + part + "-", 50);
+    }
+    long unfinished = cluster.unfinishedOn(1);
+    assertThat(cluster.unfinishedOn(2)).isLessThan(unfinished / 2);
+    Host<LogNode> host = cluster.host(3);
+
+    loseIndex(host);
+    host.start();
+    cluster.world.await("it catches up", () -> cluster.unfinishedOn(3) == unfinished, 60_000);
+
+    assertThat(cluster.lookUp("probe0")).hasSize(1);
+    assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+  }
+
+  @Test
   void anIndexThatCannotBeReadAtAllLosesNoJobAndMakesNoIdLiveTwice() {
     LogCluster cluster = cluster(1, 1);
     load(cluster, "a", 600);

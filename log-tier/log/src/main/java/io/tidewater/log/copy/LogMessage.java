@@ -93,7 +93,7 @@ public sealed interface LogMessage extends Message {
     long id();
   }
 
-  /** Sent after a commit, so with no loss a majority has every job. */
+  /** With no loss, the leader has every job. */
   @Tag(223)
   record LossAnswer(int shard, long id, boolean lossAccepted) implements LogMessage, ToSalvage {}
 
