@@ -66,3 +66,9 @@ Asking the leaders before the node has a log would end the problem for good, but
 
 The first test found a fault in consensus: a replica that had just installed a checkpoint from before the accepted loss took a late heartbeat as proof that it had diverged.
 The planted bug is `old-files-deleted-after-loss`.
+
+## A shard that failed to form
+
+Seed 40162027 at 2bf055e5, one of 50,000, made a finished job again although no loss was accepted. A node set its files aside while a new shard was forming, and the map then dropped that shard.
+Salvage took any unlisted shard for one that the map had lost, and with no range to go by it claimed other shards' jobs too. A damaged batch names no shard, and `SalvageTest` shows the fault with one.
+A shard is dropped only before its split starts, so it has no jobs, and a higher ID is always listed in the same change. Its files are now simply deleted. A shard above the map's highest ID is still salvaged.

@@ -126,6 +126,13 @@ final class LogCluster {
     publish(topology.map().shards(), List.of(split));
   }
 
+  /** Shard 2 begins to form, but the map drops it and lists 3 in its place. */
+  void failToFormAShard() {
+    found(2);
+    groups.remove(2);
+    publish(topology.map().shards(), List.of(new ClusterMap.Split(1, 3, MIDDLE, Long.MAX_VALUE)));
+  }
+
   private void finishSplit() {
     if (hosts.stream()
         .anyMatch(host -> host.isUp() && !host.program().log.finishedSplits().isEmpty())) {

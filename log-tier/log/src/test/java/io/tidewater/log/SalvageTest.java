@@ -381,12 +381,7 @@ class SalvageTest {
       host.mayStopOn(failure -> failure instanceof UncheckedIOException);
       host.start();
     }
-    for (String name : host.drive().list("wal")) {
-      int at = textOf(host, "wal/" + name).indexOf("|a7|a7|");
-      if (at >= 0) {
-        host.drive().garble("wal/" + name, at);
-      }
-    }
+    garbleInLog(host, "|a7|a7|");
     if (!running) {
       host.start();
     }
@@ -396,6 +391,34 @@ class SalvageTest {
     acceptRisk(cluster);
     expected.put("a7", List.of());
     checkWhole(cluster);
+  }
+
+  @Test
+  void aShardThatFailedToFormBringsBackNoFinishedJobOfAnother() throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    cluster.enqueueAtOnce("a", 20);
+    cluster.failToFormAShard();
+    for (int i = 0; i < 20; i++) {
+      cluster.cancel("a" + i);
+      expected.put("a" + i, List.of());
+    }
+    Host<LogNode> host = cluster.host(1);
+    host.crash();
+    garbleInLog(host, "|a7|a7|");
+    host.drive().setAside(new DamagedIndexException("one block failed its checksum"), QUOTA_BYTES);
+    host.start();
+    cluster.world.runFor(3_000);
+
+    checkWhole(cluster);
+  }
+
+  private static void garbleInLog(Host<LogNode> host, String text) throws IOException {
+    for (String name : host.drive().list("wal")) {
+      int at = textOf(host, "wal/" + name).indexOf(text);
+      if (at >= 0) {
+        host.drive().garble("wal/" + name, at);
+      }
+    }
   }
 
   private static String textOf(Host<LogNode> host, String name) throws IOException {
