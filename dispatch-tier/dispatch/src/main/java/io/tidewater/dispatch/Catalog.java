@@ -155,13 +155,30 @@ final class Catalog {
     }
     boolean fits = makeRoom(queue, name.type(), bytes, victims, now);
     type = queue.types.get(name.type());
-    if (!fits || !memory.tryRecord(Use.TYPES, bytes - (type == null ? 0 : type.recordBytes))) {
+    int moreBytes = bytes - (type == null ? 0 : type.recordBytes);
+    boolean paid =
+        fits
+            ? memory.tryRecord(Use.TYPES, moreBytes)
+            : victims == Victims.ANY && queue.types.isEmpty() && tryBorrow(name, moreBytes);
+    if (!paid) {
       missed(queue, name.type(), session);
       return null;
     }
     type = type == null ? add(queue, name.type()) : type;
     type.recordBytes = bytes;
     return type;
+  }
+
+  /**
+   * Running jobs pin their types, perhaps for hours. So a queue with an idle worker and no type may take
+   * a little of the jobs' room, which {@link #tick} wins back.
+   */
+  private boolean tryBorrow(TypeName name, int bytes) {
+    return bytes <= memory.recordRoomBytes(Use.TYPES) + memory.limitBytes() / 32
+        && bytes <= memory.roomBytes()
+        && isServed(name)
+        && hasIdleWorkerFor(name)
+        && memory.tryTake(Use.TYPES, bytes);
   }
 
   private @Nullable JobQueue queueWithoutWorkers(String name) {

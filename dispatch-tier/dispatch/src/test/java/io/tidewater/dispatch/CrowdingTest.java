@@ -127,6 +127,22 @@ class CrowdingTest {
   }
 
   @Test
+  void longJobsThatPinEveryTypeRecordDoNotKeepAnotherQueueOut() {
+    var rig = new Rig(1, MEMORY, 1, 1);
+    new FakeWorker(rig, "other", List.of(), 1, false, FakeWorker.sleeping(rig, 1));
+    FakeShard other = addShard(rig, "other");
+    new FakeWorker(rig, List.of(), 100, false, (_, _) -> {});
+    IntStream.range(0, 100).forEach(i -> rig.shards.getFirst().enqueue("type" + i, 10, 0));
+    rig.runMillis(3_000);
+
+    FakeJob job = other.enqueue("a-name-as-long-as-any", 100, 0);
+    rig.runMillis(1_000);
+
+    assertThat(job.finished).isTrue();
+    assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(MEMORY);
+  }
+
+  @Test
   void noJobRunsTwiceWhileTypesAreEvicted() {
     var rig = new Rig(1, MEMORY, 1, 29);
     new FakeWorker(rig, List.of(), 16, false, FakeWorker.sleeping(rig, 50));
