@@ -148,6 +148,45 @@ The model was wrong, or asked for more than is promised, in these ways:
 | 7825728 | Let a node that it had cut off reach one that joined later, and lead again | It is cut off from those too |
 | 10002084 | Audited while a stalled connection still held an enqueue | Stalls end with the faults |
 
+## After the rebuild
+
+The relay, the slot policy, limits, salvage and the store were all rebuilt at once. About one seed in 300 then failed (e0b95316), and 6 in 50,000 at 2bf055e5. These are the ones that were followed up across modules.
+
+| Seeds | Commit | Seen as | Cause | Test |
+|---|---|---|---|---|
+| 20030354 | 34e62a5d | 4 jobs under a limit of 3 | A count of leases trusted the tallies of cold types, which had just become a cache. Each change was right without the other | `LeaseCountsTest` |
+| 21030747, 40330386 | 1444074a, 2bf055e5 | The quota passed by 1 to 2% | The copy of a damaged log. The check had skipped such times ([salvage.md](salvage.md#room-for-the-old-files)) | `BallastTest` |
+| 22090281 | 9457a99c | Shards that never commit again | Our fix for the quota: old files kept out the replica that their release needed | `SalvageTest` |
+| 32080 | 1c6056d6 | An offer after 1.05 s with no fault | Running jobs pinned all the type records of a 64 KB dispatcher. A queue with an idle worker and no record may now borrow from the jobs' room, up to a 32nd of the memory for all such queues. The seed passes with that switched on only from its cause | `CrowdingTest` |
+| 9256197 | 34e62a5d | A needless rerun | A dispatcher that stood still twice was taken for deaf by a node that had not asked it | `FailureDetectorTest` |
+
+`DiskSpaceTest`'s bound had been loosened because it failed on half of all seeds, in the last release too. The bound was right. A segment that was deleted during a measurement counted both as free space and as room that the log could still give up.
+Fixing that left 1 failure in 30 seeds, and counting the hot jobs' index rows left none.
+
+No seed has one copy or salvages, and reading that code found four faults that thousands of seeds could not. Each failed a new test first.
+
+| Fault | Test |
+|---|---|
+| A job whose payload was being replaced was shown as damaged, and left out of a backup. With three copies the client was sent round again | `ReplacedPayloadTest` |
+| Salvage missed the last batch of a kept segment if its header was damaged | `SalvageTest` |
+| Salvage dropped a replaced job's attempts and due time if it met the payload first | `SalvageTest` |
+| A sole voter that met damage while running cut its log short with no copy | `SalvageTest` |
+
+Neither `run_again` nor expiry gives a job a new number, so a backup's sweep needed no change.
+
+The model was wrong in these ways. For the first and the last, the same builds pass with only the check changed.
+
+| Seeds | What it did | Now |
+|---|---|---|
+| 20030863 and seven more | Took a delivery that went down with a tunnel for a run | It is excused after a notice of loss, and must then never start |
+| 9219148 | Took a rolled-back node on an old map for well, and destroyed a second copy | The node must have all its replicas first |
+| 40221434, 40341609 | Expected paused jobs to drain while the control group waited for a node with no room to start | They may wait with it |
+
+At 93ef9c54 the planted bugs for lost disks and power cuts were caught: `boot-file-vouches` (seed 79), `farewell-used-twice` (32), `recovery-not-synced` (37) and `lost-majority-carries-on` (44).
+At f09d46d6 so were `old-files-deleted-after-loss`, `flipped-bit-drops-batch` and `damage-taken-for-torn-tail`, by their tests. The other patches were only checked to apply.
+
+Storms that always have a chosen fault, larger jobs and more queues reached the stalls on full disks in hundreds of seeds, where ordinary ones took tens of thousands.
+
 ## Seeds run
 
 A seed costs 0.12 to 0.3 s of a core, by machine. Each row is one commit and fresh seeds.
@@ -158,8 +197,9 @@ A seed costs 0.12 to 0.3 s of a core, by machine. Each row is one commit and fre
 | f0e74db | 2,000,000 to 2,099,999 | 7 |
 | b2360f3 | 36,000 from 7,000,000 up | 1 |
 | 70fa5d9 | 30,000,000 to 30,099,999 | 1, which is still open below |
+| 2bf055e5 | 50,000 from 40,000,000 up | 6 |
 
-The last run simulated 465 hours, in 20 minutes on 24 cores. In it 2 seeds gave a split larger disks, 2,913 turned the beacons' worker away, and none excused a shard from draining.
+The run at 70fa5d9 simulated 465 hours, in 20 minutes on 24 cores. In it 2 seeds gave a split larger disks, 2,913 turned the beacons' worker away, and none excused a shard from draining.
 
 Some 160,000 more ran while the first bugs were fixed, and some 480,000 while the runs were made wider. `once-failed.txt` names the seeds that failed, but for that one and
 about 130 that repeated seed 15's late offer and were not traced one by one.
@@ -169,11 +209,14 @@ It took a disk's last byte twice running (401084), and audited while a shard sti
 
 ## Still open
 
+- **Seed 40272017 fails at 2bf055e5**, and passes if it is given a few seconds more. After 55 kills of clients most of its jobs are crash suspects, and its one worker runs those one at a time. Suspects under a limit got hardly a turn until the others were done.
+- A follower that its shard needs takes jobs for which it has no room. If another program also takes whatever is freed, its log fills, and it then counts as down for all its shards. One in 600 altered storms stalled so, beside a node that had lost its index.
+- Seed 9135089 at e0b95316 was refused with live jobs at 24.96% of a 768 KB file system, where the check wants 25%. The nodes' disks were 80% full, mostly with the log and the ballast. Neither the check nor the system was changed.
+
 - **Seed 30062349 fails at 70fa5d9:** an enqueue that was answered `duplicate` made a job. The network repeated a passed-on request, and the copy came 780 ms later, after the leader had restarted
   and the ID had become free. A node forgets which such requests it has seen when it restarts, and a sender's fence stops only earlier requests, not the same one again. A passed-on cancel would be repeated likewise.
   The server's `PeerChannel` never sends a message twice, so by our reading real nodes cannot meet this, but `Network` allows it. The seed is not among the tests.
 - A split judges room by the quota. On a file system that is smaller, it can start, run out, and keep its partial copy until there is room, so enqueues are refused sooner (seed 8056714).
-- A dispatcher that is short of memory can admit a session without credit, and evict it before it has brought a job (seed 7604067).
 - A polling node of 0.1.0 ignores a hollow replica's referral, so the first bug above is closed only once every node is upgraded.
-- No seed has older nodes, one copy, a check on limits, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
+- No seed has older nodes, one copy, a salvage, a check on rates, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
 - A truncation or a hole is durable at once, and a move between folders syncs the one that it leaves. A real file system may lose the first two, which only brings finished jobs' bytes back.

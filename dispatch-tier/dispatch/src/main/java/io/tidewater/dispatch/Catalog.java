@@ -170,8 +170,8 @@ final class Catalog {
   }
 
   /**
-   * Running jobs pin their types, perhaps for hours. So a queue with an idle worker and no type may take
-   * a little of the jobs' room, which {@link #tick} wins back.
+   * Running jobs pin their types, perhaps for hours. So a queue with an idle worker and no type may
+   * take a little of the jobs' room, which {@link #tick} wins back.
    */
   private boolean tryBorrow(TypeName name, int bytes) {
     return bytes <= memory.recordRoomBytes(Use.TYPES) + memory.limitBytes() / 32
