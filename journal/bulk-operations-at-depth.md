@@ -1,7 +1,7 @@
 # The controls on a deep backlog
 
 The controls had only met small backlogs. The `Controls` driver in `acceptance/` fills three machines with 33 million jobs, uses each control
-through each interface beside a healthy load, and checks every count against what it enqueued. docs/performance.md has the present figures.
+through each interface beside a healthy load, and checks every count against what it enqueued. [figures-at-ff5f4c3.md](figures-at-ff5f4c3.md#the-controls-on-a-deep-backlog) has the figures.
 
 ## What it found
 

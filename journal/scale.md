@@ -1,6 +1,6 @@
 # Measuring scale
 
-The figures are in [docs/performance.md](../docs/performance.md#scale). Losing a node at depth has its own entry, [repair-at-depth.md](repair-at-depth.md).
+The figures are in [figures-at-ff5f4c3.md](figures-at-ff5f4c3.md#scale). Losing a node at depth has its own entry, [repair-at-depth.md](repair-at-depth.md).
 
 Simulated time had found no fault among 1,000 nodes. Real ones fell over twice, both times because work takes no time in a simulation:
 every timeout that answered slowness with more work fed itself.

@@ -44,7 +44,7 @@ every worker is sent the new map. A random delay before moving would need the fl
 
 That rule missed workers large enough to divide their slots ([below](#when-to-widen)), which is what `idle-workers.json` has. With everything on one 8-core machine its
 drain fell to 3,000 and 11,000 jobs/s as the queue widened, and took 15.5 and 18.0 s, against 13.2 s beside 30 idle workers. They now stay too, which
-made the dip shallower but did not reach the aim; [the figures](../docs/performance.md#idle-workers) are from after it.
+made the dip shallower but did not reach the aim; [the figures](figures-at-ff5f4c3.md#idle-workers) are from after it.
 
 ## Limits
 
