@@ -4,7 +4,6 @@ import static io.tidewater.chaos.check.Faults.SECOND;
 import static io.tidewater.chaos.history.Promise.EXPIRY;
 
 import io.tidewater.chaos.history.Event.DeadLetter;
-import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.LookUp;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Kind;
@@ -56,12 +55,15 @@ record ExpiryChecks(History history, Verdict verdict, Faults faults) {
           verdict.expect(EXPIRY, lookUp.job() == null, "an expired job still waited", id);
         }
       }
-      return;
     }
-    Delivery first = job.runs.getFirst().delivery();
-    if (first.attempt() == 1) {
-      verdict.expect(
-          EXPIRY, faults.leasedAfter(first) <= deadline, "a job started after it had expired", id);
+    for (Job.Run run : job.runs) {
+      if (run.delivery().attempt() == 1) {
+        verdict.expect(
+            EXPIRY,
+            faults.leasedAfter(run.delivery()) <= deadline,
+            "a job started after it had expired",
+            id);
+      }
     }
   }
 

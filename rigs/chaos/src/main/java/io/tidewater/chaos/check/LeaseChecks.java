@@ -29,7 +29,7 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
         checkDelay(id, job.send, run.delivery());
         checkStaleIsFinal(id, run);
         for (Run later : job.runs.subList(i + 1, job.runs.size())) {
-          checkPair(id, run, later.delivery());
+          checkPair(id, run, later);
         }
       }
     }
@@ -131,8 +131,27 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
         || !faults.isCalm(job.send.start(), seenAt);
   }
 
-  private void checkPair(History.Id id, Run earlier, Delivery later) {
+  /**
+   * A failover can grant one attempt twice. The earlier lease is not late while it has time left,
+   * and may be the one that the shard honours, as long as it does not honour both.
+   */
+  private boolean mayPrevail(Run earlier, Run later) {
     Delivery first = earlier.delivery();
+    long endsAt =
+        earlier
+            .confirmed(Action.EXTEND)
+            .filter(report -> report.start() < later.delivery().end())
+            .mapToLong(report -> report.start() + 1_000 * report.millis())
+            .reduce(first.start() + 1_000 * first.leaseMillis(), Math::max);
+    return later.delivery().attempt() == first.attempt()
+        && later.delivery().end() < Math.min(endsAt, earlier.givenUpAt())
+        && !faults.isCalm(first.start(), later.delivery().end())
+        && later.confirmed(Action.FAIL, Action.FAIL_PERMANENTLY).findAny().isEmpty();
+  }
+
+  private void checkPair(History.Id id, Run earlier, Run next) {
+    Delivery first = earlier.delivery();
+    Delivery later = next.delivery();
     for (Report failure : earlier.confirmed(Action.FAIL).toList()) {
       if (faults.leasedAfter(later) > failure.end()) {
         verdict.expect(
@@ -158,7 +177,8 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
             id);
       }
     }
-    if (later.attempt() > first.attempt() || faults.leasedAfter(later) > first.end()) {
+    if (!mayPrevail(earlier, next)
+        && (later.attempt() > first.attempt() || faults.leasedAfter(later) > first.end())) {
       for (Report report : earlier.reports()) {
         // Only a failure's answer is durable. A cut-off dispatcher may still grant the rest.
         boolean binding =

@@ -8,7 +8,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -67,10 +71,14 @@ public final class Web {
 
   private static HttpResponse<byte[]> send(HttpRequest.Builder request, int seconds)
       throws IOException {
+    // A request's own timeout ends with the head, and a power cut can strike in the body.
+    Future<HttpResponse<byte[]>> response =
+        CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     try {
-      return CLIENT.send(
-          request.timeout(Duration.ofSeconds(seconds)).build(),
-          HttpResponse.BodyHandlers.ofByteArray());
+      return response.get(seconds, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      response.cancel(true);
+      throw new IOException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();

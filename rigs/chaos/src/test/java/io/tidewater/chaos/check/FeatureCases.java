@@ -138,6 +138,14 @@ final class FeatureCases {
   private static List<Case> expiry() {
     return List.of(
         new Case(
+            EXPIRY,
+            "a release moves the deadline",
+            s -> {
+              Copy job = expiring(s);
+              s.report(s.lease(job, 1, 10), Action.RELEASE, 1_500, Status.OK);
+              s.finish(job, 1, s.pick(1_990, 2_010));
+            }),
+        new Case(
             EXPIRY, "an expired job starts", s -> s.finish(expiring(s), 1, s.pick(1_990, 2_010))),
         new Case(
             EXPIRY, "a job expires too soon", s -> expire(s, expiring(s), s.pick(2_000, 1_990))),

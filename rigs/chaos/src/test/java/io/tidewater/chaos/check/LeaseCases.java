@@ -216,6 +216,18 @@ final class LeaseCases {
             }),
         new Case(
             LATE_OUTCOMES,
+            "two leases of one attempt are both honoured",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.fault(0, 5_000);
+              long first = s.lease(job, 1, 10);
+              long second = s.lease(job, 1, 1_000);
+              s.report(first, Action.FAIL, 2_000, Status.OK);
+              s.report(second, Action.FAIL, 2_100, s.pick(Status.STALE, Status.OK));
+              s.finish(job, 2, 3_000);
+            }),
+        new Case(
+            LATE_OUTCOMES,
             "a late completion is turned down",
             s -> {
               Copy job = s.saved("a", 0);
