@@ -101,3 +101,18 @@ Keep, and drain in log order. It halves the writes and fills faster, and its col
 Letting the leader copy saves far less than the arithmetic promised, and drained no faster. Single reads are nearly as fast on this disk, but take four times its operations, which a cloud volume does not have.
 
 The worst case left is one type of a tenth of the backlog that drains alone from a cold disk. A pass is then no cheaper than single reads, and we estimate 40,000 jobs a second. Regrouping such a type while the disk is idle would help, and is not built.
+
+## Why it is off by default
+
+That choice was made from `bench depth`, which judges throughput. The closing runs of `brownout-short.json` at scale 1, on an idle machine, then failed three times of three on enqueue p99: 45, 30 and 34 ms
+against a limit of 25, where ff5f4c3 had 17. One run of each variant at 6f8e9ccf, on one seed, separated the two suspects:
+
+| Spills | Threads gather under light load | Enqueue p99, ms | The same in the recovery | Server CPU a job, us |
+|---|---|---|---|---|
+| Keep | Yes | 53 | 83 | 157 |
+| Keep | No | 27.7 | 37 | 158 |
+| Copy | Yes | 20.9 | 21.6 | 130 |
+| Copy | No | 21.0 | 24 | 151 |
+
+The tail is in the drain of kept segments, not in the stall. We have not traced it. The passes that read a whole spill with 16 reads under way, beside the log's syncs, are the first suspect.
+The brownout is the main job, so copying is the default again, and `--keep-segments` turns keeping on. The next step is to pace those passes by the log's sync times, or to keep only while copying falls behind.

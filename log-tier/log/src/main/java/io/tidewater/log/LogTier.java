@@ -83,6 +83,7 @@ public final class LogTier implements Component {
       Ballast ballast,
       long quotaBytes,
       long memoryBytes,
+      boolean keepSegments,
       Function<ShardLeader, ShardLeader.Listener> relays)
       throws IOException {
     this.platform = platform;
@@ -90,7 +91,8 @@ public final class LogTier implements Component {
     sizes = Sizes.of(quotaBytes, memoryBytes);
     salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
     quota = new Quota(platform, sizes, this::usage, consensus, ballast, salvage);
-    kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
+    kept =
+        new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes(), keepSegments);
     storage =
         new Storage(
             platform,

@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import io.tidewater.client.Tidewater;
 import io.tidewater.control.AddressBook;
+import io.tidewater.control.Pacing;
 import io.tidewater.gateway.Gateway;
 import io.tidewater.gateway.GatewaySettings;
 import io.tidewater.gateway.http.HttpLimits;
@@ -119,7 +120,9 @@ final class Life implements AutoCloseable {
         config.seeds(),
         quotaBytesOf(config, disk),
         memory.logBytes(),
-        memory.dispatchBytes());
+        memory.dispatchBytes(),
+        Pacing.DEFAULT,
+        config.keepSegments());
   }
 
   static long quotaBytesOf(ServerConfig config, DataDirectory disk) throws IOException {

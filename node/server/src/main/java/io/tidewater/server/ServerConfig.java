@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     open files
  * @param tlsFolder holds what {@code tidewater certs} writes
  * @param insecure allows listening beyond loopback without TLS and tokens
+ * @param keepSegments lets a backlog stay in the log's segments, instead of being copied
  */
 public record ServerConfig(
     Path data,
@@ -39,7 +40,8 @@ public record ServerConfig(
     int connectionsMax,
     @Nullable Path tlsFolder,
     @Nullable Path tokensFile,
-    boolean insecure) {
+    boolean insecure,
+    boolean keepSegments) {
   private static final long QUOTA_BYTES_MIN = 128 << 20;
 
   public ServerConfig {
@@ -72,6 +74,11 @@ public record ServerConfig(
 
   /** A small node that is its own seed, on free loopback ports, to run inside another program. */
   public static ServerConfig alone(Path data, long diskQuotaBytes) throws IOException {
+    return alone(data, diskQuotaBytes, /* keepSegments= */ false);
+  }
+
+  static ServerConfig alone(Path data, long diskQuotaBytes, boolean keepSegments)
+      throws IOException {
     InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
     try (ServerSocket own = new ServerSocket(0, 1, loopback);
         ServerSocket http = new ServerSocket(0, 1, loopback)) {
@@ -91,7 +98,8 @@ public record ServerConfig(
           /* connectionsMax= */ 0,
           /* tlsFolder= */ null,
           /* tokensFile= */ null,
-          /* insecure= */ false);
+          /* insecure= */ false,
+          keepSegments);
     }
   }
 

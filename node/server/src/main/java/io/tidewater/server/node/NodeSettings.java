@@ -21,7 +21,8 @@ public record NodeSettings(
     long diskQuotaBytes,
     long logMemoryBytes,
     long dispatchMemoryBytes,
-    Pacing pacing) {
+    Pacing pacing,
+    boolean keepSegments) {
   public NodeSettings {
     if (id < 0) {
       throw new IllegalArgumentException("a node's ID must be positive, got " + id);
@@ -29,6 +30,7 @@ public record NodeSettings(
     seeds = List.copyOf(seeds);
   }
 
+  /** For a simulated node, which takes every path that it can. */
   public NodeSettings(
       int id,
       String address,
@@ -51,6 +53,7 @@ public record NodeSettings(
         diskQuotaBytes,
         logMemoryBytes,
         dispatchMemoryBytes,
-        Pacing.DEFAULT);
+        Pacing.DEFAULT,
+        /* keepSegments= */ true);
   }
 }

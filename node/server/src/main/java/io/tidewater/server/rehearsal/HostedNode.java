@@ -44,7 +44,8 @@ public record HostedNode(Node node) implements Program {
             quotaBytes,
             4 << 20,
             8 << 20,
-            shardForEachNode);
+            shardForEachNode,
+            /* keepSegments= */ true);
     AddressBook book = Node.identify(machine.disk(), settings, machine.random());
     Network network =
         new Network() {

@@ -101,7 +101,8 @@ public final class Cluster {
             scenario.quotaBytes(),
             scenario.logMemoryBytes(),
             scenario.dispatchMemoryBytes(),
-            scenario.pacing());
+            scenario.pacing(),
+            /* keepSegments= */ id != 2);
     settings.put(id, own);
     Host<WatchedNode> host =
         world.addHost(id, platform -> new WatchedNode(platform, own, audits, this::checkNode));
