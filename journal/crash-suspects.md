@@ -29,7 +29,7 @@ SQS is exempt. Its receive count and its redrive policy are defined by receives,
 `WorkerCrashTest` has one culprit among twenty jobs with no retries, for subscriptions and polls, with and without the loss of the
 dispatcher after each crash.
 
-## On real processes: right for Java, wrong for pollers
+## On real processes: pollers needed a name
 
 At 48807363, on three nodes: 16 jobs, of which one kills its worker's process, two attempts each, and a worker of 8 slots that is started again whenever it dies. One run each.
 
@@ -38,8 +38,10 @@ At 48807363, on three nodes: 16 jobs, of which one kills its worker's process, t
 | `tidewater work`, which is the Java client | The one poisoned job |
 | The Python client | The poisoned job and **seven others** |
 
-This is a bug, and it is open. The Python and Node.js workers poll again whenever a slot is free, so "a poll of its own" is not a process of its own. Each suspect came in its own poll, all ran together, and each was judged to have been lost alone.
+The Python and Node.js workers poll again whenever a slot is free, so "a poll of its own" is not a process of its own. Each suspect came in its own poll, all ran together, and each was judged to have been lost alone.
 The simulated test had one poll a worker, which is why it passed.
 
-Polls already carry a `WorkerTag` whose ID is the same in every poll of one named worker. So the fix in sight is to count leases, judge a shared loss and open a ward by that ID, as is done by connection for subscriptions.
-Only giving suspects to a poller with nothing running would not do: a busy one is never empty, and they would wait for ever.
+Polls already carried a `WorkerTag` whose ID is the same in every poll of one named worker. Leases are now counted, shared losses judged and wards opened by that ID, as they are by connection for subscriptions.
+The same run then left only the poisoned job dead. Only giving suspects to a poller with nothing running would not do: a busy one is never empty, and they would wait for ever.
+
+A poller with no name is still judged by the batch, since several processes on one host would pass for one. So are the Java client's leases by hand.

@@ -220,3 +220,15 @@ It took a disk's last byte twice running (401084), and audited while a shard sti
 - A polling node of 0.1.0 ignores a hollow replica's referral, so the first bug above is closed only once every node is upgraded.
 - No seed has older nodes, one copy, a salvage, a check on rates, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
 - A truncation or a hole is durable at once, and a move between folders syncs the one that it leaves. A real file system may lose the first two, which only brings finished jobs' bytes back.
+
+## 100,000 seeds at 48807363
+
+Twelve failed, none of them on `NO_SAVED_JOB_LOST`. They are open, and only the quota's first was looked into: set-aside files were on that disk.
+
+| Check | Seeds |
+|---|---|
+| `CLUSTER_RECOVERS` | 50403919, 50482530, 50492706, 50501366 |
+| `DRAINS_ON_A_FULL_DISK` | 50432045, 50444506, 50494403 |
+| `EVERY_JOB_FINISHES` | 50384035, 50423168 |
+| `DISK_WITHIN_QUOTA` | 50524992, 50534566 |
+| `NO_NEEDLESS_RERUN` | 50531767 |

@@ -21,6 +21,9 @@ final class Quarantine {
   /** One worker in this many may be set aside, so that the rest of the queue keeps moving. */
   private static final int WORKERS_PER_WARD = 4;
 
+  /** A poller that has been away for longer than this is gone. */
+  private static final long BETWEEN_POLLS = Nanos.SECOND;
+
   interface Starter {
     Lease start(BufferedJob job, Claim claim, Taker taker, long now);
   }
@@ -39,6 +42,23 @@ final class Quarantine {
     }
   }
 
+  /** The same for a poller, which is only ever away or waiting. */
+  private static final class PollerWard {
+    final Claim claim;
+    final Poller poller;
+    long until;
+    long seenAt;
+    @Nullable Lease lease;
+
+    PollerWard(Claim claim, Poller poller, long until, long now) {
+      this.claim = claim;
+      this.poller = poller;
+      this.until = until;
+      seenAt = now;
+    }
+  }
+
+  private final List<PollerWard> pollerWards = new ArrayList<>();
   private final Agenda agenda;
   private final Starter starter;
   private final SequencedSet<JobType> waiting = new LinkedHashSet<>();
@@ -55,9 +75,11 @@ final class Quarantine {
   static boolean isSharedLoss(Lease lease, long now) {
     Taker taker = lease.taker;
     if (taker.pool.key.polled()) {
-      // One connection may carry the polls of many workers, so only a batch is known to be one's.
+      // One connection may carry the polls of many workers, so only a batch or a name shows whose a
+      // job is.
       taker.lostBatch |= taker.busy > 1;
-      return taker.lostBatch && !taker.visibilityTimeouts;
+      boolean inCompany = taker.poller != null && taker.poller.losesInCompany(lease, now);
+      return (taker.lostBatch || inCompany) && !taker.visibilityTimeouts;
     }
     Worker worker = taker.worker;
     if (!taker.ended && now - lease.startedAt >= lease.type.policy.maxRunMillis() * Nanos.MILLI) {
@@ -89,6 +111,22 @@ final class Quarantine {
       }
       return !ward.taker.worker.setAside;
     });
+    pollerWards.removeIf(ward -> {
+      ward.seenAt = ward.poller.isAway() ? ward.seenAt : now;
+      Lease lease = ward.lease;
+      boolean over =
+          lease == null
+              ? ward.claim.type.firstSuspect() == null
+                  || now - ward.seenAt > BETWEEN_POLLS
+                  || (now >= ward.until
+                      && ward.poller.polls().stream()
+                          .noneMatch(poll -> poll.pool == ward.claim.pool))
+              : !lease.running || now >= ward.until;
+      if (over) {
+        ward.poller.setAside(false, agenda);
+      }
+      return over;
+    });
   }
 
   void admit(long now) {
@@ -99,23 +137,65 @@ final class Quarantine {
       for (Claim claim : type.claims) {
         if (claim.pool.key.polled()) {
           fillPolls(claim, now);
+          openPollerWard(claim, now);
         } else {
           openWard(claim, now);
         }
       }
     }
     wards.forEach(ward -> startIfEmpty(ward, now));
+    pollerWards.forEach(ward -> startIfEmpty(ward, now));
     waiting.removeIf(type -> type.firstSuspect() == null);
   }
 
   private void fillPolls(Claim claim, long now) {
     for (BufferedJob job = next(claim, now); job != null; job = next(claim, now)) {
-      Taker poll = claim.pool.takers.stream().filter(any -> any.busy == 0).findFirst().orElse(null);
+      Taker poll =
+          claim.pool.takers.stream()
+              .filter(any -> any.busy == 0 && any.poller == null)
+              .findFirst()
+              .orElse(null);
       if (poll == null) {
         return;
       }
       poll.slots = 1;
       starter.start(job, claim, poll, now);
+    }
+  }
+
+  private void openPollerWard(Claim claim, long now) {
+    long open = pollerWards.stream().filter(ward -> ward.claim.pool == claim.pool).count();
+    if (open * WORKERS_PER_WARD >= claim.pool.takers.size()
+        || pollerWards.stream().anyMatch(ward -> ward.claim == claim && ward.lease == null)) {
+      return;
+    }
+    for (Taker poll : claim.pool.takers) {
+      Poller poller = poll.poller;
+      if (poller != null && !poller.isSetAside()) {
+        BufferedJob job = next(claim, now);
+        if (job != null) {
+          pollerWards.add(new PollerWard(claim, poller, now + holdFor(job), now));
+          poller.setAside(true, agenda);
+        }
+        return;
+      }
+    }
+  }
+
+  private void startIfEmpty(PollerWard ward, long now) {
+    if (ward.lease != null || (!ward.poller.runsNothing() && now < ward.until)) {
+      return;
+    }
+    Taker poll =
+        ward.poller.polls().stream()
+            .filter(any -> any.pool == ward.claim.pool && any.busy == 0)
+            .findFirst()
+            .orElse(null);
+    BufferedJob job = poll == null ? null : next(ward.claim, now);
+    if (poll != null && job != null) {
+      poll.slots = 1;
+      ward.until = now + holdFor(job);
+      ward.lease = starter.start(job, ward.claim, poll, now);
     }
   }
 

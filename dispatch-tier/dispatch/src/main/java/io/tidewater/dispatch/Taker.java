@@ -26,6 +26,9 @@ final class Taker {
   /** Null for one that is not listed. */
   @Nullable WorkerTag tag;
 
+  /** Null but for a poll of an HTTP worker that has a name. */
+  @Nullable Poller poller;
+
   int slots;
   int busy;
   boolean ended;
@@ -68,10 +71,17 @@ final class Taker {
     return BYTES + (tag == null ? 0 : tag.bytes());
   }
 
+  void countLeases(int change) {
+    worker.leases += change;
+    if (poller != null) {
+      poller.countLeases(change);
+    }
+  }
+
   /** Tells the pool of a change in its free slots. It loses no place in line. */
   void refresh() {
     int free =
-        ended || !worker.takesJobs()
+        ended || !worker.takesJobs() || (poller != null && poller.isSetAside())
             ? 0
             : Math.max(0, (worker.health.isFaulty() ? 1 : slots) - busy);
     if (free > 0 && offeredSlots == 0) {

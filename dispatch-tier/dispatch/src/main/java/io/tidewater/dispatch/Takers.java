@@ -7,6 +7,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,8 @@ final class Takers {
   /** In order of arrival. */
   private final SequencedSet<Taker> all = new LinkedHashSet<>();
 
+  private final Map<Long, Poller> pollers = new HashMap<>();
+  private int prunePollersAt;
   private long takersMade;
   private long tidiesAt;
   private long drawEndsAt;
@@ -93,6 +96,10 @@ final class Takers {
     }
     var taker = new Taker(worker, id, pool, takersMade++, now);
     taker.tag = tag;
+    if (key.polled() && tag != null && !tag.name().isEmpty() && !tag.address().isEmpty()) {
+      taker.poller = pollerOf(tag);
+      taker.poller.waits(taker);
+    }
     worker.takers.put(id, taker);
     pool.takers.add(taker);
     all.add(taker);
@@ -123,7 +130,18 @@ final class Takers {
     }
   }
 
+  private Poller pollerOf(WorkerTag tag) {
+    if (pollers.size() > prunePollersAt) {
+      pollers.values().removeIf(poller -> poller.isAway() && !poller.isSetAside());
+      prunePollersAt = 2 * pollers.size();
+    }
+    return pollers.computeIfAbsent(tag.id(), _ -> new Poller());
+  }
+
   void end(Taker taker, long now) {
+    if (taker.poller != null) {
+      taker.poller.ended(taker);
+    }
     taker.ended = true;
     taker.refresh();
     taker.worker.takers.remove(taker.id);

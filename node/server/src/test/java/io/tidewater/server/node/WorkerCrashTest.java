@@ -7,6 +7,7 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -55,6 +56,67 @@ class WorkerCrashTest {
     assertThat(cluster.enqueue(POISON).name()).as("a dead job's ID is free").isEqualTo("SAVED");
   }
 
+  /** Such a worker polls whenever a slot is free, so its jobs of many polls run together. */
+  @Test
+  void aNamedPollerLosesOnlyTheJobThatCrashesIt() {
+    enqueueTwenty(List.of());
+    IntStream.range(0, 60).forEach(this::pollForEachSlot);
+
+    assertThat(completedAtAttempt).hasSize(19).doesNotContainKey(POISON);
+    assertThat(completedAtAttempt.values()).containsOnly(1);
+    assertThat(poisonAttempts).hasSizeBetween(2, 3).containsOnly(1);
+  }
+
+  /** One life of a process, in which each round's jobs come in polls of one. */
+  private void pollForEachSlot(int life) {
+    List<Message> replies = new ArrayList<>();
+    Connection link = cluster.host(dispatcher()).connect(replies::add);
+    WorkerTag tag = WorkerTag.ofPoller(SmallCluster.QUEUE, "process " + life, "host", 1);
+    for (int round = 0; round < 5; round++) {
+      for (int slot = 1; slot <= 8; slot++) {
+        link.send(
+            new WorkerRequest.Poll(
+                100L * round + slot,
+                SmallCluster.QUEUE,
+                List.of(),
+                1,
+                100,
+                LEASE_MILLIS,
+                false,
+                0,
+                tag));
+      }
+      cluster.world.runFor(200);
+      if (!survives(link, replies)) {
+        return;
+      }
+    }
+    link.close();
+  }
+
+  /** Completes what has been delivered, unless that includes the poison. */
+  private boolean survives(Connection link, List<Message> replies) {
+    List<Delivery> jobs = new ArrayList<>();
+    for (Message reply : replies) {
+      jobs.addAll(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of());
+    }
+    replies.clear();
+    for (Delivery job : jobs) {
+      if (job.job().id().equals(POISON)) {
+        poisonAttempts.add(job.lease().attempt());
+        link.close();
+        return false;
+      }
+    }
+    for (Delivery job : jobs) {
+      completedAtAttempt.put(job.job().id(), job.lease().attempt());
+      link.send(
+          new WorkerRequest.Report(
+              9_999, List.of(Outcome.of(job.lease(), Outcome.Action.COMPLETE))));
+    }
+    return true;
+  }
+
   @Test
   void aJobThatCrashesAloneUsesItsAttemptsOneByOneAndHarmsNoMoreBatches() {
     enqueueTwenty(List.of(0L, 0L));
@@ -97,24 +159,14 @@ class WorkerCrashTest {
                 1, SmallCluster.QUEUE, List.of(), 8, LEASE_MILLIS, List.of()));
     for (int round = 0; round < 10; round++) {
       cluster.world.runFor(100);
-      List<Delivery> jobs = new ArrayList<>();
-      for (Message reply : replies) {
-        jobs.addAll(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of());
+      boolean delivered =
+          replies.stream()
+              .anyMatch(
+                  reply -> reply instanceof WorkerReply.Deliveries got && !got.jobs().isEmpty());
+      if (!survives(link, replies)) {
+        return;
       }
-      replies.clear();
-      for (Delivery job : jobs) {
-        if (job.job().id().equals(POISON)) {
-          poisonAttempts.add(job.lease().attempt());
-          link.close();
-          return;
-        }
-      }
-      for (Delivery job : jobs) {
-        completedAtAttempt.put(job.job().id(), job.lease().attempt());
-        var done = Outcome.of(job.lease(), Outcome.Action.COMPLETE);
-        link.send(new WorkerRequest.Report(2, List.of(done)));
-        round = 0;
-      }
+      round = delivered ? 0 : round;
     }
     link.close();
   }
