@@ -64,7 +64,7 @@ In `TrailTest`'s simulated group, over eight seeds, the longest gap between comm
 | It falls silent | 369 to 456 | 362 to 452 |
 
 The small payloads of `chaos/failover.json` are probably too few bytes to start the trailing, so it was also run with larger ones (run C in
-[chaos.md](../docs/chaos.md)). The nodes then sent 122 MB/s, where we reckon 117 with trailing and 143 without. Kills, pauses and restarts took about as long as with small jobs.
+[outside-check.md](outside-check.md#at-45000-jobs-a-second)). The nodes then sent 122 MB/s, where we reckon 117 with trailing and 143 without. Kills, pauses and restarts took about as long as with small jobs.
 
 ## Ready, but slow after an outage
 

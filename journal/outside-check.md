@@ -81,8 +81,255 @@ The simulator gained five allowances after seeds had failed. At fc8a93a we ran s
 
 After the last-byte fault the simulator excuses refusals for good, so there it checks the drain but not that enqueue resumes.
 
+## The promises of 0.2.0
+
+The load gained a type for each new promise, and the schedule three faults. Three choices kept the older rules as strict as they were.
+
+- An ID that several queues use is recorded with its queue in front, so the search for a linear order needed no change.
+- A job with `run_again` keeps its key and changes its payload, which breaks `intact` and `dedup` by design. Its sends go to rules of their own. One sender edits each ID in turn, and stops at
+  an unknown result, so the newest payload is always known.
+- A node that carries a client's connection on greets as a client, so cutting by greeting would have cut the detour too. The proxy asks Linux whether the caller is its own process.
+
+Each new rule has a pair of histories in `VerdictTest`. Six planted bugs were also built into real nodes at 8b588d0c, the first five in one build:
+
+| Bug | Caught by | Broken cases |
+|---|---|---|
+| `tick-not-noted` | `one-job-a-tick` | 1,157 of 2,617 |
+| `id-shared-by-queues` | `dedup`, `nothing-lost` | 153 and 283 |
+| `outdated-run-finishes-job` | `run-again` | 126 of 2,844 |
+| `expired-job-starts` | `expiry` | 4 of 3,683 |
+| `inherited-leases-not-counted` | `limits-hold` | 1 of 1,667 |
+| `lost-majority-carries-on` | `old-disk`, at the second try | 16,178 of 16,985 |
+
+The last was missed at first. The outage was watched for 8 s from the launch of the nodes, and on a busy machine they took 9 s to listen. `old-majority` had the same hole. Both now wait for `/healthz` first.
+The bug in expiry shows as rarely as the real fault below, so a clean run says little there.
+
+### Rules that were wrong
+
+Each raised a false alarm. It was changed only after the history had been read, and has a pair of histories that still fails.
+
+| Rule | What the history showed | Now |
+|---|---|---|
+| Every expired lease costs one attempt | 3 polled jobs expired uncharged. In the two that we read, another job of the batch was unreported, which the manual now exempts | It must cost one if the rest of its batch was reported, and none if several were never reported. In between, either passes |
+| The same, judged at that lease's own end | 2 jobs were extended and then expired uncharged. In the one that we read, another of the batch had expired before | The batch is judged when its first lease ends |
+| A job dies past its last attempt only if SQS was seen to receive it | Its third attempt was lost unseen with a killed node, and it died at the fourth | The same test as for a delivery past the last attempt |
+| No failure is confirmed once the job has been leased again | 7 cases. In the one that we read, a failover granted one attempt twice, and the shard honoured only the earlier lease, which had time left | That is allowed within one attempt and a fault, unless both failures are confirmed |
+| Runs happen in the order in which they arrive | A paused gateway handed over attempt 1 after attempt 3 | That pair is judged the other way round |
+
+`attempts` has a blind spot as a result. A lease that expires beside one that is still being extended costs nothing, though the poller is plainly alive.
+
+### Faults in the product
+
+| Found at | Rule | What happened | Since |
+|---|---|---|---|
+| 86923b6a | `refusal`, 5 cases in two runs | `refusing` was false while a quarter or more of the enqueues were refused, as it sampled a state that flickers while jobs drain | Mended in e60f898a. Not seen in the later runs that filled the quota |
+| b09bb417 | `expiry`, 4 of 34,711 | Jobs went to a poll that began 380 and 680 ms after their deadline, just after a queue had moved. The likely cause, which the history cannot prove, is that the release of a recorded lease restarted the clock | That is mended in d0007a80. Not seen again, but most runs before the mend did not see it either |
+| a09dd81a | `nothing-early`, 154 cases, and `true-answers`, 70, on one cluster of three | A node restarted under load with its clock an hour ahead. It took cluster time by a cold JVM's round trip, 120 ms wrong, and kept that | Mended in ad81adb0. In twelve such restarts at 603d9093 no delay was over 37 ms short |
+
+The check had a fault of its own on separate machines. A power cut in the middle of an HTTP reply hung one poller, since the JDK's timeout ends with the head. We closed that socket by hand, and the run was then judged as usual.
+
+### Accepting a loss
+
+`chaos` does not use `accept-risk`, as jobs may then rightly vanish. It was tried once by a script, at 8b588d0c. Three nodes saved 16,000 jobs, and two of them 16,000 more. Those two came back empty, and the cluster
+saved nothing until the risk was accepted. It then saved 2,200 jobs, 200 under lost IDs. One old disk was put back, and its node killed once after it had set its files aside. All 33,980 expected jobs ran once with the newest payload, and the 20 cancelled ones did not.
+With all three disks empty there is no cluster left, and `accept-risk` says that none was founded.
+
+### Runs
+
+Every run had a fresh seed, and none was repeated. "Shared" is a 32-core machine with a load of 20 to 130, where few moments are calm. "All" is every fault, 18 in the first run and 21 after it.
+Separate machines are three nodes and a client of 4 cores each, judged with 100 ms for clocks. Three such clusters met the same faults side by side, at 750, 1,500 and 750 sends a second, the last beside `busy.json --scale 0.4`.
+
+| Commit | Where | Seed and options | Faults | Sends | Verdict |
+|---|---|---|---|---|---|
+| e4abbfd9 | Shared | 259217, `--rate 500`, the old rules | All | 146,560 | **Failed** `attempts` (the rule) |
+| 86923b6a | Shared | 254995, `--rate 500` | 5 | 106,661 | **Failed** `refusal`, and `attempts` (the rule) |
+| 86923b6a | Shared | 556087, `--rate 500` | All | 230,656 | **Failed** `refusal` |
+| 8b588d0c | Shared | 699772, `--rate 300 --nodes 5` | All | 169,306 | Passed |
+| b09bb417 | Shared | 385413, `--rate 800` | All | 463,481 | **Failed** `expiry` |
+| a09dd81a | 8 cores | 936709 | All | 444,923 | Passed |
+| a09dd81a | 8 cores | 534757, `--rate 500 --nodes 5` | All | 237,350 | Passed |
+| a09dd81a | 8 cores, overloaded | 247483, `--rate 1200` | 20 | 451,569 | Passed |
+| a09dd81a | Separate | 512009, 423448, 701393 | 14 each, and a wrong clock | 965,280 | One passed. Two **failed** `attempts` (the rule), and one of those the rules about time. `bench` passed with 473,091 jobs |
+| d0007a80 | Shared | 768460, `--rate 500` | All | 185,538 | Passed |
+| d0007a80 | 8 cores | 725869, 868387 and 381287, at 300, 200 and 700 | All, 12 and 24 | 417,481 | Passed |
+| d0007a80 | Separate | 426408, 154507, 345333 | 38 each in four minutes, 18 of them power cuts | 884,177 | No rule broken. With no calm, `no-rerun` and `pause-holds` had no case. `bench` broke no rule in 472,684 jobs, but its lag made it **void** |
+| 603d9093 | Separate | 108867, 39524, 777047 | 4 restarts each, with one clock an hour off | 417,268 | The same, without `bench` |
+| 48807363 | Shared | 84013; 795880, `--rate 300 --nodes 5` | All | 558,630 | Passed |
+| 48807363 | 8 cores | 38661, 818491 and 452950, at 300, 600 and 150 | All | 452,801 | Passed |
+| 48807363 | Separate | 274523, 76164, 152694 | 14 each, and a wrong clock | 965,447 | Two passed. One **failed** `true-answers`, as below. `bench` broke no rule in 473,114 jobs, but its lag made it **void** |
+| ff46fb70 | Shared, quiet | 67161, `--rate 400` | 9 | 41,225 | Passed |
+
+In the failed run at 48807363, 41 look-ups showed a lease up to 105 ms short. All three dispatchers were about 90 ms short from the first second, before any fault. Measured afterwards, that cluster's clocks were
+53, 96 and 119 ms behind its client's, so the machines had drifted past the 100 ms that the run allowed. We did not judge it again with a wider allowance. Measure the clocks before such a run.
+
+## Runs of 0.1.0 and after
+
+
+The machines are AMD EPYC virtual machines, which vary in speed by up to a factor of two. Their network goes through tunnels and drops packets
+under load. A power cut there drops unsynced writes. Each figure is from one run, at commit 504f420 unless another is named. Misses are in bold.
+
+These runs are of a8bcca3. No verdict found a job lost, damaged or made twice. The first five were starved of CPU, with 1,112 to 2,950 stalls each,
+so they had few cases for the rules that need calm. The separate machines had 137,694 for `no-rerun`.
+
+| Run | Cores | Faults | Sends | Verdict |
+|---|---|---|---|---|
+| `chaos --seed 1` | 8 | 18 | 343,062 | Passed |
+| `--seed 2 --nodes 5 --rate 300` | 4 | 18 | 105,628 | Passed |
+| `--seed 3 --rate 300`, beside `busy-large.json`. 2.5 bytes written a payload byte | 8 | 22 | 107,850 | Passed. `bench` broke no rule in 87,766 jobs, but its lag made it **void** |
+| The same beside `busy.json`, which overloads the machine | 8 | 34 | 209,864 | **Failed** `refusal` and `limits-hold`. `bench` completed all 1,102,767 saved jobs, was refused 81,423 and was void |
+| The same at `--scale 0.4`, which overloads this one | 4 | 17 | 155,820 | **Failed** `refusal` and `available`. The cluster ended before `bench` had a verdict |
+| `--servers --rate 300`, 18 nodes, kills and pauses | 8 | 6 | 36,539 | Passed |
+| `--servers --rate 1400`, separate machines | 4 each | 4 | 185,125 | Passed, once given the time of the clock's jump |
+| `--servers --rate 750` there, beside `busy.json`. 2.5 bytes written a payload byte | 4 each | 15 | 314,035 | Passed, as did `bench` with 1,182,852 jobs |
+| `rolling-upgrade` from c0f6605, at `--scale 0.3` | 4 | 3 | 46,167 | Passed. `bench` broke no rule in 659,228 jobs, but was **void**, and enqueues took up to **10 s** |
+| The same again, on a larger machine | 8 | 3 | 45,874 | Passed, as did `bench` with 660,206 jobs. The worst enqueue took 469 ms |
+| `full-disk ... program failing` | 8 | | 5,620,250 saved | Passed |
+| `crowded.json` | 4 | | 90,105 | Passed |
+| `damage-one-copy` | | | | Passed |
+
+In both failed runs `bench` filled the 500 MB quota with jobs that `chaos` does not count. At every refusal two nodes held 410 MB or more.
+`available` met enqueues that ended `unknown` at the quota. `limits-hold` saw four jobs at once under a limit of three, as a queue moved back after a restart.
+That [is allowed](../docs/scheduling.md) if two dispatchers had started them, which the history does not show.
+
+Runs of 70 s with `--seed 1` on 8 cores also passed, at 04a3217 with the start-up rehearsal added. These nodes are too small to rehearse.
+
+| Fault | Worst enqueue, ms | Worst first run, ms |
+|---|---|---|
+| `cut-off`, three times | 604 | 1,330 |
+| `restart` | **209**, 52, 31 | **242, 120**, 41 |
+| `refuse`, seven times | 1,311 | 1,326 |
+| The first second of readiness after `old-majority`, at `--rate 1400` | 1,507, 2,155, 2,473 | |
+
+### Separate machines
+
+At a8bcca3, with 48 MB/s of `busy.json` beside the load, so that spare replicas trail:
+
+| Fault | Worst enqueue | Worst first run |
+|---|---|---|
+| None | **7.2 s** | **7.2 s** |
+| Power cut to one node, twice | 542 ms | 1,110 ms |
+| One node killed, or paused | 725 ms | 1,162 ms |
+| One node cut off, isolated, or unable to send | 623 ms | 1,213 ms |
+| One node wiped, or on an old disk | 709 ms | 1,278 ms |
+| A node joins; another is removed | 563 ms | 1,095 ms |
+| Power cut to all for 2 s, twice | 14.4 s | 14.5 s |
+| The same, and one returns wiped | 16.2 s | 22.7 s |
+| `old-majority` | 15.3 s | 15.3 s |
+
+The first row's misses came in the 14 s after the wiped node's return from that power cut, when every node already said that it was ready.
+A ready node has caught up, but its JVM is cold, and clients send it all that they held back during the outage.
+
+Without `busy.json`, at `--rate 1400`:
+
+| Fault | Worst enqueue | Worst first run |
+|---|---|---|
+| None | 156 ms | 168 ms |
+| Power cut to one node | 438 ms | 1,132 ms |
+| Graceful restart | 36 ms | 37 ms |
+| One clock 5 s ahead, then back | 97 ms | 101 ms |
+| One disk filled to the last byte by another program. Nothing was refused | 38 ms | 42 ms |
+| Every disk filled by jobs, and a node killed meanwhile. At 504f420, on 2 cores each | 2.2 s | 2.3 s |
+
+### At 45,000 jobs a second
+
+    ./tidewater bench chaos/failover.json --servers a:7400,b:7400,c:7400
+
+Three 8-core nodes and a 4-core generator. Payloads are 128 to 384 bytes, and a third of the jobs pass through a standing backlog of 570,000.
+Each node is hit in turn, for 3 to 10 s. A node that is cut off loses every packet that it sends. The figures are the worst of every job in the 20 s
+around a fault, so they include the node's return. First runs are those of the types with no backlog.
+
+| Run | Commit | Differs in | Verdict of `bench` | Jobs | Ran twice |
+|---|---|---|---|---|---|
+| A | 04a3217, with the start-up rehearsal | | **Failed**, for the restarts | 14.1 million | 1,553 |
+| B | 388b255 | Three of the machines were others, and slower | **Void**: the generator's p99 lag was 8 ms | 14.1 million | 3 |
+| C | 388b255 | B's machines, at `--scale 0.33` with payloads of 2 to 3 KB, so that the third replica trails | **Failed**, for the restarts | 4.7 million | 72 |
+
+| Fault | Target, ms | Run | Worst enqueue, ms | Worst first run, ms |
+|---|---|---|---|---|
+| None | | A, B, C | 65, 172, 154 | 97, 237, 162 |
+| Killed | 1,000 and 1,500 | A | 309, 237, 276 | 714, 464, 474 |
+| | | B | 357, 373, 279 | 744, 543, 499 |
+| | | C | 380, 266, 290 | 444, 302, 525 |
+| Paused | 1,000 and 1,500 | A | 526, 764, 474 | 1,132, 1,177, 1,121 |
+| | | B | 570, 650, 664 | 1,263, 1,155, 1,118 |
+| | | C | 698, 482, 578 | 718, 515, 1,452 |
+| Cut off | 1,000 and 1,500 | A | 481, 625, 550 | 1,108, 1,136, 1,123 |
+| | | B | 477 | 1,120 |
+| A leader's disk at 20 operations a second | It hands over, as both did | A, B | 718, 802 | 828, 1,204 |
+| Graceful restart | 100 | A | 93, 82, 71 | **127, 141, 108** |
+| | | B | **181, 159, 193** | **360, 377, 276** |
+| | | C | **130, 129, 133** | **151, 175, 233** |
+
+No call failed and nothing was lost. A restart's worst moment is when the node leads again, and in A it made 85 jobs miss the target in all.
+Four other runs, with 18 graceful restarts and no other fault, ran no job twice. When the load triples, before these windows, the queue gains two
+dispatchers while slow jobs hold most slots. Healthy jobs then waited up to **2.6 s** in A and **3.4 s** in B.
+
+### Twenty minutes with no fault
+
+    ./tidewater bench chaos/no-fault.json --servers a:7400,b:7400,c:7400
+
+The same load gains long, delayed and poison jobs. All three nodes shared one 8-core machine. `bench` **failed** both runs.
+
+| | aaae5a7, with the generator on that machine | 3085932, with it on another |
+|---|---|---|
+| Elections, by the logs | None | **One**, at the first spill |
+| Of 54.7 million jobs, lost or run twice | None | None |
+| Started early, with 5 ms allowed for clocks | None | **87** |
+| Worst enqueue and healthy wait as the load triples | 179 ms, **2.4 s** | 139 ms, 670 ms |
+| The same at the first spill, 20 s in | 990 ms, **2.4 s** | **2.1 s, 7.7 s** |
+| 990,000 jobs due in one instant ran within | 13 s | 24 s |
+| Healthy wait meanwhile, worst and p99 | 993 ms, **540 ms** | **3.1 s, 1.4 s** |
+| Worst healthy wait at any other time | Under 300 ms | 292 ms |
+| Worst wait of a job that runs for 15 minutes | 667 ms | 4.0 s |
+| Peak dispatch memory and disk, of all three | 192 MB, 5.4 GB | 239 MB, 5.1 GB |
+
+The early jobs that the report names were due at a time of day, which the nodes judge by their own clock. Such machines' clocks differ by up to tens of
+milliseconds, which would explain them, but the difference was not measured. The stall at the first spill has not been traced. With a machine for each node, no enqueue of that period took over 303 ms.
+
+### Out of room
+
+    sudo scripts/full-disk /var/tmp/full 7400 quota|jobs|program [failing]
+
+Three nodes, each on an ext4 image of its own, and the generator share an 8-core machine. It offers 45,000 jobs/s of 256 bytes throughout, and one send in a hundred repeats a waiting ID.
+No worker runs until enqueues are refused, one node has been killed and restarted, and then all three. One run each, at commit ff40383. No job was lost, no refused job ran, and every repeat was a `duplicate`.
+
+| Filled by | A quota of 1 GiB | Jobs, on 1.2 GiB | Another program, which goes on taking what is freed |
+|---|---|---|---|
+| Jobs waiting | 1,321,231 | 967,941 | 2,392,587 |
+| Refused in 20 s with only one disk full | | | None; the slowest enqueue took 80 ms |
+| Slowest answer in the first 8 s of refusals | 76 ms | 33 ms | 58 ms |
+| The same while one node restarts | 166 ms | **2.6 s** | **2.8 s** |
+| From killing all until repeats are answered | 3.9 s | 3.5 s | 3.2 s |
+| Until enqueue resumes | 0.6 s after workers start | 1.1 s after workers start | 0.2 s after it lets go. The backlog had drained in 23 s |
+| Slowest answer in the 20 s after that | **1.8 s** | **1.6 s** | 254 ms |
+| Spill files at the end, with 170 to 330 jobs each delayed, dead and leased | 193 kB | 165 kB | 1,560 kB |
+
+A shard waits up to 3 s for a silent replica that might have room before it refuses. In the last column one replica was also full and behind, so the restart left no majority.
+Early in a drain, enqueues wait while files are rewritten.
+
+With `failing`, every job first fails with an error of 2,000 characters. In the first two columns they had all failed after 29 and 25 s, a disk held at most 961 and 987 MB, and all then drained.
+In the third, with the code of a little earlier, [calls stopped](../docs/guarantees.md#out-of-room) until the program let go, and all then drained.
+
+### Planted bugs
+
+Bugs from `simulator/mutants`, planted without reading them:
+
+| Bug | Caught by |
+|---|---|
+| `long-lease-not-kept` | `leases-survive`, `true-answers` |
+| `outcome-forgotten-in-failover` | `no-rerun`, in twelve faults at 2,000 sends a second. Four faults at 500 missed it |
+| `damage-served` | `intact` |
+| `reply-before-fsync` | `nothing-lost`, with power cut to every node |
+| `reply-before-majority`, `vote-from-old-disk`, `resend-not-recognised`, `compaction-drops-live-job` | The check as of 0.1.0 |
+| `duplicate-from-deposed-leader` | `dedup`, for 26 and 13 IDs in two runs of `--faults deposed --duration 25s` at b2360f3 |
+
+The others were not tried.
+
 ## Still open
 
+- At ff46fb70, seed 67161, 38% of the Java enqueues waited out the whole 5.2 s of a `cut-off`, on every shard alike, though the one lost leader was replaced in 0.4 s. A `pause` of the same node then cost 2.3 s. `refuse` had come just before,
+  so we guess that one client was still going through that node to reach the others. That is not proved.
+- The HTTP pollers give no `worker`, so the charging of a named poller's lost leases is not checked.
 - Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
   which is more than the 2 KB a pair that the guarantees ask for.
 - `refusal` and `available` do not know of another load's jobs, so they fail whenever that load fills the quota. Whether live payloads filled half of it at each such refusal is unchecked.
