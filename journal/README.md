@@ -135,3 +135,5 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What have checks from outside found? | [outside-check](outside-check.md) |
 | Can the load generator be believed? | [load-generator](load-generator.md) |
 | How are other queues measured fairly? | [peers](peers.md) |
+| What was measured up to ff5f4c3? | [figures-at-ff5f4c3](figures-at-ff5f4c3.md) |
+| What did the runs for 0.2.0 show? | [closing-runs](closing-runs.md) |
