@@ -112,13 +112,15 @@ public final class Proposals {
    * with it.
    */
   long add(Job job) {
+    return add(job, job.expiresInMillis() == null ? null : Status.dueAt(job.dueAtMillis()));
+  }
+
+  private long add(Job job, @Nullable Status first) {
     sealIfFull();
     addedById.put(new Name(job.queue(), job.id()), job);
     long sequence = append(job);
-    if (job.expiresInMillis() != null) {
-      addStatus(
-          lastAdded(
-              sequence, job, Status.dueAt(job.dueAtMillis()).withExpiry(job.expiresInMillis())));
+    if (first != null) {
+      addStatus(lastAdded(sequence, job, first.withExpiry(job.expiresInMillis())));
     } else {
       watcher.added(sequence, job);
     }
@@ -157,14 +159,14 @@ public final class Proposals {
 
   /** Adds a job that has a past. A dead one does not hold its ID. */
   void restore(Job job, Status status) {
-    Name id = new Name(job.queue(), job.id());
-    long sequence = add(job.asVersion(null));
+    if (status.equals(Status.dueAt(job.dueAtMillis()))) {
+      add(job.asVersion(null));
+    } else {
+      add(job.asVersion(null), status);
+    }
     successorsBelow = nextSequence;
     if (status.state() == Status.State.DEAD) {
-      addedById.remove(id);
-    }
-    if (!status.equals(Status.dueAt(job.dueAtMillis()))) {
-      addStatus(lastAdded(sequence, job, status.withExpiry(job.expiresInMillis())));
+      addedById.remove(new Name(job.queue(), job.id()));
     }
   }
 
@@ -183,9 +185,7 @@ public final class Proposals {
     long now = clock.wallMillis();
     TypeName name = job.name();
     Job standIn = new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0]);
-    addStatus(
-        lastAdded(
-            add(standIn), standIn, new Status(Status.State.REMEMBERED, 0, untilMillis, 0, "")));
+    add(standIn, new Status(Status.State.REMEMBERED, 0, untilMillis, 0, ""));
     finish(job);
   }
 
@@ -302,10 +302,7 @@ public final class Proposals {
       int at = proposal.jobs.indexOf(added);
       if (at >= 0) {
         long sequence = proposal.firstSequence + at;
-        Status status =
-            added.dueAtMillis() > added.enqueuedAtMillis()
-                ? Status.dueAt(added.dueAtMillis())
-                : null;
+        Status status = Status.ifDelayed(added.enqueuedAtMillis(), added.dueAtMillis());
         JobRef newer = changed.get(sequence);
         return newer != null ? newer : refOf(sequence, added, JobRecords.lengthOf(added), status);
       }

@@ -36,7 +36,8 @@ final class Versions {
       return replaced.withVersion(version, payload.dueAtMillis());
     }
     // Otherwise it keeps its place in line, or a job that is often replaced would never start.
-    boolean moves = mayExpire || payload.dueAtMillis() > payload.enqueuedAtMillis();
+    boolean moves =
+        mayExpire || Status.ifDelayed(payload.enqueuedAtMillis(), payload.dueAtMillis()) != null;
     long dueAt = moves ? Math.max(status.atMillis(), payload.dueAtMillis()) : status.atMillis();
     return replaced
         .next(State.WAITING, status.attempts(), dueAt, status.leaseId())

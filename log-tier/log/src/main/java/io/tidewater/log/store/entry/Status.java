@@ -153,6 +153,11 @@ public record Status(
     return new Status(State.WAITING, 0, atMillis, 0, "");
   }
 
+  /** That of a new job which is due after it was enqueued. Any other starts with none. */
+  public static @Nullable Status ifDelayed(long enqueuedAtMillis, long dueAtMillis) {
+    return dueAtMillis > enqueuedAtMillis ? dueAt(dueAtMillis) : null;
+  }
+
   /** That of a job which is restored. Its lease is void, but it waits for that to end. */
   public static Status of(JobView view) {
     State state =

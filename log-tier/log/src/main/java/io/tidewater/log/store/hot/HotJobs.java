@@ -92,8 +92,9 @@ public final class HotJobs {
     page.set(row, LANE, lane);
     page.set(row, LENGTH, length);
     lanes.count(lane, null, length, 1);
-    if (head.dueAtMillis() > head.enqueuedAtMillis()) {
-      setStatus(sequence, Status.dueAt(head.dueAtMillis()), 0);
+    Status delayed = Status.ifDelayed(head.enqueuedAtMillis(), head.dueAtMillis());
+    if (delayed != null) {
+      setStatus(sequence, delayed, 0);
     }
     if (byHash != null) {
       byHash.add(ScopedId.keyOf(head.queue(), hash), sequence);
