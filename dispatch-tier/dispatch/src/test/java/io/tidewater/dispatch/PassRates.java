@@ -14,7 +14,12 @@ import java.util.stream.Stream;
  * large}), the first seed, the number of seeds and the number of threads.
  */
 final class PassRates {
-  private record Run(boolean passed, List<Verdict.Measured> conditions, List<String> problems) {}
+  private record Run(
+      long seed,
+      double seconds,
+      boolean passed,
+      List<Verdict.Measured> conditions,
+      List<String> problems) {}
 
   private PassRates() {}
 
@@ -45,15 +50,24 @@ final class PassRates {
   }
 
   private static Run run(Scenario scenario, long seed) {
+    long startedAt = System.nanoTime();
     Verdict verdict = new Model(scenario, seed).run();
     List<String> problems =
         verdict.rules().stream().flatMap(rule -> rule.problems().stream()).toList();
-    return new Run(verdict.passed(), verdict.conditions(), problems);
+    return new Run(
+        seed,
+        (System.nanoTime() - startedAt) / 1e9,
+        verdict.passed(),
+        verdict.conditions(),
+        problems);
   }
 
   private static void print(Scenario scenario, List<Run> runs) {
     long passed = runs.stream().filter(Run::passed).count();
-    var line = new StringBuilder("%-28s %3d/%d ".formatted(scenario.name(), passed, runs.size()));
+    double seconds = runs.stream().mapToDouble(Run::seconds).average().orElseThrow();
+    var line =
+        new StringBuilder(
+            "%-28s %3d/%d %4.1f s ".formatted(scenario.name(), passed, runs.size(), seconds));
     for (int i = 0; i < runs.getFirst().conditions().size(); i++) {
       int at = i;
       List<Verdict.Measured> all = runs.stream().map(run -> run.conditions().get(at)).toList();
@@ -70,7 +84,13 @@ final class PassRates {
         .flatMap(run -> run.problems().stream())
         .limit(1)
         .forEach(problem -> line.append(" | ").append(problem.replaceAll(" \\(.*", "")));
-    System.out.println(line);
+    List<Long> failed = runs.stream().filter(run -> !run.passed()).map(Run::seed).limit(5).toList();
+    runs.stream()
+        .flatMap(run -> run.conditions().stream())
+        .filter(measured -> !measured.ok() && !measured.note().isEmpty())
+        .limit(1)
+        .forEach(measured -> line.append(" | ").append(measured.note()));
+    System.out.println(line + (failed.isEmpty() ? "" : " | seeds " + failed));
   }
 
   private static String figure(double value) {

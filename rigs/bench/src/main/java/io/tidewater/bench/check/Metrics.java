@@ -74,17 +74,41 @@ final class Metrics {
             .toArray();
     Arrays.parallelSort(keys);
     Verdict.Measured worst = noJobs(condition);
+    long worstKey = 0;
     for (int first = 0, end = 0; first < keys.length; first = end) {
       while (end < keys.length && keys[end] >> 32 == keys[first] >> 32) {
         end++;
       }
-      int value = (int) keys[first + rank(end - first, condition.percentile())];
-      Verdict.Measured one = measured(condition, millis(value));
+      long key = keys[first + rank(end - first, condition.percentile())];
+      Verdict.Measured one = measured(condition, millis((int) key));
       if (first == 0 || (one.ok() == worst.ok() ? one.value() > worst.value() : !one.ok())) {
         worst = one;
+        worstKey = key;
       }
     }
-    return worst;
+    if (!condition.eachType() || !worst.note().isEmpty()) {
+      return worst;
+    }
+    int type = (int) (worstKey >> 32);
+    int value = (int) worstKey;
+    int job =
+        IntStream.range(0, ledger.sends)
+            .filter(send -> ledger.type[send] == type && picked.test(send))
+            .filter(send -> Math.max(0, ticks.applyAsInt(send)) == value)
+            .findFirst()
+            .orElseThrow();
+    return new Verdict.Measured(condition, worst.value(), worst.ok(), describe(job));
+  }
+
+  /** One job often decides a rare type's percentile, and its story says where to look. */
+  private String describe(int job) {
+    return "set by a job of type %d in %s, sent at %.3f s, saved in %.0f ms and due at %.3f s"
+        .formatted(
+            ledger.type[job],
+            ledger.workload.groups().get(ledger.group(job)).name(),
+            Ticks.toSeconds(ledger.plannedAt[job]),
+            millis(ledger.enqueueTicks(job)),
+            Ticks.toSeconds(ledger.dueAt[job]));
   }
 
   private static int rank(int count, double percentile) {
