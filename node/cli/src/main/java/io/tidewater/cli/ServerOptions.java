@@ -120,15 +120,9 @@ final class ServerOptions {
   @Option(names = "--insecure", description = "Listen beyond loopback without TLS and tokens.")
   private boolean insecure;
 
-  /**
-   * It halves what a backlog writes, and fills 1.5 times as fast. It is off because draining kept
-   * segments doubles the tail of enqueues in a recovery. Turn it on where the disk's throughput,
-   * and not latency, is the limit. See journal/write-once.md.
-   */
-  @Option(
-      names = "--keep-segments",
-      description =
-          "Write a backlog once, not twice, at the price of slower enqueues while it drains.")
+  /** Nodes always keep segments. It is accepted so that a node that was given it still starts. */
+  @Option(names = "--keep-segments", hidden = true)
+  @SuppressWarnings("UnusedVariable")
   private boolean keepSegments;
 
   /** The file supplies defaults, which picocli applies once it has seen every flag. */
@@ -168,7 +162,6 @@ final class ServerOptions {
         connectionsMax,
         tls,
         tokens,
-        insecure,
-        keepSegments);
+        insecure);
   }
 }

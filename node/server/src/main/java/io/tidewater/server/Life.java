@@ -122,7 +122,7 @@ final class Life implements AutoCloseable {
         memory.logBytes(),
         memory.dispatchBytes(),
         Pacing.DEFAULT,
-        config.keepSegments());
+        /* keepSegments= */ true);
   }
 
   static long quotaBytesOf(ServerConfig config, DataDirectory disk) throws IOException {

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  *     open files
  * @param tlsFolder holds what {@code tidewater certs} writes
  * @param insecure allows listening beyond loopback without TLS and tokens
- * @param keepSegments lets a backlog stay in the log's segments, instead of being copied
  */
 public record ServerConfig(
     Path data,
@@ -40,8 +39,7 @@ public record ServerConfig(
     int connectionsMax,
     @Nullable Path tlsFolder,
     @Nullable Path tokensFile,
-    boolean insecure,
-    boolean keepSegments) {
+    boolean insecure) {
   private static final long QUOTA_BYTES_MIN = 128 << 20;
 
   public ServerConfig {
@@ -74,11 +72,6 @@ public record ServerConfig(
 
   /** A small node that is its own seed, on free loopback ports, to run inside another program. */
   public static ServerConfig alone(Path data, long diskQuotaBytes) throws IOException {
-    return alone(data, diskQuotaBytes, /* keepSegments= */ false);
-  }
-
-  static ServerConfig alone(Path data, long diskQuotaBytes, boolean keepSegments)
-      throws IOException {
     InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
     try (ServerSocket own = new ServerSocket(0, 1, loopback);
         ServerSocket http = new ServerSocket(0, 1, loopback)) {
@@ -98,8 +91,7 @@ public record ServerConfig(
           /* connectionsMax= */ 0,
           /* tlsFolder= */ null,
           /* tokensFile= */ null,
-          /* insecure= */ false,
-          keepSegments);
+          /* insecure= */ false);
     }
   }
 

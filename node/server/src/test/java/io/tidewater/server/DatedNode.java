@@ -25,7 +25,7 @@ record DatedNode(Server server, String address, Tidewater client) implements Aut
 
   /** Founds a cluster only if the directory has none. */
   static DatedNode start(Path data, Instant now) throws IOException, InterruptedException {
-    ServerConfig config = ServerConfig.alone(data, QUOTA_BYTES, /* keepSegments= */ true);
+    ServerConfig config = ServerConfig.alone(data, QUOTA_BYTES);
     Server server = Server.start(config, () -> new DatedClock(now, new SystemClock()));
     try (Founder founder = new Founder(null, "")) {
       founder.found(config.advertise(), 1, 1, Instant.now().plusSeconds(60));
