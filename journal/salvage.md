@@ -23,7 +23,7 @@ Only the third was built.
 
 **When to delete.** "Once this replica has caught up" deadlocks on a disk that is over half full, as the old files take the room. The node instead asks the leader, which answers after a commit. Such an answer with no accepted loss means that a majority has
 every job, whether or not this replica is part of it. That alone deadlocked too, once the old files counted against the quota (seed 22090281 at 9457a99c): the other followers were full, so the commit needed this replica, which needed the room.
-A leader that stays elected for 3 s without a commit therefore answers as well. It may then have the only copy of a few jobs until the replica has caught up, which we preferred to a shard that stops for good. The accepted loss is read from the term, so a node that was down at the time learns of it too.
+The node therefore [makes room as it catches up](#making-room-without-giving-up-a-copy). The accepted loss is read from the term, so a node that was down at the time learns of it too.
 
 **Which jobs had finished.** Spill files keep finished jobs until they are trimmed. Finishing is final, so any readable row or log entry that says so can be believed, however stale the rest is. The absence of a row is never believed, since the index may have a hole.
 A remembered ID is stored as a job with no payload. If its state is unreadable it becomes a dead letter, so that no worker gets an empty job.
@@ -56,10 +56,28 @@ We tried the last rule three ways, in storms altered to damage indexes often and
 
 Asking the leaders before the node has a log would end the problem for good, but needs a second, smaller kind of node. It was not built.
 
+## Making room without giving up a copy
+
+The first cure for that deadlock let a leader answer after 3 s without a commit. The node deleted everything, and the leader had the only copy until the catch-up ended.
+That broke the rule never to delete what could bring saved jobs back, and it did so even where the node had room for both copies.
+
+| Option | Against it |
+|---|---|
+| Wait for an operator | A full cluster with one damaged index and one small disk would never drain |
+| Delete only when the node is short of room | It is the same risk, taken less often |
+| Link the old files into the new replica | The new index would have to trust files that it did not write |
+| **Delete each old file once the new replica has durably stored every number in it** | The half-fetched replica becomes worth keeping |
+
+A catch-up goes in order of number, and so do the files, so the node needs room for only a few files more than one copy. No timeout is involved.
+
+The half-fetched replica has an empty log, so after an accepted loss it would have followed the new leader and dropped the jobs that it had just taken over. A marker in the old folder therefore makes it diverge,
+whatever its log holds. It is then set aside and salvaged like any other. `SalvageTest` wipes the leader at 30%, 50% and 90% of such a catch-up.
+
 ## What it leaves
 
 - A job that the surviving copy finishes during the salvage runs again. Recording the survivor's next sequence number at the accepted loss would prevent most of that.
 - Records are found by their checksums. A payload that itself holds a job's record, in a job that is half trimmed or damaged, would be salvaged as a job.
+- The copy of the old log and the old index go only at the end. A node that has no room beside even those waits for more disk, and `status` says so.
 - A node whose ballast is spent when its index is damaged has no room to start, and so no way to learn that it may delete the old files. It waits for an operator.
 - The copy of a damaged log may pass the quota, if the reserve and the ballast together cannot hold it. Seed 21030747 did so by 2% at 1444074a, before the ballast gave way. The alternatives were to drop entries that could bring jobs back, or to keep an eighth of every small quota free for it.
 - A diverged replica sets all the node's replicas aside, because they share an index. It waits until the others are well.

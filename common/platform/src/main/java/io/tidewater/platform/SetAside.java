@@ -28,6 +28,7 @@ public record SetAside(Disk disk, String folder) {
   private static final String INDEX = "index";
   private static final String DIVERGED = "diverged-";
   private static final String DONE = "done-";
+  private static final String MOVING = "moving-";
   private static final String LOG_ONLY = "log-only";
 
   public static List<SetAside> on(Disk disk) throws IOException {
@@ -87,6 +88,12 @@ public record SetAside(Disk disk, String folder) {
     }
     if (disk.list(WAL).isEmpty()) {
       disk.delete(WAL + WriteMark.SUFFIX);
+    }
+    for (SetAside earlier : on(disk)) {
+      for (int shard : earlier.moving()) {
+        disk.delete(earlier.folder + "/" + MOVING + shard);
+        disk.syncFolder(earlier.folder);
+      }
     }
     return true;
   }
@@ -159,6 +166,15 @@ public record SetAside(Disk disk, String folder) {
 
   public void noteEmptied(int shard) throws IOException {
     disk.delete(folder + "/" + DIVERGED + shard);
+  }
+
+  /** The shards with jobs that have left this folder for the node's present replica. */
+  public Set<Integer> moving() throws IOException {
+    return marked(MOVING);
+  }
+
+  public void noteMoving(int shard) throws IOException {
+    touch(disk, folder + "/" + MOVING + shard);
   }
 
   /** The shards whose jobs are safe elsewhere. */

@@ -86,6 +86,12 @@ public interface Group {
    */
   boolean hasDiverged();
 
+  /**
+   * The machine holds state from that term's history which its log does not show. So the replica
+   * diverges if a loss is accepted, even with an empty log. A restart forgets this.
+   */
+  void holdsStateOf(long term);
+
   /** Empty when the replica is caught up and has a leader; else for whom it waits and why. */
   String trouble();
 }

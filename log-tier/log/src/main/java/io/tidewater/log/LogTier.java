@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -224,6 +225,11 @@ public final class LogTier implements Component {
     kept.tick();
     quota.tick();
     salvage.tick(groups);
+    if (quota.isFull()) {
+      replicas.forEach((shard, replica) ->
+          salvage.makeRoom(
+              shard, Objects.requireNonNull(groups.get(shard)), replica.storedBelow()));
+    }
     Usage used = usage();
     boolean memoryIsTight =
         used.hotMemoryBytes() > sizes.memoryBytes() / 2 || used.looseBytes() > sizes.fileBytes();

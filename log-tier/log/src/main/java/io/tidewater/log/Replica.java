@@ -11,7 +11,6 @@ import io.tidewater.log.copy.Repair;
 import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
-import io.tidewater.log.salvage.LossAnswers;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
@@ -55,7 +54,6 @@ final class Replica implements StateMachine {
   private final CatchUp catchUp;
   private final Repair repair;
   private final PendingRequests pending;
-  private final LossAnswers lossAnswers;
   private @Nullable ShardLeader leader;
   private @Nullable SplitImport splitImport;
   private long appliedAtMillis;
@@ -68,7 +66,6 @@ final class Replica implements StateMachine {
     this.context = context;
     platform = context.platform();
     checkpointer = new Checkpointer(store, group);
-    lossAnswers = new LossAnswers(platform, group);
     catchUp =
         new CatchUp(
             shard,
@@ -165,7 +162,7 @@ final class Replica implements StateMachine {
       case LogMessage.Fetched fetched -> repair.receive(fetched);
       case LogMessage.Salvaged jobs ->
           receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
-      case LogMessage.LossQuery query -> lossAnswers.receive(from, query, leader);
+      case LogMessage.LossQuery query -> answer(from, query);
       case LogMessage.LossAnswer _, LogMessage.Restored _ -> {}
     }
   }
@@ -173,6 +170,15 @@ final class Replica implements StateMachine {
   void receive(int from, LimitMessage.ToLeader message) {
     if (leader != null) {
       leader.receive(from, message);
+    }
+  }
+
+  /** After a commit, a majority has every job that the leader has. */
+  private void answer(int asker, LogMessage.LossQuery query) {
+    if (leader != null) {
+      var answer =
+          new LogMessage.LossAnswer(shard, query.id(), group.acceptedLossSince(query.term()));
+      leader.afterCommit(() -> platform.network().send(asker, answer));
     }
   }
 
@@ -240,6 +246,11 @@ final class Replica implements StateMachine {
 
   boolean leadsOpenShard() {
     return leader != null && leader.isOpen();
+  }
+
+  /** Every unfinished job with a lower number is on this disk, whatever the log holds. */
+  long storedBelow() {
+    return store.durable().coldBelow();
   }
 
   Usage usage() {

@@ -53,15 +53,19 @@ final class LogCluster {
   private int format = 3;
   private long serials;
 
+  /** For nodes that start from now on. */
+  long quotaBytes;
+
   LogCluster(long seed, long quotaBytes) {
     this(seed, quotaBytes, List.of(1, 2, 3));
   }
 
   LogCluster(long seed, long quotaBytes, List<Integer> nodes) {
     this.nodes = nodes;
+    this.quotaBytes = quotaBytes;
     world = new World(seed);
     for (int id : nodes) {
-      hosts.add(world.addHost(id, platform -> start(new LogNode(platform, quotaBytes))));
+      hosts.add(world.addHost(id, platform -> start(new LogNode(platform, this.quotaBytes))));
       hosts.getLast().start();
     }
     publish(List.of(shard(1, 0, Long.MAX_VALUE)), List.of());

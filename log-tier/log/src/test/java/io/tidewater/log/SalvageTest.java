@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -329,23 +330,54 @@ class SalvageTest {
     assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
   }
 
-  @Test
-  void oldFilesMakeWayForAReplicaWithoutWhichItsShardCannotCommit() {
+  /** Node 2 has too small a disk for most jobs, and node 3 has no room beside its old files. */
+  private LogCluster withAReplicaSetAsideThatTheShardNeeds(boolean keeps) {
     LogCluster cluster = cluster(1, 1, 2, 3);
+    if (!keeps) {
+      cluster.hosts.forEach(host -> host.drive().refuseLinks());
+    }
     cluster.host(2).drive().setCapacityBytes(QUOTA_BYTES / 4);
     for (int part = 0; cluster.enqueue("probe" + part) == EnqueueResult.Status.SAVED; part++) {
       cluster.enqueueBacklog("a-job-of-two-kilobytes-" + part + "-", 50);
     }
+    assertThat(cluster.unfinishedOn(2)).isLessThan(cluster.unfinishedOn(1) / 2);
+    loseIndex(cluster.host(3));
+    cluster.host(3).start();
+    return cluster;
+  }
+
+  @ParameterizedTest(name = "with kept segments: {0}")
+  @ValueSource(booleans = {true, false})
+  void oldFilesMakeWayForAReplicaWithoutWhichItsShardCannotCommit(boolean keeps) {
+    LogCluster cluster = withAReplicaSetAsideThatTheShardNeeds(keeps);
     long unfinished = cluster.unfinishedOn(1);
-    assertThat(cluster.unfinishedOn(2)).isLessThan(unfinished / 2);
-    Host<LogNode> host = cluster.host(3);
 
-    loseIndex(host);
-    host.start();
     cluster.world.await("it catches up", () -> cluster.unfinishedOn(3) == unfinished, 60_000);
-
     assertThat(cluster.lookUp("probe0")).hasSize(1);
-    assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+    assertThat(cluster.host(3).drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+  }
+
+  @ParameterizedTest(name = "{0}% of the way, with kept segments: {1}")
+  @CsvSource({"30, true", "50, false", "90, false"})
+  void theLeadersDiskMayBeLostWhileOldFilesMakeWay(int percent, boolean keeps) {
+    LogCluster cluster = withAReplicaSetAsideThatTheShardNeeds(keeps);
+    long unfinished = cluster.unfinishedOn(1);
+    cluster.world.await(
+        "it is under way", () -> cluster.unfinishedOn(3) >= unfinished * percent / 100, 60_000);
+
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.host(1).drive().wipe();
+    // A salvage needs room for every job.
+    cluster.quotaBytes = 2 * QUOTA_BYTES;
+    cluster.hosts.forEach(host -> host.drive().setCapacityBytes(4 * QUOTA_BYTES));
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+
+    cluster.world.runUntil(() -> troubles(cluster).isEmpty(), 120_000);
+    cluster.world.runFor(1_000);
+    assertThat(troubles(cluster)).isEmpty();
+    assertThat(cluster.unfinishedOn(1)).isEqualTo(unfinished);
   }
 
   @Test

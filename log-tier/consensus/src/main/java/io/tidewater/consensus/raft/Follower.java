@@ -37,6 +37,9 @@ final class Follower {
   /** The latest epoch in which the whole log was found to be part of a leader's. */
   private long matchedEpoch;
 
+  /** That of any state which the machine holds beyond the log. */
+  private long heldEpoch = Long.MAX_VALUE;
+
   Follower(Replica replica) {
     this.replica = replica;
     store = replica.store();
@@ -110,7 +113,7 @@ final class Follower {
   }
 
   void flush() {
-    if (leader == 0 || contradicted || diverged || !replica.recovery().isSettled()) {
+    if (leader == 0 || contradicted || hasDiverged() || !replica.recovery().isSettled()) {
       return;
     }
     long durable = Math.min(matched, store.durable());
@@ -123,12 +126,16 @@ final class Follower {
     }
   }
 
+  void holdsStateOf(long term) {
+    heldEpoch = Math.min(heldEpoch, Epochs.of(term));
+  }
+
   boolean hasDiverged() {
-    return diverged;
+    return diverged || heldEpoch < Epochs.of(store.term());
   }
 
   String trouble() {
-    if (contradicted || diverged) {
+    if (contradicted || hasDiverged()) {
       return "it may hold saved jobs that the leader, node %d, lacks, as after an accepted risk; keep its data directory"
           .formatted(leader);
     }
@@ -164,7 +171,7 @@ final class Follower {
     leader = from;
     round = Math.max(round, leaderRound);
     replica.election().heardFrom(from, quiet);
-    return replica.recovery().isSettled() && !contradicted && !diverged;
+    return replica.recovery().isSettled() && !contradicted && !hasDiverged();
   }
 
   private boolean matches(Position previous, long leaderRound) {

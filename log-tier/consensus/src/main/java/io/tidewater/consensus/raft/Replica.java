@@ -546,6 +546,11 @@ public final class Replica implements Group {
   }
 
   @Override
+  public void holdsStateOf(long term) {
+    follower.holdsStateOf(term);
+  }
+
+  @Override
   public String toString() {
     return "%s, leader %d, %s".formatted(store, leader(), health());
   }

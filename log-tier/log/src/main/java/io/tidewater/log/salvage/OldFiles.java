@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ final class OldFiles {
   private final boolean logOnly;
   private final Set<Integer> shards = new TreeSet<>();
   private final Map<String, Set<Integer>> doneBySegment = new HashMap<>();
+  private final Set<Integer> movingAtStart;
+  private final Map<Integer, ReplacedFiles> replaced = new HashMap<>();
   private @Nullable Index index;
   private boolean triedIndex;
 
@@ -30,6 +33,7 @@ final class OldFiles {
     this.aside = aside;
     log = new OldLog(aside.disk(), aside.folder());
     logOnly = aside.isLogOnly();
+    movingAtStart = aside.moving();
     shards.addAll(Remains.shardsIn(aside, log));
     shards.removeAll(aside.done());
     if (shards.isEmpty()) {
@@ -55,14 +59,26 @@ final class OldFiles {
 
   Remains read(int shard, Topology topology) throws IOException {
     aside.noteEmptied(shard);
-    ClusterMap.Shard range = topology.shard(shard);
     return new Remains(
-        aside,
-        log,
-        index(),
-        shard,
-        hash -> range == null || (hash >= range.firstHash() && hash <= range.lastHash()),
-        segment -> doneWith(segment, shard));
+        aside, log, index(), shard, hashesOf(shard, topology), segment -> doneWith(segment, shard));
+  }
+
+  boolean wasMoving(int shard) {
+    return movingAtStart.contains(shard);
+  }
+
+  /** Returns {@code storedBelow}. */
+  synchronized long deleteReplaced(int shard, long storedBelow, Topology topology)
+      throws IOException {
+    replaced
+        .computeIfAbsent(shard, _ -> new ReplacedFiles(aside, shard, name -> doneWith(name, shard)))
+        .deleteBelow(storedBelow, hashesOf(shard, topology));
+    return storedBelow;
+  }
+
+  private static LongPredicate hashesOf(int shard, Topology topology) {
+    ClusterMap.Shard range = topology.shard(shard);
+    return hash -> range == null || (hash >= range.firstHash() && hash <= range.lastHash());
   }
 
   private synchronized void doneWith(String segment, int shard) throws IOException {

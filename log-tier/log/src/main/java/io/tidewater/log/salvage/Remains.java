@@ -73,7 +73,7 @@ public final class Remains {
 
     this.segments = segments;
     this.shard = shard;
-    addWhole(Source.KEPT_SEGMENT, filesStarting(aside, SpillNames.KEPT_PREFIX));
+    addWhole(Source.KEPT_SEGMENT, keptSegments(aside));
     addWhole(Source.SPILL_FILE, filesOf(aside, shard));
     for (Stretch proposal : log.proposals(shard)) {
       byte[] entry = read(disk, proposal);
@@ -106,7 +106,7 @@ public final class Remains {
         shards.add(Integer.parseInt(name, 0, name.indexOf('-'), 10));
       }
     }
-    List<String> kept = filesStarting(aside, SpillNames.KEPT_PREFIX);
+    List<String> kept = keptSegments(aside);
     if (log.groups().isEmpty() && !kept.isEmpty()) {
       shards.addAll(new OldSegment(aside.disk(), kept.getLast()).groups());
     }
@@ -144,6 +144,10 @@ public final class Remains {
     return filesStarting(aside, shard + "-");
   }
 
+  static List<String> keptSegments(SetAside aside) throws IOException {
+    return filesStarting(aside, SpillNames.KEPT_PREFIX);
+  }
+
   private static List<String> filesStarting(SetAside aside, String prefix) throws IOException {
     return aside.disk().list(spillFolderOf(aside)).stream()
         .filter(name -> name.startsWith(prefix))
@@ -152,7 +156,7 @@ public final class Remains {
         .toList();
   }
 
-  private static String spillFolderOf(SetAside aside) {
+  static String spillFolderOf(SetAside aside) {
     return aside.folder() + "/" + SpillNames.FOLDER;
   }
 

@@ -94,12 +94,27 @@ public final class Salvage {
     size.tick(pending.removeIf(ShardSalvage::isDone) || isRunning());
     for (ShardSalvage each : pending) {
       Group group = groups.get(each.shard());
+      if (group != null) {
+        each.protect(group);
+      }
       if (group != null
           && each.awaitsEmptyShard()
           && isOnlyCopy(each.shard())
           && group.voters().isEmpty()) {
         // There is no peer to wait for, and no job is at risk.
         consensus.acceptRisk(each.shard());
+      }
+    }
+  }
+
+  /**
+   * For a full node. Its new replica may need the room of the old files before the shard can commit
+   * and release them, so each goes as soon as that replica has its jobs.
+   */
+  public void makeRoom(int shard, Group group, long storedBelow) {
+    for (ShardSalvage each : pending) {
+      if (each.shard() == shard) {
+        each.deleteReplaced(group, storedBelow, topology.get(), () -> size.tick(true));
       }
     }
   }

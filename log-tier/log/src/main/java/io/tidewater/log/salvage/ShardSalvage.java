@@ -1,5 +1,6 @@
 package io.tidewater.log.salvage;
 
+import io.tidewater.consensus.Group;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.DiskFullException;
@@ -37,6 +38,8 @@ final class ShardSalvage {
   private Stage stage = Stage.ASKING;
   private @Nullable Remains remains;
   private boolean busy;
+  private boolean moving;
+  private long replacedBelow = 1;
   private long notBeforeMillis = Long.MIN_VALUE;
 
   ShardSalvage(Platform platform, OldFiles files, int shard, int batchBytes) {
@@ -46,6 +49,7 @@ final class ShardSalvage {
     this.batchBytes = batchBytes;
     queryId = platform.random().nextLong();
     delivery = new Delivery(platform);
+    moving = files.wasMoving(shard);
   }
 
   int shard() {
@@ -72,8 +76,36 @@ final class ShardSalvage {
                 files.name(),
                 delivery.savedCount(),
                 outOfRoom ? "; the rest wait for jobs to finish, or for a larger disk quota" : "")
-        : "this node keeps its old files in %s, and salvages their jobs if a loss is accepted"
-            .formatted(files.name());
+        : "this node keeps its old files in %s, and salvages their jobs if a loss is accepted%s"
+            .formatted(
+                files.name(),
+                outOfRoom
+                    ? "; if its new replica finds no room beside them, give it more disk"
+                    : "");
+  }
+
+  /** Jobs that have moved to the new replica must not be overwritten after an accepted loss. */
+  void protect(Group group) {
+    if (moving) {
+      group.holdsStateOf(files.lastTerm(shard));
+    }
+  }
+
+  /** Deletes the files that have no job from {@code storedBelow} on. */
+  void deleteReplaced(Group group, long storedBelow, Topology topology, Runnable done) {
+    long term = files.lastTerm(shard);
+    // Numbers mean the same jobs only within one history.
+    boolean sameHistory = group.term() >= term && !group.acceptedLossSince(term);
+    if (stage == Stage.ASKING && !busy && sameHistory && storedBelow > replacedBelow) {
+      moving = true;
+      protect(group);
+      inBackground(
+          () -> files.deleteReplaced(shard, storedBelow, topology),
+          below -> {
+            replacedBelow = below;
+            done.run();
+          });
+    }
   }
 
   void step(Topology topology) {
