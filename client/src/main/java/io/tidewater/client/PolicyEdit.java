@@ -6,62 +6,51 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A change to a policy. What it does not mention stays as it is. */
 public final class PolicyEdit {
-  private @Nullable List<Long> retryMillis;
-  private @Nullable Long leaseMillis;
-  private @Nullable Long maxRunMillis;
-  private @Nullable Long rememberMillis;
-  private @Nullable Double ratePerSecond;
-  private @Nullable Integer concurrency;
-  private @Nullable String limit;
-  private @Nullable Long expiresInMillis;
-  private @Nullable Double weight;
-  private @Nullable Boolean paused;
-  private @Nullable Long queueQuotaBytes;
+  private Policy set = Policy.EMPTY;
   private final List<PolicyChange.Field> cleared = new ArrayList<>();
 
   /** The wait after each failed attempt. Three waits allow four attempts. */
   public PolicyEdit retries(Duration... waits) {
-    retryMillis = Arrays.stream(waits).map(Duration::toMillis).toList();
+    set = set.withRetries(Arrays.stream(waits).map(Duration::toMillis).toList());
     return this;
   }
 
   /** How long a job stays with a worker that has gone silent. */
   public PolicyEdit lease(Duration length) {
-    leaseMillis = length.toMillis();
+    set = set.withLease(length.toMillis());
     return this;
   }
 
   /** How long a worker renews one attempt's lease. */
   public PolicyEdit maxRun(Duration length) {
-    maxRunMillis = length.toMillis();
+    set = set.withMaxRun(length.toMillis());
     return this;
   }
 
   /** How long a finished job's ID still counts as a duplicate. */
   public PolicyEdit remember(Duration length) {
-    rememberMillis = length.toMillis();
+    set = set.withRemember(length.toMillis());
     return this;
   }
 
   /** A job that has not started so long after it fell due becomes a dead letter. */
   public PolicyEdit expiresIn(Duration length) {
-    expiresInMillis = length.toMillis();
+    set = set.withExpiry(length.toMillis());
     return this;
   }
 
   /** The most jobs to start in a second, across the cluster. */
   public PolicyEdit rate(double jobsPerSecond) {
-    ratePerSecond = jobsPerSecond;
+    set = set.withRate(jobsPerSecond);
     return this;
   }
 
   /** The most jobs to run at once, across the cluster. */
   public PolicyEdit concurrency(int jobs) {
-    concurrency = jobs;
+    set = set.withConcurrency(jobs);
     return this;
   }
 
@@ -69,24 +58,24 @@ public final class PolicyEdit {
    * Shares a limit, which {@link Admin#putLimit} has defined, with the queue's types that name it.
    */
   public PolicyEdit limit(String name) {
-    limit = name;
+    set = set.withLimit(name);
     return this;
   }
 
   /** The type's share of worker slots against other backlogged types, whose default is 1. */
   public PolicyEdit weight(double share) {
-    weight = share;
+    set = set.withWeight(share);
     return this;
   }
 
   public PolicyEdit paused(boolean isPaused) {
-    paused = isPaused;
+    set = set.withPaused(isPaused);
     return this;
   }
 
   /** The most disk that the queue's jobs may use. It belongs in the policy of type {@code *}. */
   public PolicyEdit queueQuotaBytes(long bytes) {
-    queueQuotaBytes = bytes;
+    set = set.withQueueQuota(bytes);
     return this;
   }
 
@@ -97,19 +86,6 @@ public final class PolicyEdit {
   }
 
   public PolicyChange toChange() {
-    return new PolicyChange(
-        new Policy(
-                retryMillis,
-                leaseMillis,
-                maxRunMillis,
-                rememberMillis,
-                ratePerSecond,
-                concurrency,
-                weight,
-                paused,
-                queueQuotaBytes)
-            .withLimit(limit)
-            .withExpiry(expiresInMillis),
-        List.copyOf(cleared));
+    return new PolicyChange(set, List.copyOf(cleared));
   }
 }

@@ -117,7 +117,23 @@ final class FakeCluster implements Dialer, Clock {
         IntStream.rangeClosed(1, nodes)
             .mapToObj(id -> new ClusterMap.Member(id, "n:" + id, "", "", true, true))
             .toList();
-    map = new ClusterMap(9, map.version() + 1, 3, 3, members, List.of(1), shards, Map.of(), widths);
+    map =
+        new ClusterMap(
+            9,
+            map.version() + 1,
+            3,
+            3,
+            members,
+            List.of(1),
+            shards,
+            Map.of(),
+            widths,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            List.of(),
+            null);
   }
 
   Topology topology() {

@@ -39,36 +39,9 @@ public record ClusterMap(
 
   /** What a node knows before it has joined a cluster. */
   public static final ClusterMap NONE =
-      new ClusterMap(0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of());
-
-  /** A map in which nothing is under way. */
-  public ClusterMap(
-      long clusterId,
-      long version,
-      int formatVersion,
-      int copies,
-      List<Member> members,
-      List<Integer> controlNodes,
-      List<Shard> shards,
-      Map<TypeName, Policy> policies,
-      Map<String, Integer> queueWidths) {
-    this(
-        clusterId,
-        version,
-        formatVersion,
-        copies,
-        members,
-        controlNodes,
-        shards,
-        policies,
-        queueWidths,
-        List.of(),
-        List.of(),
-        List.of(),
-        0,
-        List.of(),
-        null);
-  }
+      new ClusterMap(
+          0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(),
+          List.of(), 0, List.of(), null);
 
   /** A map with no shared limits and no schedules. */
   public ClusterMap(
@@ -105,22 +78,7 @@ public record ClusterMap(
   }
 
   public ClusterMap with(@Nullable Definitions others) {
-    return new ClusterMap(
-        clusterId,
-        version,
-        formatVersion,
-        copies,
-        members,
-        controlNodes,
-        shards,
-        policies,
-        queueWidths,
-        forming,
-        splits,
-        controlLeaving,
-        foundingNodes,
-        removed,
-        others);
+    return Records.with(ClusterMap.class, this, "definitions", others);
   }
 
   /** Why a feature is refused in a cluster that an earlier release could still join. */

@@ -69,22 +69,7 @@ public record MapDelta(
   }
 
   public MapDelta with(Definitions.@Nullable Change others) {
-    return new MapDelta(
-        clusterId,
-        version,
-        formatVersion,
-        copies,
-        members,
-        controlNodes,
-        shards,
-        policies,
-        queueWidths,
-        forming,
-        splits,
-        controlLeaving,
-        foundingNodes,
-        removed,
-        others);
+    return Records.with(MapDelta.class, this, "definitions", others);
   }
 
   private List<ClusterMap.Member> membersAfter(ClusterMap map) {

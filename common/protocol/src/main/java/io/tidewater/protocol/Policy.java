@@ -25,7 +25,7 @@ public record Policy(
     @Extension(83) @Nullable String limit,
     @Extension(84) @Nullable Long expiresInMillis) {
   public static final Policy EMPTY =
-      new Policy(null, null, null, null, null, null, null, null, null);
+      new Policy(null, null, null, null, null, null, null, null, null, null, null, null);
 
   /** A policy with no labels, shared limit or expiry. */
   public Policy(
@@ -48,44 +48,57 @@ public record Policy(
         weight,
         paused,
         queueQuotaBytes,
-        null);
-  }
-
-  /** A policy with no shared limit or expiry. */
-  public Policy(
-      @Nullable List<Long> retryMillis,
-      @Nullable Long leaseMillis,
-      @Nullable Long maxRunMillis,
-      @Nullable Long rememberMillis,
-      @Nullable Double ratePerSecond,
-      @Nullable Integer concurrency,
-      @Nullable Double weight,
-      @Nullable Boolean paused,
-      @Nullable Long queueQuotaBytes,
-      @Nullable Map<String, String> labels) {
-    this(
-        retryMillis,
-        leaseMillis,
-        maxRunMillis,
-        rememberMillis,
-        ratePerSecond,
-        concurrency,
-        weight,
-        paused,
-        queueQuotaBytes,
-        labels,
+        null,
         null,
         null);
   }
 
+  public Policy withRetries(@Nullable List<Long> waitsMillis) {
+    return Records.with(Policy.class, this, "retryMillis", waitsMillis);
+  }
+
+  public Policy withLease(@Nullable Long millis) {
+    return Records.with(Policy.class, this, "leaseMillis", millis);
+  }
+
+  public Policy withMaxRun(@Nullable Long millis) {
+    return Records.with(Policy.class, this, "maxRunMillis", millis);
+  }
+
+  public Policy withRemember(@Nullable Long millis) {
+    return Records.with(Policy.class, this, "rememberMillis", millis);
+  }
+
+  public Policy withRate(@Nullable Double perSecond) {
+    return Records.with(Policy.class, this, "ratePerSecond", perSecond);
+  }
+
+  public Policy withConcurrency(@Nullable Integer jobs) {
+    return Records.with(Policy.class, this, "concurrency", jobs);
+  }
+
+  public Policy withWeight(@Nullable Double share) {
+    return Records.with(Policy.class, this, "weight", share);
+  }
+
+  public Policy withPaused(@Nullable Boolean isPaused) {
+    return Records.with(Policy.class, this, "paused", isPaused);
+  }
+
+  public Policy withQueueQuota(@Nullable Long bytes) {
+    return Records.with(Policy.class, this, "queueQuotaBytes", bytes);
+  }
+
+  public Policy withLabels(@Nullable Map<String, String> texts) {
+    return Records.with(Policy.class, this, "labels", texts);
+  }
+
   public Policy withLimit(@Nullable String name) {
-    return new Policy(null, null, null, null, null, null, null, null, null, null, name, null)
-        .over(this);
+    return Records.with(Policy.class, this, "limit", name);
   }
 
   public Policy withExpiry(@Nullable Long millis) {
-    return new Policy(null, null, null, null, null, null, null, null, null, null, null, millis)
-        .over(this);
+    return Records.with(Policy.class, this, "expiresInMillis", millis);
   }
 
   /** This policy, with its gaps filled from another. */

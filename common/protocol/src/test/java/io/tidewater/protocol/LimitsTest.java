@@ -41,9 +41,7 @@ class LimitsTest {
   @ParameterizedTest
   @ValueSource(strings = {"search.*", "search*", "*.index", "a.*.b"})
   void aPolicyForAPatternIsRefusedButMayBeDeleted(String pattern) {
-    PolicyChange pause =
-        new PolicyChange(
-            new Policy(null, null, null, null, null, null, null, true, null), List.of());
+    PolicyChange pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
     assertThat(pause.check(new TypeName("q", pattern))).contains("type", "no patterns");
     assertThat(pause.check(new TypeName(pattern, "*"))).contains("queue", "no patterns");
     assertThat(PolicyChange.DELETE.check(new TypeName("q", pattern))).isNull();

@@ -38,7 +38,7 @@ final class Catalog {
 
   /** Nothing runs until the policies are known. */
   private static final PolicyInForce UNKNOWN_POLICY =
-      PolicyInForce.of(new Policy(null, null, null, null, null, null, null, true, null));
+      PolicyInForce.of(Policy.EMPTY.withPaused(true));
 
   private final Memory memory;
   private final Limiter limiter;

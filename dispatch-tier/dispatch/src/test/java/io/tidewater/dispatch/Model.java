@@ -73,8 +73,7 @@ final class Model implements Time, Leftovers {
     typeNames =
         IntStream.range(0, workload.typeCount()).mapToObj(i -> "t" + i).toArray(String[]::new);
     List<Long> retries = workload.retrySeconds().stream().map(s -> (long) (s * 1_000)).toList();
-    rig.setPolicy(
-        TypeName.ANY, new Policy(retries, null, null, null, null, null, null, null, null));
+    rig.setPolicy(TypeName.ANY, Policy.EMPTY.withRetries(retries));
     rig.shards.forEach(this::keepRetryWaits);
     for (Roster.Step step : Roster.of(workload)) {
       if (step.move() == Roster.Move.JOIN && step.atSeconds() == Roster.BEFORE) {

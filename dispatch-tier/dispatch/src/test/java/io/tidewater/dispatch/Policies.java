@@ -7,26 +7,26 @@ final class Policies {
   private Policies() {}
 
   static Policy leaseMillis(long millis) {
-    return new Policy(null, millis, null, null, null, null, null, null, null);
+    return Policy.EMPTY.withLease(millis);
   }
 
   static Policy maxRunMillis(long millis) {
-    return new Policy(null, null, millis, null, null, null, null, null, null);
+    return Policy.EMPTY.withMaxRun(millis);
   }
 
   static Policy rate(double perSecond) {
-    return new Policy(null, null, null, null, perSecond, null, null, null, null);
+    return Policy.EMPTY.withRate(perSecond);
   }
 
   static Policy concurrency(int jobs) {
-    return new Policy(null, null, null, null, null, jobs, null, null, null);
+    return Policy.EMPTY.withConcurrency(jobs);
   }
 
   static Policy weight(double weight) {
-    return new Policy(null, null, null, null, null, null, weight, null, null);
+    return Policy.EMPTY.withWeight(weight);
   }
 
   static Policy paused(boolean paused) {
-    return new Policy(null, null, null, null, null, null, null, paused, null);
+    return Policy.EMPTY.withPaused(paused);
   }
 }

@@ -149,16 +149,21 @@ final class Rig implements Clock {
     topology =
         new Topology(
             new ClusterMap(
-                    1,
-                    eventsMade,
-                    3,
-                    3,
-                    members,
-                    List.of(),
-                    List.of(IssuerHost.SHARD),
-                    new LinkedHashMap<>(policies),
-                    Map.of(QUEUE, width))
-                .with(definitions));
+                1,
+                eventsMade,
+                3,
+                3,
+                members,
+                List.of(),
+                List.of(IssuerHost.SHARD),
+                new LinkedHashMap<>(policies),
+                Map.of(QUEUE, width),
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                List.of(),
+                definitions));
     nodes.forEach(node -> node.handle(dispatcher -> dispatcher.topologyChanged(topology)));
   }
 

@@ -31,7 +31,7 @@ class LeaseCountsTest {
     for (int i = 0; i < 1_500; i++) {
       cluster.enqueue(new NewJob("job" + i, "q", "type" + i, 0, 0, Map.of(), new byte[1_000]));
     }
-    cluster.setRarePolicy(new Policy(null, null, null, null, null, 1, null, null, null));
+    cluster.setRarePolicy(Policy.EMPTY.withConcurrency(1));
     List<LimitMessage.Count> counts = new ArrayList<>();
     cluster
         .world

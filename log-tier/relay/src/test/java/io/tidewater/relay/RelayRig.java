@@ -51,7 +51,13 @@ final class RelayRig {
                     new ClusterMap.Shard(1, 0, MIDDLE, copies, LOG_NODE),
                     new ClusterMap.Shard(2, MIDDLE + 1, Long.MAX_VALUE, copies, LOG_NODE)),
                 Map.of(),
-                Map.of()));
+                Map.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                List.of(),
+                null));
     List<Integer> ranked = topology.dispatchersOf(QUEUE, 0);
     first = world.addHost(ranked.get(0), StubDispatcher::new);
     standby = world.addHost(ranked.get(1), StubDispatcher::new);

@@ -212,17 +212,18 @@ final class PolicyCommands {
     PolicyState apply(Admin admin) {
       Policy set =
           new Policy(
-                  waits(),
-                  millis(lease),
-                  millis(maxRun),
-                  millis(remember),
-                  rate,
-                  concurrency,
-                  weight,
-                  null,
-                  queueQuota)
-              .withLimit(limit)
-              .withExpiry(millis(expiresIn));
+              waits(),
+              millis(lease),
+              millis(maxRun),
+              millis(remember),
+              rate,
+              concurrency,
+              weight,
+              null,
+              queueQuota,
+              null,
+              limit,
+              millis(expiresIn));
       if (set.equals(Policy.EMPTY) && clear.isEmpty()) {
         throw new UserError("say what to change, such as --retry 1s,1m or --rate 100");
       }

@@ -1,5 +1,7 @@
 package io.tidewater.cli;
 
+import io.tidewater.client.Admin;
+import io.tidewater.client.AsyncAdmin;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.DefinitionForms;
@@ -11,10 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "schedule",
@@ -25,6 +27,13 @@ import picocli.CommandLine.Parameters;
       ScheduleCommands.Delete.class
     })
 final class ScheduleCommands {
+  private static final DefinitionCommands.Kind KIND =
+      new DefinitionCommands.Kind(
+          ScheduleCommands::tableOf,
+          DefinitionForms::schedules,
+          DefinitionForms::schedule,
+          Admin::deleteSchedule);
+
   private static String tableOf(Defined defined) {
     Table table = new Table("NAME", "WHEN", "QUEUE", "TYPE", "NEXT");
     new TreeMap<>(defined.definitions().schedules())
@@ -43,20 +52,14 @@ final class ScheduleCommands {
   }
 
   @Command(name = "list", header = "List the schedules, and when each next ticks.")
-  static final class ListSchedules extends ClientCommand {
-    @Override
-    boolean run(Tidewater client) {
-      Defined defined = client.admin().async().definitions("").join();
-      output.print(DefinitionForms.schedules(defined), tableOf(defined));
-      return true;
+  static final class ListSchedules extends DefinitionCommands.ListAll {
+    ListSchedules() {
+      super(KIND);
     }
   }
 
   @Command(name = "set", header = "Define or replace a schedule.")
-  static final class Put extends ClientCommand {
-    @Parameters(paramLabel = "NAME")
-    private String name = "";
-
+  static final class Put extends DefinitionCommands.Put {
     @Option(
         names = "--cron",
         paramLabel = "EXPRESSION",
@@ -97,33 +100,26 @@ final class ScheduleCommands {
     @Option(names = "--expires-in", paramLabel = "DURATION", description = "Of each job.")
     private @Nullable Duration expiresIn;
 
+    Put() {
+      super(KIND);
+    }
+
     @Override
-    boolean run(Tidewater client) {
+    CompletableFuture<Defined> put(AsyncAdmin admin, String name) {
       JobRequest job = JobRequest.of(type, payload).queue(queue);
       for (var header : headers.entrySet()) {
         job = job.header(header.getKey(), header.getValue());
       }
       job = expiresIn == null ? job : job.expiresIn(expiresIn);
       var schedule = new Schedule(cron, zone, every.toMillis(), job.toNewJob());
-      Defined defined = client.admin().async().putSchedule(name, schedule).join();
-      output.print(
-          Objects.requireNonNullElse(
-              DefinitionForms.schedule(defined, name), DefinitionForms.deleted(name)),
-          tableOf(defined));
-      return true;
+      return admin.putSchedule(name, schedule);
     }
   }
 
   @Command(name = "delete", header = "Delete a schedule. The jobs that it has made stay.")
-  static final class Delete extends ClientCommand {
-    @Parameters(paramLabel = "NAME")
-    private String name = "";
-
-    @Override
-    boolean run(Tidewater client) {
-      client.admin().deleteSchedule(name);
-      output.print(DefinitionForms.deleted(name), "Deleted.");
-      return true;
+  static final class Delete extends DefinitionCommands.Delete {
+    Delete() {
+      super(KIND);
     }
   }
 }

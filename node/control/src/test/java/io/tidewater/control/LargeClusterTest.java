@@ -160,9 +160,7 @@ class LargeClusterTest {
   /** Returns the milliseconds that it took. */
   private static long spreadPolicy(TestCluster cluster, int asked, String type) {
     TypeName name = new TypeName("default", type);
-    var pause =
-        new PolicyChange(
-            new Policy(null, null, null, null, null, null, null, true, null), List.of());
+    var pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
     long askedMillis = cluster.world.nowMillis();
     cluster.send(asked, id -> new ControlRequest.ChangePolicy(id, name, pause));
     cluster.await(

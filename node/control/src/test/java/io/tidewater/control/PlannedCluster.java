@@ -52,7 +52,8 @@ final class PlannedCluster {
             List.of(),
             List.of(),
             nodes,
-            List.of());
+            List.of(),
+            null);
   }
 
   static PlannedCluster founded(int nodes, int zones) {

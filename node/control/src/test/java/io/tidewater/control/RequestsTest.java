@@ -90,7 +90,7 @@ class RequestsTest {
     cluster.machine(3).crash();
     for (int round = 0; round < 200; round++) {
       Map<String, String> labels = Map.of("round", round + "x".repeat(20_000));
-      var policy = new Policy(null, null, null, null, null, null, null, null, null, labels);
+      var policy = Policy.EMPTY.withLabels(labels);
       assertThat(cluster.ask(1, id -> new ChangePolicy(id, MAIL, set(policy))))
           .isInstanceOf(ControlReply.PolicyFound.class);
     }
@@ -212,7 +212,7 @@ class RequestsTest {
   }
 
   private static Policy policy(@Nullable Long leaseMillis, @Nullable Double ratePerSecond) {
-    return new Policy(null, leaseMillis, null, null, ratePerSecond, null, null, null, null);
+    return Policy.EMPTY.withLease(leaseMillis).withRate(ratePerSecond);
   }
 
   private static PolicyChange set(Policy policy) {

@@ -27,21 +27,23 @@ final class Sample {
   static final Map<TypeName, Policy> POLICIES =
       Map.of(
           new TypeName(QUEUE, TypeName.ANY),
-          new Policy(
-              List.of(WAIT.toMillis(), 1_000L),
-              WAIT.toMillis(),
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              1L << 30,
-              Map.of("owner", "ada")),
+          Policy.EMPTY
+              .withRetries(List.of(WAIT.toMillis(), 1_000L))
+              .withLease(WAIT.toMillis())
+              .withQueueQuota(1L << 30)
+              .withLabels(Map.of("owner", "ada")),
           new TypeName(QUEUE, Fate.REMEMBERED.name()),
-          new Policy(null, null, null, WAIT.toMillis(), null, null, null, null, null),
+          Policy.EMPTY.withRemember(WAIT.toMillis()),
           new TypeName("search", "index"),
-          new Policy(List.of(), 5_000L, 60_000L, 0L, 2.5, 7, 0.5, true, null));
+          Policy.EMPTY
+              .withRetries(List.of())
+              .withLease(5_000L)
+              .withMaxRun(60_000L)
+              .withRemember(0L)
+              .withRate(2.5)
+              .withConcurrency(7)
+              .withWeight(0.5)
+              .withPaused(true));
 
   /** What was done with a job. It is also the job's type. */
   enum Fate {

@@ -8,7 +8,6 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +23,7 @@ public final class PolicyForms {
   /** Reads a merge: a field that is present is set, and one that is {@code null} is cleared. */
   public static PolicyChange readChange(JsonInput in) {
     List<Field> clear = new ArrayList<>();
-    List<Long> retry = null;
-    Long lease = null;
-    Long maxRun = null;
-    Long remember = null;
-    Double rate = null;
-    Integer concurrency = null;
-    Double weight = null;
-    Boolean paused = null;
-    Long quota = null;
-    Map<String, String> labels = null;
-    String limit = null;
-    Long expiresIn = null;
+    Policy set = Policy.EMPTY;
     in.beginObject();
     for (String name = in.nextFieldEvenIfNull(); name != null; name = in.nextFieldEvenIfNull()) {
       Field field = fieldNamed(name, in);
@@ -43,36 +31,23 @@ public final class PolicyForms {
         clear.add(field);
         continue;
       }
-      switch (field) {
-        case RETRY_MS -> retry = in.list(ITEMS_READ_MAX, JsonInput::integer);
-        case LEASE_MS -> lease = in.integer();
-        case MAX_RUN_MS -> maxRun = in.integer();
-        case REMEMBER_MS -> remember = in.integer();
-        case RATE_PER_S -> rate = in.positiveNumber();
-        case CONCURRENCY -> concurrency = (int) in.integer(1, Integer.MAX_VALUE);
-        case WEIGHT -> weight = in.positiveNumber();
-        case PAUSED -> paused = in.bool();
-        case QUEUE_QUOTA_BYTES -> quota = in.integer();
-        case EXPIRES_IN_MS -> expiresIn = in.integer();
-        case LIMIT -> limit = in.string();
-        case LABELS -> labels = in.map(ITEMS_READ_MAX, JsonInput::string);
-      }
+      set =
+          switch (field) {
+            case RETRY_MS -> set.withRetries(in.list(ITEMS_READ_MAX, JsonInput::integer));
+            case LEASE_MS -> set.withLease(in.integer());
+            case MAX_RUN_MS -> set.withMaxRun(in.integer());
+            case REMEMBER_MS -> set.withRemember(in.integer());
+            case RATE_PER_S -> set.withRate(in.positiveNumber());
+            case CONCURRENCY -> set.withConcurrency((int) in.integer(1, Integer.MAX_VALUE));
+            case WEIGHT -> set.withWeight(in.positiveNumber());
+            case PAUSED -> set.withPaused(in.bool());
+            case QUEUE_QUOTA_BYTES -> set.withQueueQuota(in.integer());
+            case EXPIRES_IN_MS -> set.withExpiry(in.integer());
+            case LIMIT -> set.withLimit(in.string());
+            case LABELS -> set.withLabels(in.map(ITEMS_READ_MAX, JsonInput::string));
+          };
     }
-    return new PolicyChange(
-        new Policy(
-            retry,
-            lease,
-            maxRun,
-            remember,
-            rate,
-            concurrency,
-            weight,
-            paused,
-            quota,
-            labels,
-            limit,
-            expiresIn),
-        clear);
+    return new PolicyChange(set, clear);
   }
 
   /** The policy in force, with what was set under this very name as {@code own}. */
@@ -108,17 +83,18 @@ public final class PolicyForms {
   public static JsonObject of(PolicyInForce policy) {
     Policy filled =
         new Policy(
-                policy.retryMillis(),
-                policy.leaseMillis(),
-                policy.maxRunMillis(),
-                policy.rememberMillis(),
-                policy.ratePerSecond() > 0 ? policy.ratePerSecond() : null,
-                policy.concurrency() > 0 ? policy.concurrency() : null,
-                policy.weight(),
-                policy.paused(),
-                policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null)
-            .withLimit(policy.limit())
-            .withExpiry(policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null);
+            policy.retryMillis(),
+            policy.leaseMillis(),
+            policy.maxRunMillis(),
+            policy.rememberMillis(),
+            policy.ratePerSecond() > 0 ? policy.ratePerSecond() : null,
+            policy.concurrency() > 0 ? policy.concurrency() : null,
+            policy.weight(),
+            policy.paused(),
+            policy.queueQuotaBytes() > 0 ? policy.queueQuotaBytes() : null,
+            null,
+            policy.limit(),
+            policy.expiresInMillis() > 0 ? policy.expiresInMillis() : null);
     return out -> write(out, filled, true);
   }
 

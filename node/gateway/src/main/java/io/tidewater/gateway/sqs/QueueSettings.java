@@ -222,18 +222,7 @@ record QueueSettings(Policy policy) {
   }
 
   private QueueSettings with(@Nullable Long leaseMillis, Map<String, String> labels) {
-    Policy set =
-        new Policy(
-            null,
-            leaseMillis,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            labels.isEmpty() ? null : labels);
+    Policy set = Policy.EMPTY.withLease(leaseMillis).withLabels(labels.isEmpty() ? null : labels);
     return new QueueSettings(
         new PolicyChange(set, List.of(PolicyChange.Field.LABELS)).applyTo(policy));
   }

@@ -81,7 +81,7 @@ class ExpiryTest {
   }
 
   private void enqueue(int jobs) {
-    var policy = new Policy(null, null, null, null, null, null, null, null, null);
+    var policy = Policy.EMPTY;
     var change =
         new ControlRequest.ChangePolicy(
             1,

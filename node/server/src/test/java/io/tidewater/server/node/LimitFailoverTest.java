@@ -21,8 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class LimitFailoverTest {
   private static final String QUEUE = "default";
   private static final int RATE = 200;
-  private static final Policy RATE_LIMIT =
-      new Policy(null, null, null, null, (double) RATE, null, null, null, null);
+  private static final Policy RATE_LIMIT = Policy.EMPTY.withRate((double) RATE);
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 2));
@@ -140,7 +139,7 @@ final class LimitFailoverTest {
   }
 
   private static Policy concurrency(int jobs) {
-    return new Policy(null, null, null, null, null, jobs, null, null, null);
+    return Policy.EMPTY.withConcurrency(jobs);
   }
 
   private static Topology topology(SmallCluster cluster) {

@@ -137,7 +137,7 @@ class WorkerCrashTest {
   }
 
   private void enqueueTwenty(List<Long> retryMillis) {
-    var policy = new Policy(retryMillis, null, null, null, null, null, null, null, null);
+    var policy = Policy.EMPTY.withRetries(retryMillis);
     var change =
         new ControlRequest.ChangePolicy(
             1, new TypeName(SmallCluster.QUEUE, "a"), new PolicyChange(policy, List.of()));

@@ -51,8 +51,11 @@ public enum Kind {
 
   public Policy policy() {
     Long remember = this == REMEMBERED ? REMEMBER_MILLIS : null;
-    return new Policy(
-            retryMillis, leaseMillis, null, remember, null, concurrency(), null, null, null)
+    return Policy.EMPTY
+        .withRetries(retryMillis)
+        .withLease(leaseMillis)
+        .withRemember(remember)
+        .withConcurrency(concurrency())
         .withLimit(sharesLimit() ? SHARED_LIMIT : null)
         .withExpiry(this == PERISHABLE ? EXPIRY_MILLIS : null);
   }

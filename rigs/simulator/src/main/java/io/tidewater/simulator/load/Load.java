@@ -209,7 +209,7 @@ public final class Load {
   }
 
   private static Policy paused(boolean paused) {
-    return new Policy(null, null, null, null, null, null, null, paused, null);
+    return Policy.EMPTY.withPaused(paused);
   }
 
   private static ControlRequest change(String queue, Kind kind, Policy policy) {
