@@ -26,6 +26,7 @@ public final class DispatchSide implements Side {
   private final Dispatcher dispatcher;
   private final boolean takesWorkers;
   private long mapVersion;
+  private boolean retired;
 
   DispatchSide(Platform platform, NodeSettings settings) {
     dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
@@ -50,7 +51,7 @@ public final class DispatchSide implements Side {
       dispatcher.receive(from, fromDispatcher);
     } else if (message instanceof LimitMessage.PermitsGranted granted) {
       dispatcher.receive(from, granted);
-    } else {
+    } else if (!retired) {
       dispatcher.receive(from, (RelayMessage.ToDispatcher) message);
     }
   }
@@ -100,6 +101,15 @@ public final class DispatchSide implements Side {
 
   synchronized boolean holdsJobs() {
     return dispatcher.holdsJobs();
+  }
+
+  /**
+   * Returns whether it holds no jobs. It then takes none again, since a shard's new leader may not
+   * have heard that this node is stopping.
+   */
+  synchronized boolean retireIfIdle() {
+    retired |= !dispatcher.holdsJobs();
+    return retired;
   }
 
   synchronized NodeStats.LeaseTimes leaseTimes() {

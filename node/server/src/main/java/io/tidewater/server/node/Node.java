@@ -107,7 +107,7 @@ public final class Node implements Side {
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
     stop =
         new GracefulStop(
-            platform.clock(), consensus, () -> hasOtherDispatcher() && dispatcher.holdsJobs());
+            platform.clock(), consensus, () -> hasOtherDispatcher() && !dispatcher.retireIfIdle());
     // Opens the replicas that the cached map lists, before any message for them arrives.
     control.flush();
   }

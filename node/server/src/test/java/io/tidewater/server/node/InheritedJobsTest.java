@@ -60,6 +60,27 @@ class InheritedJobsTest {
     assertThat(cluster.host(1).wallMillis() - heardAt).isLessThan(200);
   }
 
+  @Test
+  void aStoppingDispatcherThatHasSaidFarewellOpensNoRound() {
+    cluster.enqueue("job");
+    int dispatcher = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 0).getFirst();
+    cluster.host(dispatcher).execute(life -> life.node().beginStop());
+    cluster.world.await("it may stop", cluster.node(dispatcher)::mayStop, 3_000);
+    cluster
+        .world
+        .network()
+        .tap((from, _, message) -> {
+          successorOpened |= from == dispatcher && message instanceof RelayMessage.Opened;
+          return true;
+        });
+
+    var late = new RelayMessage.Open(1, 99L << 32, (99L << 32) + 1);
+    cluster.host(dispatcher).execute(life -> life.node().receive(dispatcher % 3 + 1, late));
+    cluster.world.runFor(50);
+
+    assertThat(successorOpened).isFalse();
+  }
+
   private static int leaderOf(String id, Topology topology) {
     return Objects.requireNonNull(topology.shardOf(JobKey.hashOf(id))).preferredLeader();
   }
