@@ -31,6 +31,12 @@ public interface Disk {
   /** Does nothing if the file does not exist. */
   void delete(String name) throws IOException;
 
+  /** For a file whose return after a power cut would mislead, or take room that is used by then. */
+  default void deleteDurably(String name) throws IOException {
+    delete(name);
+    syncFolder(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
+  }
+
   /** Atomically, replacing any file of the new name. */
   void rename(String from, String to) throws IOException;
 

@@ -53,7 +53,7 @@ final class Replicas {
       if (stored == null && ControlMachine.FILE.exists(platform.disk())) {
         // The log may not reach back to the start, so the replica returns as an empty one.
         consensus.remove(CONTROL_GROUP);
-        platform.disk().delete("control/state");
+        platform.disk().deleteDurably("control/state");
       } else {
         openControl(stored == null ? ControlMachine.EMPTY : stored);
       }

@@ -21,8 +21,12 @@ final class BatchWriter {
   private @Nullable SegmentFile lastFile;
   private long end;
 
+  /** It tells of a part of the log that is lost, and must not do so again after a power cut. */
+  private boolean markIsAhead;
+
   BatchWriter(Disk disk, int segmentBytes, long incarnation, long end) throws IOException {
     mark = new WriteMark(disk.open(SegmentFile.FOLDER + WriteMark.SUFFIX));
+    markIsAhead = mark.read() > end;
     this.end = end;
     this.disk = disk;
     this.segmentBytes = segmentBytes;
@@ -64,6 +68,10 @@ final class BatchWriter {
     end = header.end();
     // A second sync would double the cost of a commit, so the kernel writes it when it will.
     mark.write(end);
+    if (markIsAhead) {
+      mark.sync();
+      markIsAhead = false;
+    }
     return end;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.consensus.Cluster;
 import io.tidewater.consensus.state.Entry;
+import io.tidewater.platform.WriteMark;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.world.Drive;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WalDamageTest {
   private final Cluster cluster = Cluster.ofOneGroup(1, 1, 128 << 10);
@@ -67,6 +70,24 @@ class WalDamageTest {
 
     assertThat(cluster.world.runUntil(() -> cluster.leader(1) != 0, 5_000)).isFalse();
     assertThat(cluster.replica(1).trouble()).contains("may be gone");
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aLostEndOfTheLogIsNotFoundAgainAfterAPowerCut(long seed) throws IOException {
+    Cluster three = Cluster.ofOneGroup(seed, 3, 128 << 10);
+    three.commit(1, 6, 100);
+    three.host(3).crash();
+    try (WriteMark mark = new WriteMark(three.host(3).drive().open("wal.synced"))) {
+      mark.write(Segment.startOf(1_000));
+      mark.sync();
+    }
+    three.host(3).start();
+    three.awaitHealthy(5_000);
+
+    three.host(3).powerLoss();
+
+    assertThat(new LogScan(three.host(3).drive(), SegmentFile.FOLDER).gaps()).isEmpty();
   }
 
   @Test

@@ -153,7 +153,7 @@ public final class Ballast {
           file.truncate(keptBytes);
         }
       } else {
-        disk.delete(nameOf(piece));
+        disk.deleteDurably(nameOf(piece));
       }
       note(piece, Math.max(0, keptBytes));
     }
