@@ -161,9 +161,9 @@ public final class Control implements Component {
         reception.answer(heartbeat, controller());
       }
       case Update update -> {
-        // A founder that has yet to apply its first entry must not join another cluster.
         ControlMachine control = replicas.control();
-        boolean mayJoin = control == null || control.group().leader() == origin;
+        boolean mayJoin =
+            !founding.mayBeFounder() || (control != null && control.group().leader() == origin);
         if (book.clusterId() == 0 ? mayJoin : book.clusterId() == update.clusterId()) {
           heartbeats.receive(origin, update);
         }

@@ -154,6 +154,14 @@ final class Founding {
     }
   }
 
+  /**
+   * A founder that has yet to apply its first entry must not join another cluster. A node whose map
+   * is damaged is past that, and its peers may be able to elect no leader until it has joined.
+   */
+  boolean mayBeFounder() {
+    return replicas.control() != null && (attempt != null || cache.isBlank());
+  }
+
   private boolean isTaken() {
     return attempt != null || book.clusterId() != 0 || !replicas.isEmpty();
   }
