@@ -35,6 +35,7 @@ public final class DigestMachine implements StateMachine {
   int leftInDoubt;
   public boolean checkpointing = true;
   Room room = Room.AVAILABLE;
+  boolean catchingUp = true;
 
   private final Cluster cluster;
   private final Cluster.Node node;
@@ -129,7 +130,7 @@ public final class DigestMachine implements StateMachine {
   public void catchUpFrom(int leader) {
     DigestMachine source = cluster.machineOrNull(leader, id);
     State state = source == null ? null : source.durable;
-    if (!busy && state != null && state.place.index() > group.applied().index()) {
+    if (catchingUp && !busy && state != null && state.place.index() > group.applied().index()) {
       save(state, () -> install(state));
     }
   }

@@ -68,6 +68,22 @@ class HandoverTest {
   }
 
   @Seeds
+  void aFollowerThatTheLogDoesNotReachOffersNoRoom(long seed) {
+    Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+    cluster.host(3).crash();
+    cluster.commit(1, 500, 4_000);
+    cluster.host(3).start();
+    cluster.machine(3, 1).catchingUp = false;
+    cluster.machine(2, 1).room = Room.EXHAUSTED;
+    cluster.world.runFor(1_000);
+    assertThat(cluster.replica(3).trouble()).startsWith("too far behind");
+    assertThat(cluster.replica(1).majorityRoom()).isEqualTo(Room.RECLAIMING);
+
+    cluster.machine(3, 1).catchingUp = true;
+    cluster.await("it has room", () -> cluster.replica(1).majorityRoom() == Room.AVAILABLE, 3_000);
+  }
+
+  @Seeds
   void aMoveDoesNotMakeTheGroupDependOnFullReplicasThatAreBehind(long seed) {
     Cluster cluster = new Cluster(seed, 4, 1 << 20);
     cluster.found(1, List.of(1, 2, 3));

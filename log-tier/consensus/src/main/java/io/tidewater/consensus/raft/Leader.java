@@ -245,6 +245,6 @@ final class Leader {
     if (peer != null && peer.silentMillis() >= ROOMLESS_AFTER_MILLIS) {
       return Room.OVERRUN;
     }
-    return node == host.self() ? own : (peer == null ? Health.UNKNOWN : peer.health()).room();
+    return node == host.self() ? own : peer == null ? Health.UNKNOWN.room() : peer.room();
   }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.consensus.raft;
 
+import io.tidewater.consensus.Room;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.EntryLog;
 import io.tidewater.consensus.state.Position;
@@ -100,6 +101,12 @@ final class Progress {
 
   Health health() {
     return isPresent() ? health : Health.UNKNOWN;
+  }
+
+  /** One that takes no entries has no room to offer: a full follower would have to stand in. */
+  Room room() {
+    Room reported = health().room();
+    return probing && reported == Room.AVAILABLE ? Room.RECLAIMING : reported;
   }
 
   /** Whether it is present, and has what the leader had that long ago. */
