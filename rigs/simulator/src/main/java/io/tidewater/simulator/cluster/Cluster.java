@@ -41,6 +41,9 @@ public final class Cluster {
   private final Set<Integer> leaving = new HashSet<>();
   private final Map<Reign, Integer> leaders = new HashMap<>();
   private final Map<Integer, NodeSettings> settings = new HashMap<>();
+  private final Map<Integer, Throwable> lastStops = new HashMap<>();
+  private final Map<Integer, WatchedNode> lastLives = new HashMap<>();
+  private ClusterMap latestOfPastLives = ClusterMap.NONE;
   private boolean electionsForbidden;
 
   public Cluster(World world, Scenario scenario) {
@@ -105,13 +108,36 @@ public final class Cluster {
             /* keepSegments= */ id != 2);
     settings.put(id, own);
     Host<WatchedNode> host =
-        world.addHost(id, platform -> new WatchedNode(platform, own, audits, this::checkNode));
+        world.addHost(
+            id, platform -> born(id, new WatchedNode(platform, own, audits, this::checkNode)));
     host.drive().setLatencyMicros(scenario.diskMicros());
     host.drive().setCapacityBytes(scenario.fileSystemBytes());
     host.mayStopOn(failure -> mayStop(host, failure));
     host.onStop(reason -> stopped(host, reason));
     nodes.add(host);
     host.start();
+  }
+
+  private WatchedNode born(int id, WatchedNode life) {
+    latestOfPastLives = latestMapEver();
+    lastLives.put(id, life);
+    lastStops.remove(id);
+    return life;
+  }
+
+  /** Whether the node's last start failed on a full disk. */
+  public boolean lackedRoomToStart(Host<WatchedNode> host) {
+    Throwable reason = lastStops.get(host.id());
+    return reason != null && reason.getCause() instanceof DiskFullException;
+  }
+
+  /** Also if every node that had it is down, or has lost it. */
+  public ClusterMap latestMapEver() {
+    return Stream.concat(
+            Stream.of(latestOfPastLives),
+            lastLives.values().stream().map(life -> life.node().topology().map()))
+        .max(Comparator.comparingLong(ClusterMap::version))
+        .orElseThrow();
   }
 
   /** The operator has asked for the node's removal, so it may stop for good. */
@@ -230,6 +256,7 @@ public final class Cluster {
 
   private void stopped(Host<WatchedNode> host, Throwable reason) {
     world.trace("n" + host.id() + " stopped: " + reason);
+    lastStops.put(host.id(), reason);
     if (reason instanceof CannotServeException) {
       world.count("node left the cluster");
       nodes.remove(host);

@@ -278,7 +278,7 @@ final class DataFaults {
   /** A node on an old map does not know what it has lost, and so reports no trouble. */
   private boolean hasItsReplicas(Host<WatchedNode> host) {
     Set<Integer> open = groupsOn(host);
-    return stage.cluster.map().groups().stream()
+    return stage.cluster.latestMapEver().groups().stream()
         .allMatch(group -> !group.replicas().contains(host.id()) || open.contains(group.id()));
   }
 

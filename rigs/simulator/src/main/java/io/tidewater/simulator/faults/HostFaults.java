@@ -14,7 +14,6 @@ final class HostFaults {
   private final Stage stage;
   private final World world;
   private boolean hasWrongClock;
-  private boolean hadWrongClock;
 
   HostFaults(Stage stage) {
     this.stage = stage;
@@ -162,11 +161,7 @@ final class HostFaults {
     Host<WatchedNode> host = stage.anyNode();
     long millis = world.chance(0.5) ? HOUR_MILLIS : -HOUR_MILLIS;
     hasWrongClock = true;
-    if (!hadWrongClock) {
-      // Time that is taken from a peer is exact only to half of a round trip.
-      stage.cluster.audits().history().allowSkew(500);
-      hadWrongClock = true;
-    }
+    stage.cluster.audits().history().allowBorrowedTime();
     host.jumpWallClock(millis);
     if (world.chance(0.3)) {
       kill(host);

@@ -25,8 +25,8 @@ final class LostCopies {
     int lacking = 0;
     boolean lostOneLacks = false;
     for (Host<WatchedNode> host : cluster.nodes()) {
-      // Once faults have ended, only want of room keeps a node from starting.
-      boolean hasRoom = host.isUp() && host.drive().usableBytes() > 0;
+      boolean hasRoom =
+          host.isUp() ? host.drive().usableBytes() > 0 : !cluster.lackedRoomToStart(host);
       if (hasRoom || !shard.replicas().contains(host.id())) {
         continue;
       }

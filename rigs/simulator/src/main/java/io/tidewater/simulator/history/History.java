@@ -54,6 +54,7 @@ public final class History {
   final EditAudit edits = new EditAudit();
   private long retryNowAt = NEVER;
   private long skewNanos;
+  private long borrowedNanos;
   private int unanswered;
 
   public History(World world) {
@@ -116,6 +117,11 @@ public final class History {
   /** Wall clocks may now disagree, with each other or with their past, by this much more. */
   public void allowSkew(long millis) {
     skewNanos += millis * MILLI;
+  }
+
+  /** A node may take its time from a peer, which is exact only to half of a round trip. */
+  public void allowBorrowedTime() {
+    borrowedNanos = 250 * MILLI;
   }
 
   /** The weight of the jobs that may have been on disk at any time in the last so long. */
@@ -280,7 +286,7 @@ public final class History {
 
   /** Clocks are read in whole milliseconds, so even true ones may seem two apart. */
   long clockToleranceNanos() {
-    return skewNanos + 2 * MILLI;
+    return Math.max(skewNanos, borrowedNanos) + 2 * MILLI;
   }
 
   long now() {

@@ -48,6 +48,7 @@ public final class RelayAudit {
 
   private final Map<Trip, PassedOn> trips = new HashMap<>();
   private final Set<LeaseToken> sharedLosses = new HashSet<>();
+  final LossAudit losses;
   private final History history;
   private final Terms terms;
   private final StaleAudit stale;
@@ -61,6 +62,7 @@ public final class RelayAudit {
     this.history = history;
     this.terms = terms;
     stale = new StaleAudit(history);
+    losses = new LossAudit(history);
   }
 
   /** Sees a message between nodes as it is sent. */
@@ -71,6 +73,9 @@ public final class RelayAudit {
         Reported known = reports.get(name);
         if (known == null || !known.outcome.lease().equals(report.outcome().lease())) {
           reports.put(name, new Reported(report.outcome(), history.now()));
+        }
+        if (report.outcome().action() == Action.EXPIRE) {
+          losses.expired(report.outcome().lease(), report.sharedLoss());
         }
         if (report.sharedLoss()) {
           sharedLosses.add(report.outcome().lease());

@@ -55,7 +55,7 @@ public final class RunAudit {
     Run run = new Run(delivery.lease(), now, now + delivery.leaseMillis() * History.MILLI);
     world.count("delivery");
     checkTiming(story);
-    checkNotExpired(story, delivery.job());
+    checkNotExpired(story, run, delivery.job());
     checkAttempt(story, run);
     if (!story.runs.isEmpty()) {
       checkRerun(story, story.runs.getLast());
@@ -117,9 +117,9 @@ public final class RunAudit {
     }
   }
 
-  private void checkNotExpired(JobStory story, Job job) {
+  private void checkNotExpired(JobStory story, Run run, Job job) {
     long expiresInMillis = story.submission.expiresInMillis();
-    if (expiresInMillis > 0 && story.runs.isEmpty()) {
+    if (expiresInMillis > 0 && run.lease.attempt() == 1) {
       long lateMillis = Host.EPOCH_MILLIS + world.nowMillis() - job.dueAtMillis() - expiresInMillis;
       Check.EXPIRES_ON_TIME.require(
           lateMillis * History.MILLI <= history.clockToleranceNanos(),
@@ -144,7 +144,7 @@ public final class RunAudit {
       return;
     }
     if (last.lease.epoch() != null && !last.started) {
-      last.superseded = !rerunsAllowed && !dispatcherLosses.containsKey(last.lease.dispatcher());
+      last.superseded = !mayRunAgain(last);
       world.count("limited job delivered again, unstarted");
       return;
     }
@@ -154,10 +154,13 @@ public final class RunAudit {
       return;
     }
     world.count("job rerun before its lease ended");
-    TreeSet<Long> losses = dispatcherLosses.get(last.lease.dispatcher());
-    Long lostAt = losses == null ? null : losses.ceiling(last.sentAt);
     Check.NO_NEEDLESS_RERUN.require(
-        rerunsAllowed || (lostAt != null && lostAt - last.sentAt <= SHORT_LEASE_NANOS),
-        () -> "still leased until " + History.at(last.endsAt) + ": " + story);
+        mayRunAgain(last), () -> "still leased until " + History.at(last.endsAt) + ": " + story);
+  }
+
+  private boolean mayRunAgain(Run run) {
+    TreeSet<Long> losses = dispatcherLosses.get(run.lease.dispatcher());
+    Long lostAt = losses == null ? null : losses.ceiling(run.sentAt);
+    return rerunsAllowed || (lostAt != null && lostAt - run.sentAt <= SHORT_LEASE_NANOS);
   }
 }

@@ -47,13 +47,20 @@ public final class Witness {
   }
 
   public void heard(Link client, Message message) {
-    if (message instanceof ShardRequest || message instanceof WorkerRequest.Report) {
+    if (message instanceof ShardRequest
+        || message instanceof WorkerRequest.Report
+        || message instanceof WorkerRequest.Poll) {
       Request request = (Request) message;
       open.putIfAbsent(new Call(client, request.requestId()), new Heard(request, history.now()));
     }
     switch (message) {
       case Routing.PassOn _ -> passedOn.add(client);
-      case WorkerRequest.Report report -> report.outcomes().forEach(runs::reported);
+      case WorkerRequest.Report report -> {
+        report.outcomes().forEach(runs::reported);
+        report.outcomes().forEach(outcome -> relays.losses.reported(node, outcome));
+      }
+      case WorkerRequest.Subscribe subscribe ->
+          subscribe.busy().forEach(lease -> relays.losses.heldOn(client, lease));
       case WorkerRequest.Lost _ -> runs.connectionLost(node);
       case ShardRequest.Settle settle -> {
         settle.outcomes().forEach(runs::reported);
@@ -68,6 +75,8 @@ public final class Witness {
 
   public void told(Link client, Message message) {
     if (message instanceof WorkerReply.Deliveries deliveries) {
+      boolean polled = open.remove(new Call(client, deliveries.requestId())) != null;
+      relays.losses.delivered(client, deliveries.jobs(), polled);
       deliveries.jobs().forEach(this::delivered);
       return;
     }
