@@ -93,6 +93,23 @@ class KeptSegmentsTest {
   }
 
   @Test
+  void jobsThatWaitBehindADrainAreCopiedOnlyOnceItStops() {
+    fill();
+    for (int part = 0; part < 15; part++) {
+      int remainder = part;
+      cluster.enqueueBacklog(part + PREFIX, 50);
+      // Each cancellation takes a block of the log, so the new jobs fill under half of it.
+      cancel(i -> i % 50 == remainder);
+    }
+    cluster.world.runFor(2_000);
+    assertThat(drive.list("spill")).isEqualTo(kept());
+
+    cluster.world.runFor(60_000);
+    assertThat(drive.list("spill")).isNotEqualTo(kept());
+    assertIntactAfterAPowerCut(i -> i % 50 >= 15);
+  }
+
+  @Test
   void aFewOldJobsPinNoSegments() {
     fill();
     cancel(i -> i % 50 != 0);

@@ -187,10 +187,18 @@ final class Lane {
   }
 
   /** Reads on from the cursors. The callback must call {@link #advanceTo}. */
-  void scan(StoreReads disk, int count, long nowMillis, BiConsumer<Stretch, Stretch> done) {
+  void scan(
+      StoreReads disk,
+      int count,
+      boolean timedAlways,
+      long nowMillis,
+      BiConsumer<Stretch, Stretch> done) {
     Invariant.check(!reads.isEmpty(), "a lane is read only in its turn", name);
     readAtMillis = nowMillis;
-    disk.scan(name, coldPlain.beginRead(), coldTimed.beginRead(), count, done);
+    disk.scan(
+        name,
+        new StoreReads.Scan(coldPlain.beginRead(), coldTimed.beginRead(), count, timedAlways),
+        done);
   }
 
   /** {@code nextPlain} is the job at the plain cursor, or the one before it. */

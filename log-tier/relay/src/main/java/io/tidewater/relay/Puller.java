@@ -50,7 +50,7 @@ final class Puller {
       return new Source(new ArrayDeque<>(jobs)::poll, _ -> {}, cutShort);
     }
 
-    /** Its next job may be older than every other source's, and has not been read. */
+    /** Its next job has not been read. */
     boolean needsReading() {
       return head == null && cutShort;
     }
@@ -129,6 +129,7 @@ final class Puller {
     lane.scan(
         reads,
         count,
+        pull.retriesOnly(),
         clock.monotonicMillis(),
         (plain, timed) -> {
           if (relay.isStopped()) {
@@ -168,10 +169,15 @@ final class Puller {
                 residentTimed);
     int jobsMax = isWanted() ? pull.jobsMax() : 0;
     long bytesLeft = pull.bytesMax();
-    while (!needsReading(coldPlain, coldTimed)) {
+    boolean unread;
+    while (true) {
       Source oldest = oldestDue(sources, now);
       JobRef job = oldest == null ? null : oldest.head;
-      if (oldest == null || job == null) {
+      unread =
+          (coldPlain.needsReading() && !pull.retriesOnly())
+              || (coldTimed.needsReading()
+                  && (job == null || job.atMillis() >= timed.next().atMillis()));
+      if (unread || oldest == null || job == null) {
         break;
       }
       boolean free = isFree(job);
@@ -205,11 +211,7 @@ final class Puller {
       lane.fetch(jobs.subList(ready, jobs.size()), areLast, announcing(relay, lane));
       return false;
     }
-    return chosen.isEmpty() && needsReading(coldPlain, coldTimed);
-  }
-
-  private boolean needsReading(Source coldPlain, Source coldTimed) {
-    return coldTimed.needsReading() || (coldPlain.needsReading() && !pull.retriesOnly());
+    return chosen.isEmpty() && unread;
   }
 
   /** A dispatcher that was told to wait for a fetch pulls again only when it hears this. */

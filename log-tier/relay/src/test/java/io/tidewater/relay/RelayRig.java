@@ -112,7 +112,7 @@ final class RelayRig {
     return name.queue() + "/" + name.type();
   }
 
-  private int shardOf(String id) {
+  int shardOf(String id) {
     return Objects.requireNonNull(topology.shardOf(JobKey.hashOf(id))).id();
   }
 

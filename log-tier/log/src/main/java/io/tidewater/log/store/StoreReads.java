@@ -10,6 +10,7 @@ import io.tidewater.log.store.files.RecordReader.Extent;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SlotRow;
 import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.platform.Background;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.TypeName;
@@ -38,7 +39,7 @@ public final class StoreReads {
   public record Stretch(List<JobRef> jobs, Position next) {}
 
   private record Scanned(
-      List<Rows.Stored> plain, List<Rows.Stored> timed, @Nullable SlotRow ahead) {}
+      List<Rows.Stored> plain, @Nullable List<Rows.Stored> timed, @Nullable SlotRow ahead) {}
 
   private final ShardStore store;
   private final Pool pool;
@@ -122,76 +123,85 @@ public final class StoreReads {
     IdMatches.findInEveryQueue(store, id, done);
   }
 
+  /**
+   * Where a type's cold jobs are to be read from, and how many of each kind.
+   *
+   * @param timedAlways whether jobs with a status are wanted even if {@code count} others are older
+   */
+  public record Scan(Position plainFrom, Position timedFrom, int count, boolean timedAlways) {
+    /** Retries wait behind a backlog for long, and a seek for them would cost more than a pull. */
+    boolean needsTimed(List<Rows.Stored> plain) {
+      if (timedAlways || plain.size() < count) {
+        return true;
+      }
+      for (int i = 0; i < count; i++) {
+        if (plain.get(i).slot().enqueuedAtMillis() >= timedFrom.atMillis()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
   /** A type's jobs that are not resident: those with no status, and those with one by due time. */
-  public void scan(
-      TypeName name,
-      Position plainFrom,
-      Position timedFrom,
-      int count,
-      BiConsumer<Stretch, Stretch> done) {
+  public void scan(TypeName name, Scan scan, BiConsumer<Stretch, Stretch> done) {
     Rows.Lane cached = store.cold().lanes().cached(name);
     if (cached != null
         || store.cold().lanes().isWhole()
-        || plainFrom.min(timedFrom).equals(Position.END)) {
-      scan(cached, plainFrom, timedFrom, count, done);
+        || scan.plainFrom().min(scan.timedFrom()).equals(Position.END)) {
+      scanLane(cached, scan, done);
     } else {
       store
           .gate()
           .run(
               pool,
               () -> Optional.ofNullable(store.index().lanes().read(name)),
-              lane -> scan(lane.orElse(null), plainFrom, timedFrom, count, done));
+              lane -> scanLane(lane.orElse(null), scan, done));
     }
   }
 
-  private void scan(
-      Rows.@Nullable Lane lane,
-      Position plainFrom,
-      Position timedFrom,
-      int count,
-      BiConsumer<Stretch, Stretch> done) {
+  private void scanLane(Rows.@Nullable Lane lane, Scan scan, BiConsumer<Stretch, Stretch> done) {
     long now = store.storage().platform().clock().wallMillis();
-    boolean readPlain = lane != null && lane.tally().plain() > 0 && !plainFrom.equals(Position.END);
+    boolean readPlain =
+        lane != null && lane.tally().plain() > 0 && !scan.plainFrom().equals(Position.END);
     boolean hasTimed = lane != null && lane.tally().timed() + lane.tally().leased() > 0;
-    boolean readTimed = hasTimed && timedFrom.atMillis() <= now;
+    boolean timedDue = hasTimed && scan.timedFrom().atMillis() <= now;
     Stretch noPlain = new Stretch(List.of(), Position.END);
-    Stretch noTimed = new Stretch(List.of(), hasTimed ? timedFrom : Position.END);
-    if (lane == null || !(readPlain || readTimed)) {
+    Stretch noTimed = new Stretch(List.of(), hasTimed ? scan.timedFrom() : Position.END);
+    if (lane == null || !(readPlain || timedDue)) {
       done.accept(noPlain, noTimed);
       return;
     }
-    long from = plainFrom.sequence();
+    int count = scan.count();
+    long from = scan.plainFrom().sequence();
     List<Rows.Stored> ahead =
         readPlain ? store.readAhead().take(lane.number(), from, count, store.nowMillis()) : null;
-    if (ahead != null && !readTimed) {
+    if (ahead != null && !(timedDue && scan.needsTimed(ahead))) {
       done.accept(stretch(lane.name(), ahead, count, now), noTimed);
       return;
     }
-    int countToRead = readTimed ? count : store.readAhead().countToRead(count);
-    store
-        .gate()
-        .run(
-            pool,
-            () -> {
-              List<Rows.Stored> plain =
-                  readPlain
-                      ? store.index().slots().readPlain(lane.number(), from, count, countToRead)
-                      : List.of();
-              return new Scanned(
-                  plain.subList(0, Math.min(count, plain.size())),
-                  readTimed
-                      ? store.index().readTimed(lane.number(), timedFrom, now, count)
-                      : List.of(),
-                  plain.size() > count ? SlotRow.of(plain) : null);
-            },
-            rows -> {
-              if (rows.ahead() != null) {
-                store.readAhead().keep(lane.number(), new ReadAhead.Run(from, rows.ahead()));
-              }
-              done.accept(
-                  readPlain ? stretch(lane.name(), rows.plain(), count, now) : noPlain,
-                  readTimed ? stretch(lane.name(), rows.timed(), count, now) : noTimed);
-            });
+    int countToRead = store.readAhead().countToRead(count);
+    run(
+        () -> {
+          List<Rows.Stored> plain =
+              readPlain
+                  ? store.index().slots().readPlain(lane.number(), from, count, countToRead)
+                  : List.of();
+          return new Scanned(
+              plain.subList(0, Math.min(count, plain.size())),
+              timedDue && scan.needsTimed(plain)
+                  ? store.index().readTimed(lane.number(), scan.timedFrom(), now, count)
+                  : null,
+              plain.size() > count ? SlotRow.of(plain) : null);
+        },
+        rows -> {
+          if (rows.ahead() != null) {
+            store.readAhead().keep(lane.number(), new ReadAhead.Run(from, rows.ahead()));
+          }
+          done.accept(
+              readPlain ? stretch(lane.name(), rows.plain(), count, now) : noPlain,
+              rows.timed() != null ? stretch(lane.name(), rows.timed(), count, now) : noTimed);
+        });
   }
 
   private Stretch stretch(TypeName name, List<Rows.Stored> rows, int count, long nowMillis) {
@@ -281,27 +291,32 @@ public final class StoreReads {
         unlocated.addLong(job.sequence());
       }
     }
-    store
-        .gate()
-        .run(
-            pool,
-            () -> {
-              store
-                  .index()
-                  .slots()
-                  .locate(sorted(unlocated))
-                  .forEach(row -> extents.add(Extent.of(row)));
-              return store
-                  .reader()
-                  .read(
-                      extents,
-                      (extent, bytes, offset) ->
-                          loaded.put(extent.sequence(), parser.parse(bytes, offset)));
-            },
-            damaged -> {
-              store.noteDamaged(damaged);
-              done.accept(loaded);
-            });
+    run(
+        () -> {
+          store
+              .index()
+              .slots()
+              .locate(sorted(unlocated))
+              .forEach(row -> extents.add(Extent.of(row)));
+          return store
+              .reader()
+              .read(
+                  extents,
+                  (extent, bytes, offset) ->
+                      loaded.put(extent.sequence(), parser.parse(bytes, offset)));
+        },
+        damaged -> {
+          store.noteDamaged(damaged);
+          done.accept(loaded);
+        });
+  }
+
+  private <T> void run(Background.Task<T> task, Consumer<T> done) {
+    if (pool == Pool.READ) {
+      store.gate().runInBatch(task, done);
+    } else {
+      store.gate().run(pool, task, done);
+    }
   }
 
   private static long[] sorted(LongArrayList sequences) {

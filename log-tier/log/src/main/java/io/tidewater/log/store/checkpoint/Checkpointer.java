@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class Checkpointer {
 
   private static final long INTERVAL_MILLIS = 1_000;
+
+  /** Each rewrites the counts of every type that changed, and nobody reads a follower's. */
+  private static final long FOLLOWER_INTERVAL_MILLIS = 3_000;
+
   private static final long HURRIED_INTERVAL_MILLIS = 50;
   private static final long RETRY_MILLIS = 200;
   private static final int UNFLUSHED_MAX = 20_000;
@@ -44,7 +48,8 @@ public final class Checkpointer {
   private boolean running;
   private boolean outOfSpace;
   private long notBeforeMillis;
-  private long nextRoutineMillis;
+  private long routineAtMillis = Long.MIN_VALUE / 2;
+  private boolean hurried;
   private @Nullable Runnable retry;
   private @Nullable Runnable afterStop;
 
@@ -113,7 +118,7 @@ public final class Checkpointer {
       notBeforeMillis = now + RETRY_MILLIS;
     }
     boolean routine =
-        now >= nextRoutineMillis
+        now >= routineAtMillis + intervalMillis()
             || store.cold().unflushed().size() >= UNFLUSHED_MAX
             || store.cold().unflushedErrorBytes() >= store.errorBytesPerWrite()
             || trimmer.trailsDrain();
@@ -130,8 +135,8 @@ public final class Checkpointer {
     }
     if (routine) {
       trimmer.start();
-      nextRoutineMillis =
-          now + (rewrite.isEmpty() && !space.isFull() ? INTERVAL_MILLIS : HURRIED_INTERVAL_MILLIS);
+      routineAtMillis = now;
+      hurried = !rewrite.isEmpty() || space.isFull();
     }
     SlotTables.Step slots = store.index().slots().nextStep();
     ColdIds.Step ids = store.ids().nextStep(store.writesNewestFormat());
@@ -146,6 +151,14 @@ public final class Checkpointer {
       store.setWritingBytes(spillBytes + rewriteBytes);
       start(spill, rewrite, slots, ids, due);
     }
+  }
+
+  private long intervalMillis() {
+    if (hurried) {
+      return HURRIED_INTERVAL_MILLIS;
+    }
+    boolean watched = store.listener() != null || store.storage().space().isShort();
+    return watched ? INTERVAL_MILLIS : FOLLOWER_INTERVAL_MILLIS;
   }
 
   private void start(

@@ -15,6 +15,14 @@ final class SpillChooser {
   private static final int SMALL_JOB_BYTES = 512;
   private static final int SMALL_HOT_JOBS_MAX = 60_000;
 
+  /**
+   * Memory swings by what a spill of small jobs takes, and the log's thread pauses for it. Only a
+   * deep backlog needs large files, so that it has few.
+   */
+  private static final int SMALL_JOBS_PER_FILE_MIN = 16_384;
+
+  private static final int BACKLOG_PARTS = 64;
+
   private final ShardStore store;
   private long throughIndex;
   private long belowSequence;
@@ -72,9 +80,17 @@ final class SpillChooser {
    * of random size sets them apart for good.
    */
   private int nextSpillJobsMax() {
-    return store.cold().filesByFirst().isEmpty() && isCrowded()
-        ? 1 + store.storage().platform().random().nextInt(JOBS_PER_FILE_MAX)
-        : JOBS_PER_FILE_MAX;
+    if (!isCrowded()) {
+      return JOBS_PER_FILE_MAX;
+    }
+    int jobs =
+        Math.clamp(
+            store.cold().total().jobs() / BACKLOG_PARTS,
+            SMALL_JOBS_PER_FILE_MIN,
+            JOBS_PER_FILE_MAX);
+    return store.cold().filesByFirst().isEmpty()
+        ? 1 + store.storage().platform().random().nextInt(jobs)
+        : jobs;
   }
 
   private Spill oldest(int jobsMax, boolean emptying) {

@@ -56,8 +56,10 @@ final class Trimmer {
     }
     nextLookMillis = store.nowMillis() + LOOK_EVERY_MILLIS;
     Tally cold = store.cold().total();
-    long finished =
-        store.cold().dirty().stream().mapToLong(file -> file.unswept().getCardinality()).sum();
+    long finished = 0;
+    for (SpillFile file : store.cold().dirty()) {
+      finished += file.kept() == null ? file.unswept().getCardinality() : 0;
+    }
     long finishedBytes = finished * (cold.bytes() / Math.max(1, cold.jobs()));
     return finishedBytes > cold.bytes() / 32 + store.storage().fileBytesMax() / 8;
   }

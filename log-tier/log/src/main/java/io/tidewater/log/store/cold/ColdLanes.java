@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,11 +107,8 @@ public final class ColdLanes {
       reloaded.forEach(ColdLanes.this::cache);
       bytesByQueue.putAll(sums);
       queuesToSum.forEach(unsummed::remove);
-      before.values().forEach(lane -> countIn(lane, -1));
-      for (Rows.Lane lane : after) {
-        countIn(lane, 1);
-        cache(lane);
-      }
+      Iterator<Rows.Lane> olds = before.values().iterator();
+      after.forEach(lane -> replace(olds.next(), lane));
       listed = after.isEmpty() && !reloads ? listed : null;
     }
   }
@@ -260,6 +258,20 @@ public final class ColdLanes {
     public @Nullable TypeName of(int number) {
       Rows.Lane lane = byNumber.get(number);
       return lane != null ? lane.name() : read.get(number);
+    }
+  }
+
+  /** Thousands change in each checkpoint of a backlog, and nearly all only in their counts. */
+  private void replace(Rows.Lane old, Rows.Lane lane) {
+    if (!lane.tally().isEmpty() && byName.replace(lane.name(), lane) != null) {
+      byNumber.putLast(lane.number(), lane);
+      total = total.plus(lane.tally()).minus(old.tally());
+      addBytes(bytesByQueue, old, -1);
+      addBytes(bytesByQueue, lane, 1);
+    } else {
+      countIn(old, -1);
+      countIn(lane, 1);
+      cache(lane);
     }
   }
 

@@ -2,6 +2,8 @@ package io.tidewater.log.store.files;
 
 import io.tidewater.platform.Background;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -10,11 +12,14 @@ import java.util.function.Consumer;
  * retries.
  */
 public final class ReadGate {
+  private static final int BATCH_READS_MAX = 16;
+
   private record Waiter(long ticket, Runnable action) {}
 
   private final Background background;
   private final TreeSet<Long> inFlight = new TreeSet<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final List<Background.Task<Runnable>> batch = new ArrayList<>();
   private long nextTicket;
 
   public ReadGate(Background background) {
@@ -25,16 +30,52 @@ public final class ReadGate {
    * The read counts as in flight until {@code done} returns, so a read that it starts overlaps it.
    */
   public <T> void run(Background.Pool pool, Background.Task<T> task, Consumer<T> done) {
+    background.run(pool, enter(task, done), Runnable::run);
+  }
+
+  /**
+   * Like {@link #run} in {@link Background.Pool#READ}, as one task with the reads that are asked
+   * for at about the same time. Most of a drain's reads take less than waking a thread does.
+   */
+  public <T> void runInBatch(Background.Task<T> task, Consumer<T> done) {
+    batch.add(enter(task, done));
+    if (batch.size() == BATCH_READS_MAX) {
+      startBatch();
+    } else if (batch.size() == 1) {
+      background.later(this::startBatch);
+    }
+  }
+
+  private void startBatch() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    List<Background.Task<Runnable>> reads = List.copyOf(batch);
+    batch.clear();
+    background.run(
+        Background.Pool.READ,
+        () -> {
+          List<Runnable> endings = new ArrayList<>(reads.size());
+          for (Background.Task<Runnable> read : reads) {
+            endings.add(read.run());
+          }
+          return endings;
+        },
+        endings -> endings.forEach(Runnable::run));
+  }
+
+  /** Returns the read, whose result is to be run on the state-machine thread. */
+  private <T> Background.Task<Runnable> enter(Background.Task<T> task, Consumer<T> done) {
     long ticket = nextTicket++;
     inFlight.add(ticket);
-    background.run(
-        pool,
-        task,
-        result -> {
-          done.accept(result);
-          inFlight.remove(ticket);
-          release();
-        });
+    return () -> {
+      T result = task.run();
+      return () -> {
+        done.accept(result);
+        inFlight.remove(ticket);
+        release();
+      };
+    };
   }
 
   public void afterReadsInFlight(Runnable action) {

@@ -14,8 +14,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,12 +31,15 @@ public final class RecordReader {
 
   private static final int FETCHES_MAX = 16;
   private static final int FETCHING_BYTES_MAX = 2 << 20;
+  private static final ThreadLocal<byte[]> SPANS =
+      ThreadLocal.withInitial(() -> new byte[64 << 10]);
   private static final Logger LOG = LoggerFactory.getLogger(RecordReader.class);
 
   /** Where a record lies: in a spill file, a kept segment (negative), or {@link #IN_WAL}. */
   public record Extent(long sequence, long file, long position, int length) {
     public static final Comparator<Extent> BY_PLACE =
-        Comparator.comparingLong(Extent::file).thenComparingLong(Extent::position);
+        (a, b) ->
+            a.file != b.file ? Long.compare(a.file, b.file) : Long.compare(a.position, b.position);
 
     public static Extent of(Rows.Stored stored) {
       Rows.Slot slot = stored.slot();
@@ -77,17 +78,20 @@ public final class RecordReader {
 
   /** Returns the numbers of the records that are damaged or cannot be read. */
   public List<Long> read(List<Extent> extents, Visitor visitor) {
-    Map<Long, List<Extent>> byFile = new TreeMap<>();
+    List<Extent> stored = new ArrayList<>(extents.size());
     for (Extent extent : extents) {
       byte[] record = loose.get(extent.sequence());
       if (record != null) {
         visitor.visit(extent, record, 0);
       } else if (extent.position() >= 0) {
-        byFile.computeIfAbsent(extent.file(), _ -> new ArrayList<>()).add(extent);
+        stored.add(extent);
       }
     }
+    stored.sort(Extent.BY_PLACE);
     List<Long> damaged = new ArrayList<>();
-    byFile.forEach((file, inFile) -> readFile(file, inFile, visitor, damaged));
+    for (int from = 0; from < stored.size(); ) {
+      from = readFile(stored, from, visitor, damaged);
+    }
     return damaged;
   }
 
@@ -155,11 +159,13 @@ public final class RecordReader {
     return true;
   }
 
-  private void readFile(long id, List<Extent> extents, Visitor visitor, List<Long> damaged) {
-    extents.sort(Comparator.comparingLong(Extent::position));
+  /** Reads those that lie in the same file as the first, and returns where they end. */
+  private int readFile(List<Extent> extents, int first, Visitor visitor, List<Long> damaged) {
+    long id = extents.get(first).file();
     try (ReadableFile file = id == IN_WAL ? null : open(SpillNames.of(shard, id))) {
-      byte[] span = new byte[0];
-      for (int from = 0, to; from < extents.size(); from = to) {
+      byte[] span = SPANS.get();
+      int from = first;
+      for (int to; from < extents.size() && extents.get(from).file() == id; from = to) {
         to = endOfSpan(extents, from, GAP_BYTES_MAX, SPAN_BYTES_MAX);
         long start = extents.get(from).position();
         int length = (int) (extents.get(to - 1).end() - start);
@@ -175,6 +181,7 @@ public final class RecordReader {
           }
         }
       }
+      return from;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -58,6 +58,7 @@ final class KeptCompaction {
   private long finishedBytes;
   private long finishedBytesLastWindow;
   private long reclaimableBytes;
+  private boolean draining;
 
   KeptCompaction(Space space) {
     this.space = space;
@@ -87,6 +88,11 @@ final class KeptCompaction {
     return condemned;
   }
 
+  /** Whether there is a kept backlog, and it is left to empty by itself. */
+  boolean isDraining() {
+    return draining && !groups.isEmpty();
+  }
+
   /** The garbage of the groups that there is room to copy. */
   long reclaimableBytes() {
     return reclaimableBytes;
@@ -107,9 +113,8 @@ final class KeptCompaction {
     for (Group group : groups.values()) {
       liveBytes += follow(group, nowMillis);
     }
-    boolean draining =
-        Math.max(finishedBytes, finishedBytesLastWindow) > liveBytes / DRAINING_WINDOWS;
-    review(nowMillis, draining, groups.isEmpty() ? 0 : firstHotSegment.getAsLong());
+    draining = Math.max(finishedBytes, finishedBytesLastWindow) > liveBytes / DRAINING_WINDOWS;
+    review(nowMillis, groups.isEmpty() ? 0 : firstHotSegment.getAsLong());
   }
 
   /** Notes the jobs that have finished in a group, and returns the bytes of the others. */
@@ -126,7 +131,7 @@ final class KeptCompaction {
     return liveBytes;
   }
 
-  private void review(long nowMillis, boolean draining, long firstHotSegment) {
+  private void review(long nowMillis, long firstHotSegment) {
     double usualGain = space.needsCompaction() ? 0 : USUAL_GAIN;
     boolean waits = draining && !space.isShort();
     long roomBytes = space.writableBytes();

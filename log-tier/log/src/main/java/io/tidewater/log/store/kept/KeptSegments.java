@@ -29,6 +29,12 @@ public final class KeptSegments {
   /** Smaller jobs are cheap to copy, and dear to read where they lie. */
   private static final int JOB_BYTES_MIN = 1_024;
 
+  /** Segments are kept if one part in so many of them is live. */
+  private static final int DENSE_PARTS = 2;
+
+  /** Jobs that wait behind a draining backlog would be copied only to finish soon after. */
+  private static final int DRAINING_DENSE_PARTS = 8;
+
   private static final int VERDICTS_MAX = 256;
 
   private static final class Segment {
@@ -147,7 +153,11 @@ public final class KeptSegments {
         keptBytes += wal.segmentBytes();
       }
     }
-    return 2 * liveBytes >= keptBytes && liveBytes >= liveJobs * JOB_BYTES_MIN;
+    int parts =
+        compaction.isDraining() && space.canKeep(DRAINING_DENSE_PARTS * groupBytes())
+            ? DRAINING_DENSE_PARTS
+            : DENSE_PARTS;
+    return parts * liveBytes >= keptBytes && liveBytes >= liveJobs * JOB_BYTES_MIN;
   }
 
   public int segmentBytes() {
