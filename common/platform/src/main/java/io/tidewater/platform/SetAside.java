@@ -87,12 +87,11 @@ public record SetAside(Disk disk, String folder) {
       }
     }
     if (disk.list(WAL).isEmpty()) {
-      disk.delete(WAL + WriteMark.SUFFIX);
+      disk.deleteDurably(WAL + WriteMark.SUFFIX);
     }
     for (SetAside earlier : on(disk)) {
       for (int shard : earlier.moving()) {
-        disk.delete(earlier.folder + "/" + MOVING + shard);
-        disk.syncFolder(earlier.folder);
+        disk.deleteDurably(earlier.folder + "/" + MOVING + shard);
       }
     }
     return true;
@@ -165,7 +164,7 @@ public record SetAside(Disk disk, String folder) {
   }
 
   public void noteEmptied(int shard) throws IOException {
-    disk.delete(folder + "/" + DIVERGED + shard);
+    disk.deleteDurably(folder + "/" + DIVERGED + shard);
   }
 
   /** The shards with jobs that have left this folder for the node's present replica. */

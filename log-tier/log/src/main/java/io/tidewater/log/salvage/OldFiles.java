@@ -85,7 +85,7 @@ final class OldFiles {
     Set<Integer> done = doneBySegment.computeIfAbsent(segment, _ -> new TreeSet<>());
     done.add(shard);
     if (done.containsAll(shards)) {
-      aside.disk().delete(segment);
+      aside.disk().deleteDurably(segment);
       doneBySegment.remove(segment);
     }
   }
@@ -111,9 +111,7 @@ final class OldFiles {
       aside.delete();
     } else {
       aside.noteEmptied(shard);
-      for (String name : Remains.filesOf(aside, shard)) {
-        aside.disk().delete(name);
-      }
+      Remains.delete(aside, Remains.filesOf(aside, shard));
       aside.noteDone(shard);
     }
     shards.remove(shard);

@@ -51,7 +51,7 @@ public final class Remains {
   private final int shard;
   private final SegmentListener segments;
   private final List<String> readSegments = new ArrayList<>();
-  private final String spillFolder;
+  private final SetAside aside;
   private final LongPredicate ownsHash;
   private final OldStates states;
   private final ArrayDeque<Part> unread = new ArrayDeque<>();
@@ -68,7 +68,7 @@ public final class Remains {
       throws IOException {
     this.ownsHash = ownsHash;
     disk = aside.disk();
-    spillFolder = spillFolderOf(aside);
+    this.aside = aside;
     states = new OldStates(index, shard);
 
     this.segments = segments;
@@ -148,6 +148,16 @@ public final class Remains {
     return filesStarting(aside, SpillNames.KEPT_PREFIX);
   }
 
+  /** Durably, as their room is used again at once. */
+  static void delete(SetAside aside, List<String> spillFiles) throws IOException {
+    for (String name : spillFiles) {
+      aside.disk().delete(name);
+    }
+    if (!spillFiles.isEmpty()) {
+      aside.disk().syncFolder(spillFolderOf(aside));
+    }
+  }
+
   private static List<String> filesStarting(SetAside aside, String prefix) throws IOException {
     return aside.disk().list(spillFolderOf(aside)).stream()
         .filter(name -> name.startsWith(prefix))
@@ -173,13 +183,8 @@ public final class Remains {
       segments.doneWith(name);
     }
     readSegments.clear();
-    if (!readFiles.isEmpty()) {
-      for (String name : readFiles) {
-        disk.delete(name);
-      }
-      disk.syncFolder(spillFolder);
-      readFiles.clear();
-    }
+    delete(aside, readFiles);
+    readFiles.clear();
 
     List<JobView> jobs = new ArrayList<>();
     for (long left = bytes; left > 0 && hasNext(); ) {
