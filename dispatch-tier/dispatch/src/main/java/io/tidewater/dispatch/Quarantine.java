@@ -30,9 +30,10 @@ final class Quarantine {
 
   /** A worker that is set aside for one of a type's suspects. */
   private static final class Ward {
-    final Claim claim;
     final Taker taker;
+    Claim claim;
     long until;
+    long turnEndsAt = Long.MAX_VALUE;
     @Nullable Lease lease;
 
     Ward(Claim claim, Taker taker, long until) {
@@ -44,9 +45,10 @@ final class Quarantine {
 
   /** The same for a poller, which is only ever away or waiting. */
   private static final class PollerWard {
-    final Claim claim;
     final Poller poller;
+    Claim claim;
     long until;
+    long turnEndsAt = Long.MAX_VALUE;
     long seenAt;
     @Nullable Lease lease;
 
@@ -97,9 +99,18 @@ final class Quarantine {
     }
   }
 
-  /** Precedes the scheduler, so that other jobs get a turn between two suspects. */
+  /**
+   * Precedes the scheduler, so that other jobs get their turn. Emptying a worker takes as long as
+   * its slowest job, so one that is empty runs further suspects until a hold has passed.
+   */
   void release(long now) {
     wards.removeIf(ward -> {
+      Claim following = following(ward.lease, ward.turnEndsAt, now);
+      if (following != null && !ward.taker.ended && ward.taker.worker.leases == 0) {
+        ward.claim = following;
+        ward.lease = null;
+        startIfEmpty(ward, now);
+      }
       Lease lease = ward.lease;
       boolean over =
           lease == null
@@ -113,6 +124,12 @@ final class Quarantine {
     });
     pollerWards.removeIf(ward -> {
       ward.seenAt = ward.poller.isAway() ? ward.seenAt : now;
+      Claim following = following(ward.lease, ward.turnEndsAt, now);
+      if (following != null && ward.poller.runsNothing()) {
+        ward.claim = following;
+        ward.lease = null;
+        ward.seenAt = now;
+      }
       Lease lease = ward.lease;
       boolean over =
           lease == null
@@ -195,6 +212,7 @@ final class Quarantine {
     if (poll != null && job != null) {
       poll.slots = 1;
       ward.until = now + holdFor(job);
+      ward.turnEndsAt = Math.min(ward.turnEndsAt, now + HOLD);
       ward.lease = starter.start(job, ward.claim, poll, now);
     }
   }
@@ -236,8 +254,21 @@ final class Quarantine {
     boolean empty = taker.busy == 0 && taker.worker.leases == 0;
     if (job != null && (empty || (now >= ward.until && taker.busy < taker.slots))) {
       ward.until = now + holdFor(job);
+      ward.turnEndsAt = Math.min(ward.turnEndsAt, now + HOLD);
       ward.lease = starter.start(job, ward.claim, taker, now);
     }
+  }
+
+  /** A claim with a suspect that could start now, if the worker has reported on its last. */
+  private @Nullable Claim following(@Nullable Lease last, long turnEndsAt, long now) {
+    if (last == null || last.running || now >= Math.min(turnEndsAt, last.deadline)) {
+      return null;
+    }
+    return waiting.stream()
+        .flatMap(type -> type.claims.stream())
+        .filter(claim -> claim.pool == last.claim.pool && next(claim, now) != null)
+        .findFirst()
+        .orElse(null);
   }
 
   private static @Nullable BufferedJob next(Claim claim, long now) {

@@ -89,6 +89,26 @@ class LeaseTest {
   }
 
   @Test
+  void aWorkerThatWasEmptiedRunsSuspectsInARowAndOtherJobsAfterFiveSeconds() {
+    List<FakeJob> suspects = new ArrayList<>();
+    for (String type : List.of("mail", "push", "mail", "push", "mail")) {
+      suspects.add(shard.enqueue(type, 100, Nanos.MILLI));
+      suspects.getLast().sharedLosses = 2;
+    }
+    rig.runMillis(50);
+    FakeJob other = shard.enqueue("mail", 100, 0);
+    rig.runMillis(50);
+    for (int run = 0; run < 4; run++) {
+      worker.report(worker.leases.get(run), Action.COMPLETE);
+      rig.runMillis(2_000);
+    }
+
+    assertThat(worker.leases.subList(1, 4).stream().map(LeaseToken::key))
+        .isSubsetOf(suspects.stream().map(suspect -> suspect.key).toList());
+    assertThat(worker.leases.get(4).key()).isEqualTo(other.key);
+  }
+
+  @Test
   void aCancelledJobKeepsItsSlotUntilTheWorkerReportsIt() {
     shard.cancel(job);
     shard.enqueue("mail", 100, 0);
