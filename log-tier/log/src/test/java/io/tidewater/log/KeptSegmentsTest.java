@@ -94,19 +94,21 @@ class KeptSegmentsTest {
 
   @Test
   void jobsThatWaitBehindADrainAreCopiedOnlyOnceItStops() {
-    fill();
-    for (int part = 0; part < 15; part++) {
+    int jobs = 1_200;
+    cluster.world.runFor(1_000);
+    cluster.enqueueBacklog(PREFIX, jobs);
+    for (int part = 0; part < 16; part++) {
       int remainder = part;
-      cluster.enqueueBacklog(part + PREFIX, 50);
-      // Each cancellation takes a block of the log, so the new jobs fill under half of it.
-      cancel(i -> i % 50 == remainder);
+      cluster.enqueueBacklog(part + PREFIX, 25);
+      // Each cancellation takes blocks of the log, so the new jobs fill a quarter of it.
+      cancel(i -> i < jobs && i % 50 == remainder);
     }
     cluster.world.runFor(2_000);
     assertThat(drive.list("spill")).isEqualTo(kept());
 
     cluster.world.runFor(60_000);
     assertThat(drive.list("spill")).isNotEqualTo(kept());
-    assertIntactAfterAPowerCut(i -> i % 50 >= 15);
+    assertIntactAfterAPowerCut(i -> i < jobs && i % 50 >= 16);
   }
 
   @Test
