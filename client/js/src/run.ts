@@ -76,8 +76,17 @@ export class Run {
   #job(): Job {
     const { id, queue, type, attempt, headers = {}, payload, payload_base64 = '' } = this.delivery;
     const bytes = () => (payload === undefined ? Buffer.from(payload_base64, 'base64') : Buffer.from(payload));
+    const abort = this.#abort;
     return {
-      ...{ id, queue, type, attempt, headers, signal: this.#abort.signal },
+      id,
+      queue,
+      type,
+      attempt,
+      headers,
+      // Node.js makes a signal when it is first asked for, which costs more than the rest of a run.
+      get signal() {
+        return abort.signal;
+      },
       get payload() {
         return bytes();
       },
