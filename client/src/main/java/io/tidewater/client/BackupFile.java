@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
@@ -27,7 +28,10 @@ import java.util.Map;
 final class BackupFile {
   private static final byte[] MAGIC = "Tidewater backup 1\n".getBytes(StandardCharsets.US_ASCII);
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
-  private static final int PART_BYTES_MAX = 1 << 28;
+
+  /** More than any page of jobs takes, and little enough for a node to read a damaged length. */
+  private static final int PART_BYTES_MAX = 48 << 20;
+
   private static final Codec<Part> PARTS = Codec.of(Part.class);
 
   /** One {@link Start}, any number of {@link Jobs}, and an {@link End}. */
@@ -82,17 +86,24 @@ final class BackupFile {
   }
 
   static Part read(InputStream in) throws IOException {
-    byte[] header = in.readNBytes(HEADER_BYTES);
-    int length = header.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(header).getInt(Integer.BYTES);
-    byte[] body = in.readNBytes(length < 0 || length > PART_BYTES_MAX ? 0 : length);
-    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length).put(header).put(body);
-    if (body.length == 0 || frame.getInt(0) != Checksums.ofRest(frame, 0, frame.capacity())) {
-      throw new IOException("the backup is damaged or cut short");
+    ByteBuffer header = ByteBuffer.wrap(in.readNBytes(HEADER_BYTES));
+    int length = header.remaining() < HEADER_BYTES ? 0 : header.getInt(Integer.BYTES);
+    if (length <= 0 || length > PART_BYTES_MAX) {
+      throw damaged();
+    }
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + length).put(header);
+    if (in.readNBytes(frame.array(), HEADER_BYTES, length) < length
+        || frame.getInt(0) != Checksums.ofRest(frame, 0, frame.capacity())) {
+      throw damaged();
     }
     try {
-      return PARTS.decode(body);
+      return PARTS.read(Unpooled.wrappedBuffer(frame.array(), HEADER_BYTES, length));
     } catch (MalformedException e) {
       throw new IOException("the backup needs a newer version of Tidewater: " + e.getMessage(), e);
     }
+  }
+
+  private static IOException damaged() {
+    return new IOException("the backup is damaged or cut short");
   }
 }

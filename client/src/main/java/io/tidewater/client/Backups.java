@@ -75,7 +75,8 @@ public final class Backups {
     }
   }
 
-  private Summary write(OutputStream out, LongConsumer progress) throws IOException {
+  /** Writes the same bytes to a stream, and leaves it open. */
+  public Summary write(OutputStream out, LongConsumer progress) throws IOException {
     ClusterMap map = admin.topology().map();
     BackupFile.writeStart(
         out,
@@ -111,12 +112,27 @@ public final class Backups {
    * @param progress hears how many jobs have been restored
    */
   public long restore(Path file, boolean merge, LongConsumer progress) throws IOException {
-    BackupFile.Start start;
     try (InputStream in = Files.newInputStream(file)) {
-      start = BackupFile.readStart(in);
-      checkTarget(start, merge);
-      forEachPart(in, jobs -> {});
+      check(in, merge);
     }
+    try (InputStream in = Files.newInputStream(file)) {
+      return restore(in, merge, progress);
+    }
+  }
+
+  /** Throws as a restore of this backup would, but changes nothing. Returns its number of jobs. */
+  public long check(InputStream in, boolean merge) throws IOException {
+    checkTarget(BackupFile.readStart(in), merge);
+    return forEachPart(in, jobs -> {});
+  }
+
+  /**
+   * Restores a backup that can be read only once. Each part is checked before it is restored, so
+   * the jobs that come before any damage stay in the cluster.
+   */
+  public long restore(InputStream in, boolean merge, LongConsumer progress) throws IOException {
+    BackupFile.Start start = BackupFile.readStart(in);
+    checkTarget(start, merge);
 
     // These come first, so that no job runs outside its limits.
     start.limits().forEach(admin::putLimit);
@@ -131,16 +147,13 @@ public final class Backups {
         engine.await(
             () -> engine.call(core -> CompletableFuture.completedFuture(core.restore(sender))));
     long[] restored = {0};
-    try (InputStream in = Files.newInputStream(file)) {
-      BackupFile.readStart(in);
-      forEachPart(
-          in,
-          jobs -> {
-            engine.await(() -> engine.call(core -> restores.save(jobs)));
-            restored[0] += jobs.size();
-            progress.accept(restored[0]);
-          });
-    }
+    forEachPart(
+        in,
+        jobs -> {
+          engine.await(() -> engine.call(core -> restores.save(jobs)));
+          restored[0] += jobs.size();
+          progress.accept(restored[0]);
+        });
     start.schedules().forEach(admin::putSchedule);
     return restored[0];
   }
@@ -158,7 +171,7 @@ public final class Backups {
     }
   }
 
-  private static void forEachPart(InputStream in, Consumer<List<JobView>> visitor)
+  private static long forEachPart(InputStream in, Consumer<List<JobView>> visitor)
       throws IOException {
     long count = 0;
     BackupFile.Part part = BackupFile.read(in);
@@ -169,5 +182,6 @@ public final class Backups {
     if (!part.equals(new BackupFile.End(count))) {
       throw new IOException("the backup is damaged: some of its parts are missing");
     }
+    return count;
   }
 }

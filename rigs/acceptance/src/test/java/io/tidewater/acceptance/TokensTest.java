@@ -101,6 +101,8 @@ class TokensTest {
     anonymous.get("/metrics").error(401);
     as("wrong").get("/v1/dead").error(401);
     as(WORKER).get("/metrics").error(403);
+    as(SCRAPER).get("/v1/backup").error(403);
+    as(PRODUCER).post("/v1/restore", "").error(403);
     assertThat(as(cluster.access().token()).get("/metrics").text()).contains("tidewater_ready 1");
   }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the query parameters that it takes
  */
 public record Endpoint(String method, String path, Set<String> parameters, Handler handler) {
+  private static final Set<String> PATHS_OF_A_JOB =
+      Set.of("/v1/jobs", "/v1/leases", "/v1/outcomes");
+
   /** Must not block. */
   public interface Handler {
     CompletableFuture<Response> answer(Call call);
@@ -28,6 +31,7 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
 
   /** Every endpoint under {@code /v1}. */
   public static List<Endpoint> all(Executor heavyWork) {
+    BackupApi backups = new BackupApi();
     return List.of(
         new Endpoint("POST", "/v1/jobs", JobsApi::enqueue),
         new Endpoint("POST", "/v1/leases", LeasesApi::lease),
@@ -61,17 +65,20 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint("POST", "/v1/dead/delete", BulkApi.DELETE_DEAD::run),
         new Endpoint("POST", "/v1/purge", BulkApi.PURGE::run),
         new Endpoint("POST", "/v1/retry-now", BulkApi.RETRY_NOW::run),
+        new Endpoint("GET", "/v1/backup", backups::backUp),
+        new Endpoint("POST", "/v1/restore", Set.of("merge", "dry_run"), backups::restore),
         new Endpoint("GET", "/v1/stats", Set.of("types", "partial"), new StatsApi(heavyWork)::get));
   }
 
   public boolean isOperatorsChange() {
-    return !method.equals("GET") && kind() == Route.Kind.OTHER && !path.equals("/v1/leases");
+    return !method.equals("GET") && !PATHS_OF_A_JOB.contains(path);
   }
 
   public Route.Kind kind() {
     return switch (path) {
       case "/v1/jobs" -> Route.Kind.ENQUEUE;
       case "/v1/outcomes" -> Route.Kind.OUTCOMES;
+      case "/v1/restore" -> Route.Kind.UPLOAD;
       default -> Route.Kind.OTHER;
     };
   }

@@ -112,11 +112,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } finally {
       advancing = false;
     }
+    if (inputEnded && held.isEmpty() && reading != null) {
+      reading.endBody();
+    }
     if (inputEnded && held.isEmpty() && running.isEmpty() && !writer.isBackedUp()) {
       var _ = channel.close();
     }
     // Reading goes on during a long poll, which is how its caller's departure is noticed.
-    channel.config().setAutoRead(held.isEmpty());
+    // Netty's epoll transport closes a connection that is told to read again after its input ended.
+    channel.config().setAutoRead(held.isEmpty() && !inputEnded);
     if (writer.isBackedUp()) {
       watchdog.enter(Phase.READER);
     } else if (reading != null && held.isEmpty()) {
@@ -136,7 +140,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Throwable fault = held.element().decoderResult().cause();
       if (fault != null) {
         end(malformed(fault));
-      } else if (exchange.declaredBytes > HttpLimits.BODY_BYTES_MAX) {
+      } else if (exchange.declaresTooMuch()) {
         end(tooLarge());
       } else if (!mayTake(exchange)) {
         return;
@@ -147,6 +151,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (exchange.expectsContinue) {
           writer.sendContinue();
         }
+        if (exchange.upload != null) {
+          run(exchange);
+        }
       }
     }
   }
@@ -154,7 +161,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean mayTake(Exchange exchange) {
     if (exchange.begun) {
       return !(held.element() instanceof HttpContent content && content.content().isReadable())
-          || exchange.claim.mayGrow(() -> channel.eventLoop().execute(this::advance));
+          || exchange.hasRoom(() -> channel.eventLoop().execute(this::advance));
     }
     return !writer.isBackedUp()
         && (running.isEmpty()
@@ -170,15 +177,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
       end(tooLarge());
     } else if (content instanceof LastHttpContent) {
       reading = null;
-      running.add(exchange);
-      if (inputEnded) {
-        exchange.request.abandon();
-      }
+      exchange.endBody();
       if (!exchange.keepAlive) {
         stopReading();
       }
-      var _ = exchange.run(server.heavyWork).thenAccept(response -> answered(exchange, response));
+      if (exchange.upload == null) {
+        run(exchange);
+      }
     }
+  }
+
+  private void run(Exchange exchange) {
+    running.add(exchange);
+    if (inputEnded) {
+      exchange.request.abandon();
+    }
+    var _ = exchange.run(server.heavyWork).thenAccept(response -> answered(exchange, response));
   }
 
   private void answered(Exchange exchange, Response response) {
@@ -196,6 +210,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (!running.isEmpty() && running.element().response != null) {
       Exchange exchange = running.remove();
       writer.send(exchange, requireNonNull(exchange.response));
+      if (!exchange.keepAlive) {
+        stopReading();
+      }
       sent = true;
     }
     if (sent) {
@@ -207,8 +224,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Answers what is running, then sends the error and closes. */
   private void end(HttpError error) {
     Route route = reading == null ? null : reading.route;
+    Response farewell = route == null ? error.toResponse() : route.explain(error);
+    if (reading != null && reading.upload != null && reading.begun) {
+      reading.response = farewell;
+    } else {
+      running.add(new Exchange(server, farewell));
+    }
     stopReading();
-    running.add(new Exchange(server, route == null ? error.toResponse() : route.explain(error)));
   }
 
   private void stopReading() {
@@ -217,6 +239,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     held.clear();
     if (reading != null) {
       reading.claim.release();
+      reading.endBody();
       reading = null;
     }
   }

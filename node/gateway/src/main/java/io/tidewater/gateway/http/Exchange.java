@@ -27,6 +27,9 @@ final class Exchange {
   /** Null if the request was refused on sight. */
   final @Nullable Route route;
 
+  /** Null unless the route runs while its body arrives. */
+  final @Nullable Upload upload;
+
   boolean keepAlive;
   boolean begun;
   @Nullable Response response;
@@ -55,6 +58,9 @@ final class Exchange {
     }
     route = picked;
     claim = server.traffic.newClaim(kind());
+    upload = kind() == Route.Kind.UPLOAD ? request.startUpload() : null;
+    // Its route may answer before the body has ended.
+    keepAlive &= upload == null;
   }
 
   /** A connection's last reply, for input that never became a request. */
@@ -65,6 +71,7 @@ final class Exchange {
     expectsContinue = false;
     claim = server.traffic.newClaim(Route.Kind.OTHER);
     route = null;
+    upload = null;
     response = farewell;
   }
 
@@ -80,9 +87,29 @@ final class Exchange {
         && declaredBytes <= LIGHT_BYTES_MAX;
   }
 
+  boolean declaresTooMuch() {
+    return upload == null && declaredBytes > HttpLimits.BODY_BYTES_MAX;
+  }
+
+  /** If not, {@code askAgain} runs later, on any thread. */
+  boolean hasRoom(Runnable askAgain) {
+    return upload != null ? upload.hasRoom(askAgain) : claim.mayGrow(askAgain);
+  }
+
+  /** No more of its body will be read. */
+  void endBody() {
+    if (upload != null) {
+      upload.end();
+    }
+  }
+
   /** Returns false if the body has grown too large. */
   boolean append(ByteBuf bytes) {
     if (route == null || !bytes.isReadable()) {
+      return true;
+    }
+    if (upload != null) {
+      upload.add(bytes);
       return true;
     }
     if (request.length() + bytes.readableBytes() > HttpLimits.BODY_BYTES_MAX) {

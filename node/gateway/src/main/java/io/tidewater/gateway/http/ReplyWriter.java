@@ -4,15 +4,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.tidewater.protocol.Text;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,7 +59,12 @@ final class ReplyWriter {
   void send(Exchange exchange, Response response) {
     // A write to a caller that has just hung up would still succeed.
     boolean unwanted = response.ifUndelivered() != null && exchange.request.isAbandoned();
-    ByteBuf body = channel.isActive() && !unwanted ? render(response) : null;
+    boolean wanted = channel.isActive() && !unwanted;
+    if (wanted && response.body() instanceof Response.LongBody) {
+      sendLong(exchange, response);
+      return;
+    }
+    ByteBuf body = wanted ? render(response) : null;
     if (body == null) {
       exchange.claim.release();
       undo(response);
@@ -83,18 +93,8 @@ final class ReplyWriter {
     FullHttpResponse message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), body);
-    HttpHeaders headers = message.headers();
-    headers.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-    headers.addInt(HttpHeaderNames.CONTENT_LENGTH, bytes);
-    headers.add(HttpHeaderNames.DATE, HttpDate.now());
-    headers.add("x-content-type-options", "nosniff");
-    response.headers().forEach(headers::add);
-    if (!exchange.keepAlive || !head.protocolVersion().isKeepAliveDefault()) {
-      headers.add(
-          HttpHeaderNames.CONNECTION,
-          exchange.keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-    }
-    server.traffic.countReply(response.status());
+    message.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, bytes);
+    describe(exchange, response, message.headers());
     exchange.claim.shrinkTo(bytes);
     unwritten++;
     server.traffic.unsentBytes.addAndGet(bytes);
@@ -116,6 +116,73 @@ final class ReplyWriter {
           }
           onWritten.run();
         });
+  }
+
+  private void describe(Exchange exchange, Response response, HttpHeaders headers) {
+    headers.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+    headers.add(HttpHeaderNames.DATE, HttpDate.now());
+    headers.add("x-content-type-options", "nosniff");
+    response.headers().forEach(headers::add);
+    if (!exchange.keepAlive || !exchange.request.head().protocolVersion().isKeepAliveDefault()) {
+      headers.add(
+          HttpHeaderNames.CONNECTION,
+          exchange.keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    }
+    server.traffic.countReply(response.status());
+  }
+
+  /** It is the connection's last reply, so that nothing has to wait behind it. */
+  private void sendLong(Exchange exchange, Response response) {
+    HttpRequest head = exchange.request.head();
+    if (head.method().equals(HttpMethod.HEAD)) {
+      undo(response);
+      send(exchange, Response.of(response.contentType(), new byte[0]));
+      return;
+    }
+    exchange.keepAlive = false;
+    exchange.claim.release();
+    var start =
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
+    HttpUtil.setTransferEncodingChunked(start, head.protocolVersion().isKeepAliveDefault());
+    describe(exchange, response, start.headers());
+    var _ = channel.write(start);
+    Thread.ofVirtual()
+        .name("tidewater-download")
+        .start(() -> {
+          try {
+            Download download = new Download(this::sendPiece);
+            response.body().writeTo(download);
+            download.finish();
+            channel.eventLoop().execute(this::closeGently);
+          } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            LOG.warn("The reply to {} ends early: {}", Text.printable(head.uri()), e.toString());
+            var _ = channel.close();
+          }
+        });
+  }
+
+  /** For any thread. */
+  private CompletableFuture<?> sendPiece(HttpObject piece) {
+    CompletableFuture<Boolean> sent = new CompletableFuture<>();
+    channel
+        .eventLoop()
+        .execute(() -> {
+          unwritten++;
+          channel
+              .writeAndFlush(piece)
+              .addListener(written -> {
+                unwritten--;
+                onWritten.run();
+                if (written.isSuccess()) {
+                  sent.complete(true);
+                } else {
+                  sent.completeExceptionally(written.cause());
+                }
+              });
+          onWritten.run();
+        });
+    return sent;
   }
 
   /** Null if it cannot be. The caller then sees a lost connection, and so an unknown result. */

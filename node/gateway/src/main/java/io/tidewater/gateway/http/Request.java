@@ -6,10 +6,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.access.Token;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class Request {
   private final @Nullable SocketAddress from;
   private byte[] body = NO_BODY;
   private int length;
+  private @Nullable Upload upload;
 
   Request(HttpRequest head, boolean secure, @Nullable SocketAddress from) {
     this.from = from;
@@ -68,6 +71,16 @@ public final class Request {
 
   public <T> T json(Function<JsonInput, T> reader) {
     return JsonInput.read(body, length, reader);
+  }
+
+  /** The body of a {@link Route.Kind#UPLOAD}. Reading it blocks. */
+  public InputStream upload() {
+    return Objects.requireNonNull(upload);
+  }
+
+  Upload startUpload() {
+    upload = new Upload();
+    return upload;
   }
 
   /** Runs the action if the caller hangs up before the reply is sent, at once if it has. */

@@ -25,6 +25,12 @@ public record Response(
     void writeTo(OutputStream out) throws IOException;
   }
 
+  /**
+   * A body of any size. It runs on a thread of its own, and may block. If it throws, the connection
+   * closes before the reply's end, which a caller sees as an error.
+   */
+  public interface LongBody extends Body {}
+
   public static Response json(JsonObject object) {
     return json(200, object);
   }

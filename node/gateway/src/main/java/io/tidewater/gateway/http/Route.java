@@ -11,6 +11,8 @@ public interface Route {
     ENQUEUE,
     /** Holds its memory until its reply is sent. */
     OUTCOMES,
+    /** Has a body of any size, which its route reads from {@link Request#upload} as it arrives. */
+    UPLOAD,
     /** May wait for long, so it gives its memory back as soon as it has been read. */
     OTHER
   }

@@ -304,6 +304,41 @@ paths:
       summary: End the backoff of failed jobs; the count is `retried`
       requestBody: {$ref: "#/components/requestBodies/Bulk"}
       responses: *bulk
+  /v1/backup:
+    get:
+      operationId: backUp
+      summary: Stream a backup of the cluster. A reply that ends early is no backup
+      responses:
+        "200":
+          description: The backup's file
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restore:
+    post:
+      operationId: restore
+      summary: Load a backup of another cluster, of any size
+      parameters:
+        - {name: merge, in: query, description: Allow a cluster that has jobs, schema: {type: boolean, default: false}}
+        - {name: dry_run, in: query, description: Check the whole backup and change nothing, schema: {type: boolean, default: false}}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: Every job of the backup is saved
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [restored]
+                properties:
+                  restored: {type: integer, format: int64}
+                  dry_run: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
   /v1/stats:
     get:
       operationId: stats

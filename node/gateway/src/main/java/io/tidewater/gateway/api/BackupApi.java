@@ -1,0 +1,101 @@
+package io.tidewater.gateway.api;
+
+import io.tidewater.client.Backups;
+import io.tidewater.client.TidewaterException;
+import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.gateway.http.HttpError;
+import io.tidewater.gateway.http.Response;
+import io.tidewater.protocol.access.Right;
+import io.tidewater.protocol.access.Token;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Streams a backup out, or in. The bytes are those of the file that the command line uses. */
+final class BackupApi {
+  /** Each holds some megabytes of jobs, which no other budget counts. */
+  private final Semaphore turn = new Semaphore(1);
+
+  CompletableFuture<Response> backUp(Call call) {
+    checkRights(call);
+    call.request().audit(call.cluster().token(), "GET /v1/backup");
+    // Once the reply has begun it can no longer say that the cluster does not answer.
+    return call.cluster()
+        .admin()
+        .definitions("")
+        .thenApply(_ -> {
+          takeTurn();
+          Response.LongBody body = out -> write(backupsOf(call), out);
+          return new Response(200, "application/octet-stream", Map.of(), body, turn::release);
+        });
+  }
+
+  CompletableFuture<Response> restore(Call call) {
+    checkRights(call);
+    boolean merge = call.flag("merge");
+    boolean dryRun = call.flag("dry_run");
+    takeTurn();
+    return CompletableFuture.supplyAsync(
+        () -> read(backupsOf(call), call.request().upload(), merge, dryRun),
+        Thread.ofVirtual().name("tidewater-restore")::start);
+  }
+
+  private void write(Backups backups, OutputStream out) throws IOException {
+    try {
+      long damaged = backups.write(out, _ -> {}).damaged();
+      if (damaged > 0) {
+        throw new IOException(damaged + " jobs were left out, as their only copy is damaged");
+      }
+    } finally {
+      turn.release();
+    }
+  }
+
+  private Response read(Backups backups, InputStream in, boolean merge, boolean dryRun) {
+    AtomicLong restored = new AtomicLong();
+    try {
+      long jobs = dryRun ? backups.check(in, merge) : backups.restore(in, merge, restored::set);
+      return Response.json(out -> {
+        out.writeNumberProperty("restored", jobs);
+        if (dryRun) {
+          out.writeBooleanProperty("dry_run", true);
+        }
+      });
+    } catch (IOException e) {
+      throw after(restored.get(), HttpError.invalid(String.valueOf(e.getMessage())));
+    } catch (TidewaterException e) {
+      throw after(restored.get(), Failures.explain(e));
+    } finally {
+      turn.release();
+    }
+  }
+
+  private static HttpError after(long restored, HttpError error) {
+    String rest = "; " + restored + " jobs were restored before that, so try again with merge=true";
+    return new HttpError(
+        error.status(), error.code(), error.message() + (restored > 0 ? rest : ""));
+  }
+
+  /** Nodes check too, but a caller without the right must not take the turn. */
+  private static void checkRights(Call call) {
+    Token token = call.cluster().token();
+    if (token != null && !token.allows(Right.ADMIN, Token.EVERY_QUEUE)) {
+      throw new HttpError(403, "forbidden", token + " lacks the admin right on *");
+    }
+  }
+
+  private void takeTurn() {
+    if (!turn.tryAcquire()) {
+      throw new HttpError(
+          503, "busy", "this node is serving a backup or a restore already; ask another");
+    }
+  }
+
+  private static Backups backupsOf(Call call) {
+    return call.cluster().client().admin().backups();
+  }
+}
