@@ -153,6 +153,15 @@ public final class Ring implements WalReader, WalSegments {
     return file.name();
   }
 
+  @Override
+  public void takeBack(long sequence) {
+    Segment segment = segments.get(sequence);
+    if (segment != null) {
+      segment.file().takeBack();
+      recount();
+    }
+  }
+
   long readBytes() {
     return readBytes.sum();
   }

@@ -53,6 +53,10 @@ final class SegmentFile {
     givenAway = true;
   }
 
+  void takeBack() {
+    givenAway = false;
+  }
+
   void open() throws IOException {
     if (file == null) {
       DiskFile opened = disk.open(name());

@@ -23,4 +23,10 @@ public interface WalSegments {
 
   /** Returns the file's name, which holds until the segment's entries are checkpointed. */
   String giveAway(long segment);
+
+  /**
+   * The second name is gone, so the log may write the file again if it still has it. Deleting a last
+   * name would hold up its next write while the file system frees the blocks.
+   */
+  void takeBack(long segment);
 }

@@ -90,7 +90,7 @@ public final class KeptSegments {
     this.space = space;
     segmentsPerGroup = (int) Math.max(1, 5L * fileBytesMax / 2 / wal.segmentBytes());
     compaction = new KeptCompaction(space);
-    deleter = new SegmentDeleter(platform);
+    deleter = new SegmentDeleter(platform, wal);
   }
 
   /** A shard's hot jobs count when a group is judged. */

@@ -1,5 +1,6 @@
 package io.tidewater.log.store.kept;
 
+import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.index.SpillNames;
 import io.tidewater.platform.Background.Pool;
 import io.tidewater.platform.Platform;
@@ -17,12 +18,14 @@ final class SegmentDeleter {
   private static final int PARTS = 8;
 
   private final Platform platform;
+  private final WalSegments wal;
   private final SequencedMap<Long, Integer> bytesBySegment = new LinkedHashMap<>();
   private long bytes;
   private long restUntilNanos = Long.MIN_VALUE;
   private boolean running;
 
-  SegmentDeleter(Platform platform) {
+  SegmentDeleter(Platform platform, WalSegments wal) {
+    this.wal = wal;
     this.platform = platform;
   }
 
@@ -58,6 +61,7 @@ final class SegmentDeleter {
             segment -> {
               running = false;
               bytesBySegment.remove(segment);
+              wal.takeBack(segment);
               bytes -= next.getValue();
               restUntilNanos =
                   startNanos + PARTS * (platform.clock().monotonicNanos() - startNanos);
