@@ -228,6 +228,7 @@ final class Relay implements ShardLeader.Listener {
     }
     sessions.tick(lanes::hasDueJobsFor);
     lanes.tick();
+    leader.store().sharedScan().tick();
   }
 
   /** Follows each message too, as the next may count on the queues having chosen. */

@@ -25,8 +25,8 @@ public interface WalSegments {
   String giveAway(long segment);
 
   /**
-   * The second name is gone, so the log may write the file again if it still has it. Deleting a last
-   * name would hold up its next write while the file system frees the blocks.
+   * The second name is gone, so the log may write the file again if it still has it. Deleting a
+   * last name would hold up its next write while the file system frees the blocks.
    */
   void takeBack(long segment);
 }

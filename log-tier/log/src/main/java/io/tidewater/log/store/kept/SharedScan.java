@@ -82,6 +82,7 @@ public final class SharedScan {
   private final Clock clock;
   private final int fileBytesMax;
   private final CachedSpills cached;
+  private final SingleReadPace singles = new SingleReadPace();
   private final Map<SpillFile, Demand> demands = new HashMap<>();
   private final TreeSet<SpillFile> worthAPass =
       new TreeSet<>(Comparator.comparingLong((SpillFile file) -> file.first()));
@@ -117,7 +118,7 @@ public final class SharedScan {
     if (waiters >= Math.max(SINGLES_PER_TURN, fileBytesMax / MEMORY_BYTES_PER_WAITER)) {
       return jobs.size();
     }
-    cached.probeIfDue();
+    next();
     int ready = 0;
     while (ready < jobs.size() && isReady(jobs.get(ready), fetchedThrough)) {
       ready++;
@@ -134,7 +135,8 @@ public final class SharedScan {
   /** Notes that a job in a kept segment is being loaded. */
   public void taken(JobRef job) {
     SpillFile file = cold.fileOf(job.sequence());
-    if (file != null) {
+    if (file != null && cached.has(file)) {
+      singles.countPassed();
       cached.taken(file, job.length());
     }
   }
@@ -169,6 +171,12 @@ public final class SharedScan {
     next();
   }
 
+  public void tick() {
+    if (waiters > 0) {
+      next();
+    }
+  }
+
   private void next() {
     cached.probeIfDue();
     while (passing == null
@@ -180,7 +188,7 @@ public final class SharedScan {
         pass(file);
       }
     }
-    if (!fetching && !byAge.isEmpty()) {
+    if (!fetching && !byAge.isEmpty() && singles.allowsTurn(nowNanos())) {
       fetchSingles();
     }
   }
@@ -233,6 +241,7 @@ public final class SharedScan {
       }
       retries.add(() -> wake(waiter, jobs.getLast().sequence()));
     }
+    singles.beginTurn(extents.size(), nowNanos());
     gate.run(
         Pool.READ,
         () -> {
@@ -240,6 +249,7 @@ public final class SharedScan {
           return extents;
         },
         _ -> {
+          singles.endTurn(nowNanos());
           retries.forEach(Runnable::run);
           fetching = false;
           next();
