@@ -15,7 +15,7 @@ These were weighed on paper, and only the last was built.
 | Everyone reports, and a new issuer listens for a while | A shard that takes longer than that to elect a leader is not heard. That is a condition on the promise |
 | One shard logs each slot, with its lease | Two commits in a row before each job, and new state for checkpoints, catch-up and splits |
 | Each shard holds a logged part of the limit | A limit of 5 among 32 shards moves a part for nearly every job |
-| The issuer keeps nothing. On any doubt it counts the leases in every shard, and fences out older permits | A count needs a leader for every shard |
+| The issuer keeps nothing. On any doubt it counts the leases in every shard, and fences out older permits | A count needs a leader for every shard, or [a horizon](#a-shard-without-a-majority) |
 
 A lost dispatcher, a new issuer, a split and a cancelled job all take that one path, so no timeout decides anything but when to count.
 A permit for concurrency needs no expiry at all: a stale one yields a lease that no shard will record. `Mandates` went, and with it the empty request that stood for a vote.
@@ -39,6 +39,30 @@ That shows for short jobs, as the slot is taken meanwhile. Three nodes and one J
 So each job waited some 10 to 14 ms more there. Recording the next job's lease ahead of time would hide that, but the recorded leases would then outnumber the limit, and a count could not tell which of them run.
 
 In `LimitFailoverTest`, where work takes no time, a node that stands still stops a limited type for up to 0.7 s.
+
+## A shard without a majority
+
+A count needed every shard, so one shard without a majority stopped every limited job in the cluster. On seven nodes, two dead ones were enough.
+
+No design can avoid that altogether. Take a limit of 1 and two healthy shards that cannot reach each other, each with workers. A job on one side may run for ever, so the other may never start one.
+One side has to win, and the loser has to know it without being told. That takes a majority and a clock, and the only clock that a limit already trusts is the end of a lease.
+
+| Option | Against it |
+|---|---|
+| Keep the present epoch going, and count again only when all can answer | It fails if the issuer or the dispatcher died too, or the queue was idle. A limit of 1 stops whenever its slot was in the lost shard |
+| Cap each shard's part, and reserve a silent one's | It does nothing for a limit of 1, and holds jobs back in good times |
+| Let the control group write a shard off | Shards would need its leave to renew a lease, so limited jobs would stop while it is down |
+| Wait for the policy's `lease_ms` | A worker may ask for hours, and a shard that is only cut off goes on renewing |
+| **Log a horizon at most shards, and record no lease past it** | Renewals now need most shards, and each logs a small record every 5 s for a queue with limited jobs |
+
+It is Paxos on one number. A count is the first phase: each shard logs the epoch, and tells its horizon. Raising the horizon is the second, and only a shard that was counted in that epoch is allowed the result.
+Any later count that reaches most hashes therefore sees it. Because epochs are now logged and ordered, any shard can issue, and dispatchers turn to the next one after 2 s of silence. The home shard takes over again when it can.
+Majorities are of hashes, not of shards, so that a split changes none. The record goes to the child with its range.
+
+- A horizon names the hashes that it left out. Otherwise renewals in healthy shards would keep pushing it on, and each later count would wait a whole lease again.
+- A dispatcher may extend a lease whose recorded end has passed. That is refused if the shard's horizon has lapsed since, as the slot may be another job's.
+- A lease of 12 hours makes the horizon 12 hours, even once its job has finished. Lowering it would need every shard's word.
+- Rates still need their home shard. Starts leave no record that a stand-in could fence, so it would need a short timed mandate, renewed by most shards all the time.
 
 ## Wrong guesses
 

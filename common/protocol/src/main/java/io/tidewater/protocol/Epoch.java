@@ -1,17 +1,38 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names one count of a queue's open leases, and the permits that were issued on the strength of it.
  * The issuer is the leader of {@code shard}. A split's child has a higher ID than its parent, so a
- * later issuer always has later epochs.
+ * later issuer has later epochs.
+ *
+ * @param round rises where that would not hold, as when another shard stands in. Null for 0
  */
-public record Epoch(int shard, long term, long number) implements Comparable<Epoch> {
+public record Epoch(int shard, long term, long number, @Extension(105) @Nullable Long round)
+    implements Comparable<Epoch> {
   private static final Comparator<Epoch> ORDER =
-      Comparator.comparingInt(Epoch::shard)
+      Comparator.comparingLong(Epoch::roundOrZero)
+          .thenComparingInt(Epoch::shard)
           .thenComparingLong(Epoch::term)
           .thenComparingLong(Epoch::number);
+
+  /** This epoch, in the first round in which it comes after the other. */
+  public Epoch after(@Nullable Epoch other) {
+    if (other == null) {
+      return this;
+    }
+    Epoch level = new Epoch(shard, term, number, other.round);
+    return level.compareTo(other) > 0
+        ? level
+        : new Epoch(shard, term, number, other.roundOrZero() + 1);
+  }
+
+  private long roundOrZero() {
+    return round == null ? 0 : round;
+  }
 
   @Override
   public int compareTo(Epoch other) {

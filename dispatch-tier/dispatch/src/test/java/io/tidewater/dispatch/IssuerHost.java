@@ -4,6 +4,9 @@ import io.tidewater.log.limits.Issuer;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Message;
@@ -33,7 +36,7 @@ final class IssuerHost implements Issuer.Host, Network {
   @Override
   public void send(int to, Message message) {
     if (message instanceof LimitMessage.CountLeases ask) {
-      var none = new LimitMessage.Count(0, Long.MAX_VALUE, Map.of());
+      var none = new LimitMessage.Count(new Hashes(0, Long.MAX_VALUE), Map.of(), Horizon.NONE);
       afterCommit(() ->
           issuer.receive(
               NODE, new LimitMessage.LeasesCounted(1, ask.queue(), ask.epoch(), 1, none)));
@@ -57,6 +60,11 @@ final class IssuerHost implements Issuer.Host, Network {
   @Override
   public long term() {
     return 1;
+  }
+
+  @Override
+  public Epoch epochOf(String queue) {
+    return null;
   }
 
   @Override

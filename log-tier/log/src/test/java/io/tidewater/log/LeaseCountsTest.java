@@ -48,7 +48,8 @@ class LeaseCountsTest {
         .host(1)
         .execute(node -> {
           long term = Objects.requireNonNull(node.leader).term();
-          node.log.receive(2, new LimitMessage.CountLeases(1, "q", new Epoch(1, term, 1), term, 0));
+          node.log.receive(
+              2, new LimitMessage.CountLeases(1, "q", new Epoch(1, term, 1, null), term, 0, null));
         });
     cluster.world.await("the count", () -> !counts.isEmpty(), 1_000);
 

@@ -141,17 +141,13 @@ public final class Simulation {
 
   private void awaitDrainOnFullDisks(Schedule faults) {
     if (!holdsInTime(this::leadersHaveNoJobs)) {
-      // Nobody can count the leases of a shard that waits, so limited jobs wait with it.
-      boolean anyWaits = cluster.map().shards().stream().anyMatch(faults::waitsForLostCopy);
-      // Nor can a type be resumed while the control group waits.
+      // No type can be resumed while the control group waits.
       boolean controlWaits =
           cluster.map().groups().stream()
               .anyMatch(group -> group.id() == 0 && faults.waitsForLostCopy(group));
       Topology topology = new Topology(cluster.map());
       Predicate<TypeName> held =
-          name ->
-              (anyWaits && cluster.audits().history().isLimited(name))
-                  || (controlWaits && topology.policyOf(name.queue(), name.type()).paused());
+          name -> controlWaits && topology.policyOf(name.queue(), name.type()).paused();
       Check.DRAINS_ON_A_FULL_DISK.require(
           undrainedShards().stream()
               .allMatch(shard -> faults.waitsForLostCopy(shard) || hasOnlyJobsOf(held, shard)),

@@ -1,6 +1,8 @@
 package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
@@ -9,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a queue's limits are kept. Its issuer, the leader of the shard that owns the hash of its
- * name, divides them among its dispatchers. A request is repeated until it is answered, and a node
- * that does not lead the shard ignores it.
+ * name, divides them among its dispatchers. While that shard is silent, another stands in. A
+ * request is repeated until it is answered, and a node that does not lead the shard ignores it.
  */
 public sealed interface LimitMessage extends Message {
   /** How often a dispatcher with limited jobs asks for permits. */
@@ -29,6 +31,7 @@ public sealed interface LimitMessage extends Message {
   /**
    * A dispatcher holds nothing of a limit that this leaves out. It has one request open at a time.
    *
+   * @param standIn the queue's home shard is silent, so this one is to issue in its place
    * @param holder a random number that the dispatcher keeps for as long as it keeps count
    * @param epoch that of its last answer
    * @param lostTrack a lease of that epoch has left the dispatcher, and may still be open
@@ -37,6 +40,7 @@ public sealed interface LimitMessage extends Message {
   record PermitsWanted(
       int shard,
       String queue,
+      boolean standIn,
       long holder,
       long number,
       @Nullable Epoch epoch,
@@ -56,11 +60,19 @@ public sealed interface LimitMessage extends Message {
 
   /**
    * From the issuer: record no more leases of earlier epochs, and count those that are open. It is
-   * for one term, since a later leader would not know of a later epoch that had overtaken it.
+   * for one term, since only that term's leader knows which they were.
+   *
+   * @param raise only for a shard that has been counted in this epoch
    */
   @Tag(192)
-  record CountLeases(int shard, String queue, Epoch epoch, long term, long mapVersion)
+  record CountLeases(
+      int shard, String queue, Epoch epoch, long term, long mapVersion, @Nullable Raise raise)
       implements ToLeader {}
+
+  /** A later {@link Horizon}, for all hashes but these. */
+  record Raise(long untilMillis, List<Hashes> except) {
+    public static final Raise NONE = new Raise(0, List.of());
+  }
 
   /** Answers a {@link CountLeases}, with no count if that was for another term. */
   @Tag(193)
@@ -72,10 +84,28 @@ public sealed interface LimitMessage extends Message {
     }
   }
 
+  /** Answers a {@link CountLeases} whose epoch the shard has left behind, or has forgotten. */
+  @Tag(194)
+  record CountRefused(String queue, Epoch epoch, Epoch latest) implements ToLeader {
+    @Override
+    public int shard() {
+      return epoch.shard();
+    }
+  }
+
+  /** From a shard to the issuer: it would like to record limited leases that last until then. */
+  @Tag(195)
+  record HorizonWanted(
+      int shard, String queue, boolean standIn, int asker, Hashes hashes, long untilMillis)
+      implements ToLeader {}
+
+  @Tag(196)
+  record HorizonGranted(int shard, String queue, long untilMillis) implements ToLeader {}
+
   /**
    * The leases, by type, that were open in a range of hashes when the epoch began and still are.
    */
-  record Count(long firstHash, long lastHash, Map<String, Integer> open) {}
+  record Count(Hashes hashes, Map<String, Integer> open, Horizon horizon) {}
 
   /**
    * A dispatcher's use of one limit.

@@ -1,13 +1,13 @@
 package io.tidewater.dispatch.limits;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidewater.platform.Network;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.IssuerSearch;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
@@ -26,7 +26,12 @@ final class QueuePermits {
 
   /** The request that awaits its answer, and the gates that it speaks for. */
   private record Request(
-      long number, @Nullable Epoch epoch, boolean lostTrack, List<Gate> gates, List<Want> wants) {}
+      long number,
+      long madeAt,
+      @Nullable Epoch epoch,
+      boolean lostTrack,
+      List<Gate> gates,
+      List<Want> wants) {}
 
   final String queue;
   private final Limiter limiter;
@@ -105,21 +110,37 @@ final class QueuePermits {
   }
 
   void askIfDue(Network network, Topology topology, long now) {
-    ClusterMap.Shard home = topology.shardOf(JobKey.hashOf(queue));
     // An epoch's count takes a moment, so the first requests follow each other quickly.
     long wait =
         request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(ASK_EVERY, askedAt - epochSince);
-    if (home == null || now - askedAt < wait) {
+    if (now - askedAt < wait) {
       return;
     }
-    boolean knowsIssuer = request == null && home.replicas().contains(issuer);
+    boolean repeats = request != null;
     Request open = request != null ? request : nextRequest(now);
     request = open;
     askedAt = now;
-    var wanted =
-        new PermitsWanted(
-            home.id(), queue, holder, open.number(), open.epoch(), open.lostTrack(), open.wants());
-    (knowsIssuer ? List.of(issuer) : home.replicas()).forEach(node -> network.send(node, wanted));
+    long silentMillis = NANOSECONDS.toMillis(now - open.madeAt());
+    IssuerSearch.shardsToAsk(topology, queue, epoch == null ? 0 : epoch.shard(), silentMillis)
+        .forEach((shard, standIn) -> {
+          var wanted =
+              new PermitsWanted(
+                  shard.id(),
+                  queue,
+                  standIn,
+                  holder,
+                  open.number(),
+                  open.epoch(),
+                  open.lostTrack(),
+                  open.wants());
+          boolean knowsLeader =
+              !repeats
+                  && epoch != null
+                  && epoch.shard() == shard.id()
+                  && shard.replicas().contains(issuer);
+          (knowsLeader ? List.of(issuer) : shard.replicas())
+              .forEach(node -> network.send(node, wanted));
+        });
   }
 
   void receive(int from, PermitsGranted granted, long now) {
@@ -160,7 +181,12 @@ final class QueuePermits {
     }
     List<Gate> listed = List.copyOf(inUse);
     return new Request(
-        ++requests, epoch, lostTrack, listed, listed.stream().map(gate -> gate.want(now)).toList());
+        ++requests,
+        now,
+        epoch,
+        lostTrack,
+        listed,
+        listed.stream().map(gate -> gate.want(now)).toList());
   }
 
   void askSoon() {

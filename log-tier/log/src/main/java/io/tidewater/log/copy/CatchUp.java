@@ -111,7 +111,8 @@ public final class CatchUp {
                 ending == null ? List.of() : replacing(ending.holders()),
                 ending == null || !hasAllJobs ? null : page.range(),
                 page.to())
-            .with(ending == null ? List.of() : ending.outcomes());
+            .with(ending == null ? List.of() : ending.outcomes())
+            .withFences(ending == null ? List.of() : ending.fences());
     store.applyFromPeer(entry.finish(changes), group.applied().index() + 1, page.newestIndex());
     if (ending == null) {
       tick();

@@ -2,6 +2,7 @@ package io.tidewater.log.copy;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
@@ -71,7 +72,8 @@ public sealed interface LogMessage extends Message {
   record Ending(
       List<Changes.Mark> marks,
       List<Changes.OutcomeBlock> outcomes,
-      List<Changes.Holders> holders) {}
+      List<Changes.Holders> holders,
+      List<Fence> fences) {}
 
   /** Asks any replica for records that are damaged here. */
   @Tag(162)

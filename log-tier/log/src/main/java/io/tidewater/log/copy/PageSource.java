@@ -118,7 +118,10 @@ public final class PageSource {
       LogMessage.Ending ending =
           to >= end
               ? new LogMessage.Ending(
-                  store.marks().all(), store.recentOutcomes().all(), store.holders())
+                  store.marks().all(),
+                  store.recentOutcomes().all(),
+                  store.holders(),
+                  store.fences().all())
               : null;
       return new Page(
           request.asker(),

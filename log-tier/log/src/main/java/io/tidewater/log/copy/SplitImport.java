@@ -102,7 +102,8 @@ public final class SplitImport {
                         Objects.requireNonNull(page.range()).ticked())
                     : null,
                 page.to())
-            .with(opens ? Objects.requireNonNull(ending).outcomes() : List.of());
+            .with(opens ? Objects.requireNonNull(ending).outcomes() : List.of())
+            .withFences(opens ? Objects.requireNonNull(ending).fences() : List.of());
     // The parent may still have jobs that an earlier split took.
     List<byte[]> records =
         page.records().stream()

@@ -1,14 +1,19 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.LimitMessage.Count;
 import io.tidewater.protocol.message.LimitMessage.CountLeases;
+import io.tidewater.protocol.message.LimitMessage.CountRefused;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
+import io.tidewater.protocol.message.LimitMessage.Raise;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,16 +33,20 @@ final class LeaseCounts {
   /** An epoch that is forgotten too soon costs a new count. */
   private static final long IDLE_MILLIS = 120_000;
 
-  private static final class Fence {
+  private static final class Watch {
     final Epoch epoch;
 
     /** The IDs of the leases that were open when it was set, by job. */
     final Map<Long, Long> open = new LinkedHashMap<>();
 
     boolean reading = true;
+
+    /** As committed. */
+    Horizon horizon = Horizon.NONE;
+
     long usedAtMillis;
 
-    Fence(Epoch epoch) {
+    Watch(Epoch epoch) {
       this.epoch = epoch;
     }
   }
@@ -46,7 +55,7 @@ final class LeaseCounts {
   private final Network network;
 
   /** The one that has been idle longest comes first. */
-  private final LinkedHashMap<String, Fence> fences = new LinkedHashMap<>();
+  private final LinkedHashMap<String, Watch> watches = new LinkedHashMap<>();
 
   LeaseCounts(ShardLeader leader, Network network) {
     this.leader = leader;
@@ -55,66 +64,121 @@ final class LeaseCounts {
 
   /** Whether a lease that was granted in this epoch may be recorded for the first time. */
   boolean admits(String queue, Epoch epoch) {
-    Fence fence = fences.get(queue);
-    return fence != null && fence.epoch.equals(epoch) && touch(queue, fence);
+    Watch watch = watches.get(queue);
+    return watch != null && watch.epoch.equals(epoch) && touch(queue, watch);
   }
 
   void receive(int from, CountLeases request) {
     String queue = request.queue();
-    Fence fence = fences.get(queue);
+    Watch watch = watches.get(queue);
     if (request.term() != leader.term()) {
       network.send(
           from, new LeasesCounted(leader.shard(), queue, request.epoch(), leader.term(), null));
-    } else if (leader.topology().map().version() < request.mapVersion() && !isFor(fence, request)) {
+    } else if (leader.topology().map().version() < request.mapVersion() && !isFor(watch, request)) {
       // It may not know yet which types have limits.
       return;
-    } else if (fence == null || fence.epoch.compareTo(request.epoch()) < 0) {
-      Fence next = new Fence(request.epoch());
-      touch(queue, next);
-      leader.afterCommit(() -> list(queue, next, () -> count(from, queue, next)));
-    } else if (isFor(fence, request) && !fence.reading) {
-      touch(queue, fence);
-      count(from, queue, fence);
+    } else if (watch != null && isFor(watch, request)) {
+      touch(queue, watch);
+      raiseAndCount(from, request, watch);
+    } else {
+      begin(from, request);
     }
+  }
+
+  /** The epoch that this shard takes part in, or last did. */
+  @Nullable Epoch epochOf(String queue) {
+    Watch watch = watches.get(queue);
+    Fence fence = leader.fences.of(queue);
+    return watch != null ? watch.epoch : fence != null ? fence.epoch() : null;
+  }
+
+  private void begin(int issuer, CountLeases request) {
+    String queue = request.queue();
+    Epoch epoch = request.epoch();
+    Epoch latest = Objects.requireNonNullElse(epochOf(queue), epoch);
+    if (request.raise() != null || latest.compareTo(epoch) > 0) {
+      network.send(issuer, new CountRefused(queue, epoch, latest));
+      return;
+    }
+    Watch watch = new Watch(epoch);
+    touch(queue, watch);
+    log(
+        fenceOf(queue, epoch).in(epoch, leader.clock.wallMillis()),
+        watch,
+        () -> list(queue, watch, () -> count(issuer, queue, watch)));
+  }
+
+  private void raiseAndCount(int issuer, CountLeases request, Watch watch) {
+    String queue = request.queue();
+    Runnable answer =
+        () -> {
+          if (!watch.reading) {
+            count(issuer, queue, watch);
+          }
+        };
+    Raise raise = request.raise();
+    Fence fence = fenceOf(queue, watch.epoch);
+    Horizon raised =
+        raise == null || raise.equals(Raise.NONE)
+            ? fence.horizon()
+            : fence.horizon().raisedTo(raise.untilMillis(), raise.except());
+    if (raised.equals(fence.horizon())) {
+      answer.run();
+    } else {
+      log(fence.with(raised), watch, answer);
+    }
+  }
+
+  private Fence fenceOf(String queue, Epoch epoch) {
+    Fence fence = leader.fences.of(queue);
+    return fence != null ? fence : Fence.first(queue, epoch, leader.clock.wallMillis());
+  }
+
+  private void log(Fence fence, Watch watch, Runnable committed) {
+    leader.fences.put(fence);
+    leader.afterCommit(() -> {
+      watch.horizon = fence.horizon();
+      committed.run();
+    });
   }
 
   void tick() {
-    while (!fences.isEmpty()
-        && leader.clock.monotonicMillis() - fences.firstEntry().getValue().usedAtMillis
+    while (!watches.isEmpty()
+        && leader.clock.monotonicMillis() - watches.firstEntry().getValue().usedAtMillis
             > IDLE_MILLIS) {
-      fences.pollFirstEntry();
+      watches.pollFirstEntry();
     }
   }
 
-  private static boolean isFor(@Nullable Fence fence, CountLeases request) {
-    return fence != null && fence.epoch.equals(request.epoch());
+  private static boolean isFor(@Nullable Watch watch, CountLeases request) {
+    return watch != null && watch.epoch.equals(request.epoch());
   }
 
-  private boolean touch(String queue, Fence fence) {
-    fence.usedAtMillis = leader.clock.monotonicMillis();
-    fences.putLast(queue, fence);
+  private boolean touch(String queue, Watch watch) {
+    watch.usedAtMillis = leader.clock.monotonicMillis();
+    watches.putLast(queue, watch);
     return true;
   }
 
-  private void list(String queue, Fence fence, Runnable done) {
+  private void list(String queue, Watch watch, Runnable done) {
     Map<TypeName, Boolean> limited = new HashMap<>();
     Predicate<TypeName> counts =
         name ->
             name.queue().equals(queue)
                 && limited.computeIfAbsent(
                     name, _ -> leader.topology().hasConcurrencyLimit(queue, name.type()));
-    leader.store.forEachResident(job -> note(fence, job, counts));
+    leader.store.forEachResident(job -> note(watch, job, counts));
     long[] coldLeases = {0};
     leader.store.forEachColdType((name, tally) ->
         coldLeases[0] += tally.leased() > 0 && counts.test(name) ? tally.leased() : 0);
     if (coldLeases[0] == 0 && leader.store.listsAllColdTypes()) {
       done.run();
     } else {
-      listCold(fence, 0, counts, done);
+      listCold(watch, 0, counts, done);
     }
   }
 
-  private void listCold(Fence fence, long from, Predicate<TypeName> counts, Runnable done) {
+  private void listCold(Watch watch, long from, Predicate<TypeName> counts, Runnable done) {
     long[] jobs =
         new Sequences(leader.store)
             .list(Sequences.Kind.MAYBE_LEASED, from, Long.MAX_VALUE, JOBS_PER_READ);
@@ -124,33 +188,33 @@ final class LeaseCounts {
         .find(
             jobs,
             found -> {
-              found.values().forEach(job -> note(fence, job, counts));
+              found.values().forEach(job -> note(watch, job, counts));
               if (jobs.length < JOBS_PER_READ) {
                 done.run();
               } else {
-                listCold(fence, jobs[jobs.length - 1] + 1, counts, done);
+                listCold(watch, jobs[jobs.length - 1] + 1, counts, done);
               }
             });
   }
 
-  private static void note(Fence fence, JobRef job, Predicate<TypeName> counts) {
+  private static void note(Watch watch, JobRef job, Predicate<TypeName> counts) {
     if (job.state() == Status.State.LEASED && counts.test(job.name())) {
-      fence.open.put(job.sequence(), job.statusOrInitial().leaseId());
+      watch.open.put(job.sequence(), job.statusOrInitial().leaseId());
     }
   }
 
-  private void count(int issuer, String queue, Fence fence) {
-    fence.reading = true;
+  private void count(int issuer, String queue, Watch watch) {
+    watch.reading = true;
     leader
         .reads
         .promptly()
         .find(
-            fence.open.keySet().stream().mapToLong(Long::longValue).toArray(),
+            watch.open.keySet().stream().mapToLong(Long::longValue).toArray(),
             found -> {
-              fence.reading = false;
+              watch.reading = false;
               var range = Objects.requireNonNull(leader.store.range());
               Map<String, Integer> open = new TreeMap<>();
-              fence
+              watch
                   .open
                   .entrySet()
                   .removeIf(lease -> {
@@ -164,10 +228,11 @@ final class LeaseCounts {
                     expireIfLapsed(job);
                     return false;
                   });
-              var count = new Count(range.firstHash(), range.lastHash(), open);
+              var count =
+                  new Count(new Hashes(range.firstHash(), range.lastHash()), open, watch.horizon);
               network.send(
                   issuer,
-                  new LeasesCounted(leader.shard(), queue, fence.epoch, leader.term(), count));
+                  new LeasesCounted(leader.shard(), queue, watch.epoch, leader.term(), count));
             });
   }
 

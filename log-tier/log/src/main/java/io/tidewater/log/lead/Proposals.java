@@ -4,6 +4,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
@@ -58,6 +59,7 @@ public final class Proposals {
     final List<Changes.Mark> marks = new ArrayList<>();
     final List<Changes.OutcomeBlock> outcomes = new ArrayList<>();
     final List<Changes.Holders> holders = new ArrayList<>();
+    final List<Fence> fences = new ArrayList<>();
     final List<Runnable> afterCommit = new ArrayList<>();
     Changes.@Nullable Range range;
     long firstSequence;
@@ -231,6 +233,13 @@ public final class Proposals {
   void recordOutcome(Changes.OutcomeBlock block) {
     open().outcomes.add(block);
     outcomes.apply(block, clock.monotonicMillis());
+  }
+
+  void setFence(Fence fence) {
+    Proposal proposal = open();
+    proposal.fences.add(fence);
+    proposal.statusBytes += fence.bytesMax();
+    sealIfFull();
   }
 
   void setHolders(Changes.Holders holders) {
@@ -429,6 +438,7 @@ public final class Proposals {
                       open.range,
                       0)
                   .with(open.outcomes)
+                  .withFences(open.fences)
                   .toStore(writesNewestFormat.getAsBoolean()));
       unsent.add(open);
       open = null;

@@ -36,6 +36,9 @@ public final class Settlement {
   /** A dispatcher's clock and this one may disagree by this much on when a lease ends. */
   private static final long EXPIRY_SLACK_MILLIS = 250;
 
+  /** A limited job that cannot start by then is given back, before its lease runs out unused. */
+  private static final long START_WAIT_MILLIS = 1_000;
+
   /**
    * Who sent an outcome.
    *
@@ -60,7 +63,8 @@ public final class Settlement {
     }
   }
 
-  private record Waiting(Outcome outcome, Source source, Consumer<Outcome.Status> done) {}
+  private record Waiting(
+      Outcome outcome, Source source, Consumer<Outcome.Status> done, long sinceMillis) {}
 
   private final ShardLeader leader;
   private final Proposals proposals;
@@ -76,7 +80,7 @@ public final class Settlement {
 
   /** Answers after the commit; with {@code ELSEWHERE} if a split has taken the job. */
   public void settle(Outcome outcome, Source source, Consumer<Outcome.Status> done) {
-    waiting.add(new Waiting(outcome, source, done));
+    waiting.add(new Waiting(outcome, source, done, leader.clock.monotonicMillis()));
   }
 
   /**
@@ -185,6 +189,8 @@ public final class Settlement {
       // If its lease is over, the newer version already waits or runs.
       change(job, next.outcome(), next.source());
       result = Outcome.Status.OK;
+    } else if (awaitsHorizon(job, next)) {
+      return;
     } else if (!completes) {
       result =
           change(job, next.outcome(), next.source()) ? Outcome.Status.OK : Outcome.Status.STALE;
@@ -200,6 +206,37 @@ public final class Settlement {
             ? Outcome.Status.UNKNOWN
             : result;
     proposals.afterCommit(() -> next.done().accept(answer));
+  }
+
+  /** Holds back the extension of a limited lease until other shards know how long it may last. */
+  private boolean awaitsHorizon(JobRef job, Waiting next) {
+    Outcome outcome = next.outcome();
+    LeaseToken lease = outcome.lease();
+    if (outcome.action() != Outcome.Action.EXTEND || lease.epoch() == null) {
+      return false;
+    }
+    Status status = job.statusOrInitial();
+    String queue = job.name().queue();
+    boolean held = next.source().holds().test(job.sequence());
+    boolean worthIt =
+        mayBeOpen(lease, status)
+            && (status.state() == State.LEASED
+                ? held || status.atMillis() > leader.clock.wallMillis()
+                : held
+                    && leader.leaseCounts.admits(queue, lease.epoch())
+                    && leader.clock.monotonicMillis() - next.sinceMillis() < START_WAIT_MILLIS);
+    if (!worthIt || leader.fences.allows(queue, endOf(job, outcome))) {
+      return false;
+    }
+    leader.fences.await(queue, () -> waiting.add(next));
+    return true;
+  }
+
+  private long endOf(JobRef job, Outcome extension) {
+    long millis = Math.min(extension.millis(), Limits.DELAY_MILLIS_MAX);
+    return leader.clock.wallMillis()
+        + 1
+        + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
   }
 
   private boolean mayHaveWorked(Waiting next) {
@@ -268,7 +305,10 @@ public final class Settlement {
       return source.mayRepeat() && isFailure(outcome.action());
     }
     boolean held = source.holds().test(job.sequence());
-    if (!held && recorded && status.atMillis() <= now) {
+    boolean extendsLimited = outcome.action() == Outcome.Action.EXTEND && lease.epoch() != null;
+    boolean mayRevive =
+        held && !(extendsLimited && leader.fences.hasLapsed(job.name().queue(), status.atMillis()));
+    if (!mayRevive && recorded && status.atMillis() <= now) {
       // Otherwise a later leader with a slower clock could honour the lease after all.
       expire(job);
       return false;
@@ -298,12 +338,14 @@ public final class Settlement {
               millis,
               outcome.action() == Outcome.Action.FAIL_PERMANENTLY);
       case EXTEND -> {
-        if (!recorded
-            && lease.epoch() != null
-            && !leader.leaseCounts.admits(job.name().queue(), lease.epoch())) {
+        long endsAt = endOf(job, outcome);
+        String queue = job.name().queue();
+        if (lease.epoch() != null
+            && !recorded
+            && !(leader.leaseCounts.admits(queue, lease.epoch())
+                && leader.fences.allows(queue, endsAt))) {
           return false;
         }
-        long endsAt = now + 1 + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
         Status leased =
             Versions.beforeRecording(lease, job)
                 .next(State.LEASED, attempt, endsAt, lease.leaseId());

@@ -13,6 +13,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.NodeStats.LogType;
@@ -82,6 +83,7 @@ public final class ShardLeader implements Issuer.Host {
   final RandomGenerator random;
   final Counters counters = new Counters();
   final LeaseCounts leaseCounts;
+  final Fences fences;
 
   private final int shard;
   private final long term;
@@ -136,6 +138,7 @@ public final class ShardLeader implements Issuer.Host {
     hashRange = new HashRange(this);
     issuer = new Issuer(this, platform);
     leaseCounts = new LeaseCounts(this, platform.network());
+    fences = new Fences(this, platform.network());
     schedules = new Schedules(this, admission);
     Predicate<JobRef> expired = job -> job.atMillis() <= clock.wallMillis();
     forgetters =
@@ -189,6 +192,9 @@ public final class ShardLeader implements Issuer.Host {
       case LimitMessage.PermitsWanted wanted -> issuer.receive(from, wanted);
       case LimitMessage.LeasesCounted counted -> issuer.receive(from, counted);
       case LimitMessage.CountLeases request -> leaseCounts.receive(from, request);
+      case LimitMessage.CountRefused refused -> issuer.receive(refused);
+      case LimitMessage.HorizonWanted wanted -> issuer.receive(from, wanted);
+      case LimitMessage.HorizonGranted granted -> fences.receive(granted);
     }
   }
 
@@ -201,6 +207,7 @@ public final class ShardLeader implements Issuer.Host {
     hashRange.tick();
     issuer.tick();
     leaseCounts.tick();
+    fences.tick();
     if (relay != null) {
       schedules.tick();
       expiry.tick();
@@ -242,6 +249,11 @@ public final class ShardLeader implements Issuer.Host {
   @Override
   public Topology topology() {
     return policies().topology();
+  }
+
+  @Override
+  public @Nullable Epoch epochOf(String queue) {
+    return leaseCounts.epochOf(queue);
   }
 
   @Override

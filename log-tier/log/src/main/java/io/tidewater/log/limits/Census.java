@@ -1,91 +1,161 @@
 package io.tidewater.log.limits;
 
-import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.Limit;
-import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.IssuerSearch;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.LimitMessage.Count;
 import io.tidewater.protocol.message.LimitMessage.CountLeases;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
-import java.util.Comparator;
+import io.tidewater.protocol.message.LimitMessage.Raise;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leases of a queue that were open when an epoch began, until they end. Each shard is asked
- * until it has none left.
+ * until it has none left. A silent shard counts as empty once its {@link Horizon} has passed.
  */
 final class Census {
+  /** No shard is given up on sooner, as its leases would be refused until it has been counted. */
+  private static final long SILENCE_MILLIS = IssuerSearch.STAND_IN_MILLIS;
+
+  /** Several times what the nodes' clocks may differ by. */
+  private static final long SKEW_MILLIS = 1_000;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
   /** What is known of one shard. */
   private static final class Answer {
     int leader;
     long term;
-    long askedAtMillis = Long.MIN_VALUE / 2;
+    long askedAtMillis = NEVER;
+    long awaitedSinceMillis;
     boolean awaited;
     @Nullable Count count;
+
+    /** As earlier epochs left it. */
+    Horizon inherited = Horizon.NONE;
+  }
+
+  /** An issuer that cannot commit may have been replaced, and must not disturb its successor. */
+  private enum Stage {
+    NEW,
+    AWAITING_COMMIT,
+    COUNTING,
+    CONFIRMING,
+    COMPLETE
   }
 
   final Epoch epoch;
   private final String queue;
-  private final Network network;
+  private final Issuer.Host host;
+  private final Platform platform;
   private final Map<Integer, Answer> answers = new TreeMap<>();
-  private boolean coversAllHashes;
-  private boolean confirmed;
-  private boolean anyOpen = true;
+  private List<Hashes> gaps = Hashes.gapsBetween(List.of());
+  private Stage stage = Stage.NEW;
+  private long startedAtMillis;
+  private boolean hasMost;
+  private boolean anyOwed = true;
+  private Raise raise = Raise.NONE;
 
-  Census(String queue, Epoch epoch, Network network) {
+  /** The latest that most shards have logged. */
+  private Raise logged = Raise.NONE;
+
+  Census(String queue, Epoch epoch, Issuer.Host host, Platform platform) {
     this.queue = queue;
     this.epoch = epoch;
-    this.network = network;
+    this.host = host;
+    this.platform = platform;
   }
 
-  /** Whether every lease of an earlier epoch is either counted or will never be recorded. */
+  /** Whether every lease of an earlier epoch is counted, is over, or will never be recorded. */
   boolean isComplete() {
-    return confirmed;
+    return stage == Stage.COMPLETE;
   }
 
-  void ask(Topology topology, long now) {
-    if (!anyOpen) {
-      return;
+  /** Returns false if only a new census can tell when some counted leases are over. */
+  boolean ask() {
+    if (stage == Stage.NEW) {
+      stage = Stage.AWAITING_COMMIT;
+      host.afterCommit(() -> {
+        stage = Stage.COUNTING;
+        startedAtMillis = now();
+        ask();
+      });
     }
-    for (ClusterMap.Shard shard : topology.map().shards()) {
+    if (stage == Stage.AWAITING_COMMIT || !anyOwed) {
+      return true;
+    }
+    completeIfKnown();
+    for (ClusterMap.Shard shard : host.topology().map().shards()) {
       Answer answer = answers.get(shard.id());
-      if (answer == null && !coversAllHashes) {
+      if (answer == null && !gaps.isEmpty()) {
         answer = new Answer();
         answer.leader = shard.preferredLeader();
         answers.put(shard.id(), answer);
       }
-      if (answer != null && isOwed(answer)) {
-        long waitMillis =
-            answer.awaited && answer.term > 0
-                ? LimitMessage.RESEND_MILLIS
-                : LimitMessage.ASK_MILLIS;
-        if (now - answer.askedAtMillis >= waitMillis) {
-          send(
-              answer.awaited ? shard.replicas() : List.of(answer.leader),
-              shard.id(),
-              answer,
-              topology,
-              now);
-        }
+      if (answer == null || !isOwed(answer)) {
+        continue;
       }
+      if (hasOpen(answer) && answer.awaited && now() - answer.awaitedSinceMillis > SILENCE_MILLIS) {
+        return false;
+      }
+      long waitMillis =
+          answer.awaited && answer.term > 0 ? LimitMessage.RESEND_MILLIS : LimitMessage.ASK_MILLIS;
+      if (now() - answer.askedAtMillis >= waitMillis) {
+        send(answer.awaited ? shard.replicas() : List.of(answer.leader), shard.id(), answer);
+      }
+    }
+    return true;
+  }
+
+  /** Has the counted shards log a horizon, for their own hashes. */
+  void raiseHorizon(long untilMillis) {
+    // A gap that is about to close would only blur what is known of the lasting ones.
+    boolean settled =
+        gaps.isEmpty() || (hasMost && now() - startedAtMillis >= LimitMessage.RESEND_MILLIS);
+    Raise next = new Raise(untilMillis, gaps);
+    if (settled && !next.equals(raise)) {
+      raise = next;
+      anyOwed = true;
+      answers.forEach((shard, answer) -> {
+        if (answer.count != null && !hasLogged(answer.count)) {
+          send(List.of(answer.leader), shard, answer);
+        }
+      });
+      noteIfLogged();
     }
   }
 
+  /** Until when most shards know that these hashes may have leases, or 0. */
+  long horizonOf(Hashes hashes) {
+    return hashes.overlapsAny(logged.except()) ? 0 : logged.untilMillis();
+  }
+
+  private void noteIfLogged() {
+    if (!logged.equals(raise)
+        && Hashes.areMost(counts().filter(this::hasLogged).map(Count::hashes).toList())) {
+      logged = raise;
+    }
+  }
+
+  private boolean hasLogged(Count count) {
+    Horizon horizon = count.horizon();
+    return raise.equals(Raise.NONE)
+        || (horizon.untilMillis() >= raise.untilMillis() && horizon.gaps().equals(raise.except()));
+  }
+
   /** Returns false if the shard has changed so that its count no longer means the same. */
-  boolean receive(
-      int from,
-      LeasesCounted counted,
-      Topology topology,
-      long now,
-      Consumer<Runnable> afterCommit) {
+  boolean receive(int from, LeasesCounted counted) {
     Answer answer = answers.get(counted.counted());
     if (answer == null || !counted.epoch().equals(epoch) || counted.term() < answer.term) {
       return true;
@@ -95,35 +165,59 @@ final class Census {
     if (count == null) {
       if (before == null && counted.term() > answer.term) {
         answer.term = counted.term();
-        send(List.of(from), counted.counted(), answer, topology, now);
+        send(List.of(from), counted.counted(), answer);
       }
       return before == null || counted.term() == answer.term;
     }
-    if (before != null && before.lastHash() != count.lastHash()) {
+    if (before != null && !before.hashes().equals(count.hashes())) {
       return false;
     }
     answer.leader = from;
     answer.awaited = false;
     // An answer that was overtaken only holds permits back until the next.
-    answer.count = before != null && before.open().isEmpty() ? before : count;
-    if (!coversAllHashes && countsCoverAllHashes()) {
-      coversAllHashes = true;
-      // Any later issuer then counts after this one, at every shard.
-      afterCommit.accept(() -> confirmed = true);
+    answer.count =
+        before != null && before.open().isEmpty()
+            ? new Count(count.hashes(), before.open(), count.horizon())
+            : count;
+    if (before == null) {
+      answer.inherited = count.horizon();
+      // During a split the map may lack the child, and its parent no longer answers for its range.
+      List<Hashes> covered = counts().map(Count::hashes).toList();
+      gaps = Hashes.gapsBetween(covered);
+      hasMost = Hashes.areMost(covered);
+      completeIfKnown();
     }
-    anyOpen = !coversAllHashes || answers.values().stream().anyMatch(this::isOwed);
+    noteIfLogged();
+    anyOwed = !gaps.isEmpty() || answers.values().stream().anyMatch(this::isOwed);
     return true;
   }
 
+  private void completeIfKnown() {
+    if (stage == Stage.COUNTING && (gaps.isEmpty() || haveSilentShardsLapsed())) {
+      stage = Stage.CONFIRMING;
+      // Any later leader of this shard then counts after this one, even where no epoch is stored.
+      host.afterCommit(() -> stage = Stage.COMPLETE);
+    }
+  }
+
+  /** Most shards have left earlier epochs behind, so none of those can raise a horizon again. */
+  private boolean haveSilentShardsLapsed() {
+    long lapsedMillis = platform.clock().wallMillis() - SKEW_MILLIS;
+    return hasMost
+        && host.topology().map().hasFormat(3)
+        && now() - startedAtMillis >= SILENCE_MILLIS
+        && answers.values().stream().allMatch(any -> any.inherited.endIn(gaps) < lapsedMillis);
+  }
+
   /** How many of the leases count against each limit. */
-  Map<Limit.Name, Integer> openByLimit(Topology topology) {
+  Map<Limit.Name, Integer> openByLimit() {
     Map<Limit.Name, Integer> open = new HashMap<>();
-    if (anyOpen) {
-      for (Count count : counts()) {
+    if (anyOwed) {
+      for (Count count : counts().toList()) {
         count
             .open()
             .forEach((type, leases) -> {
-              for (Limit.Name limit : topology.limitsOf(queue, type)) {
+              for (Limit.Name limit : host.topology().limitsOf(queue, type)) {
                 open.merge(limit, leases, Integer::sum);
               }
             });
@@ -133,32 +227,28 @@ final class Census {
   }
 
   private boolean isOwed(Answer answer) {
-    return answer.count == null ? !coversAllHashes : !answer.count.open().isEmpty();
+    return answer.count == null ? !gaps.isEmpty() : hasOpen(answer) || !hasLogged(answer.count);
   }
 
-  private void send(List<Integer> nodes, int shard, Answer answer, Topology topology, long now) {
-    answer.askedAtMillis = now;
+  private static boolean hasOpen(Answer answer) {
+    return answer.count != null && !answer.count.open().isEmpty();
+  }
+
+  private void send(List<Integer> nodes, int shard, Answer answer) {
+    answer.askedAtMillis = now();
+    answer.awaitedSinceMillis = answer.awaited ? answer.awaitedSinceMillis : now();
     answer.awaited = true;
-    var request = new CountLeases(shard, queue, epoch, answer.term, topology.map().version());
-    nodes.forEach(node -> network.send(node, request));
+    Raise asked = answer.count == null ? null : raise;
+    var request =
+        new CountLeases(shard, queue, epoch, answer.term, host.topology().map().version(), asked);
+    nodes.forEach(node -> platform.network().send(node, request));
   }
 
-  /** During a split the map may lack the child, and its parent no longer answers for its range. */
-  private boolean countsCoverAllHashes() {
-    long covered = -1;
-    for (Count count : counts()) {
-      if (count.firstHash() - 1 <= covered) {
-        covered = Math.max(covered, count.lastHash());
-      }
-    }
-    return covered == Long.MAX_VALUE;
+  private Stream<Count> counts() {
+    return answers.values().stream().map(answer -> answer.count).filter(Objects::nonNull);
   }
 
-  private List<Count> counts() {
-    return answers.values().stream()
-        .map(answer -> answer.count)
-        .filter(Objects::nonNull)
-        .sorted(Comparator.comparingLong(Count::firstHash))
-        .toList();
+  private long now() {
+    return platform.clock().monotonicMillis();
   }
 }

@@ -4,18 +4,28 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.message.IssuerSearch;
+import io.tidewater.protocol.message.LimitMessage.CountRefused;
+import io.tidewater.protocol.message.LimitMessage.HorizonWanted;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Issues the permits of the queues whose names hash to one shard, for one term. It keeps nothing on
- * disk: a new issuer learns what runs from the shards' records of leases.
+ * Issues the permits of the queues whose names hash to one shard, for one term, and stands in for
+ * silent shards. It keeps nothing on disk: a new issuer learns what runs from the shards' logs.
  */
 public final class Issuer {
   private static final long TIDY_EVERY_MILLIS = 1_000;
+
+  /** Long enough for dispatchers to find the other issuer. */
+  private static final long YIELD_MILLIS = 2 * IssuerSearch.STAND_IN_MILLIS;
 
   /** The shard's leader. */
   public interface Host {
@@ -27,6 +37,9 @@ public final class Issuer {
 
     Topology topology();
 
+    /** The epoch in which this shard last counted the queue's leases. */
+    @Nullable Epoch epochOf(String queue);
+
     /** Runs once a majority has followed this leader since the call. */
     void afterCommit(Runnable action);
   }
@@ -34,6 +47,11 @@ public final class Issuer {
   private final Host host;
   private final Platform platform;
   private final Map<String, QueueAccount> accounts = new LinkedHashMap<>();
+  private final Set<String> stoodInFor = new HashSet<>();
+
+  /** Queues that another issuer has taken over, with when this one may stand in again. */
+  private final Map<String, Long> yieldedUntil = new HashMap<>();
+
   private long epochs;
   private long tidiedAtMillis;
 
@@ -43,14 +61,11 @@ public final class Issuer {
   }
 
   public void receive(int from, PermitsWanted wanted) {
-    if (!host.owns(JobKey.hashOf(wanted.queue()))) {
-      accounts.remove(wanted.queue());
-      return;
-    }
+    // Nothing keeps two issuers from each handing out a whole rate, so that stays at home.
+    boolean atHome = isHomeOf(wanted.queue());
     QueueAccount account =
-        accounts.computeIfAbsent(
-            wanted.queue(), queue -> new QueueAccount(queue, platform.network(), this::nextEpoch));
-    PermitsGranted granted = account.grant(wanted, host.topology(), now());
+        atHome || !wantsOnlyRates(wanted) ? accountFor(wanted.queue(), wanted.standIn()) : null;
+    PermitsGranted granted = account == null ? null : account.grant(wanted, atHome, now());
     if (granted == null) {
       return;
     }
@@ -64,22 +79,70 @@ public final class Issuer {
     }
   }
 
+  private boolean wantsOnlyRates(PermitsWanted wanted) {
+    return !wanted.wants().isEmpty()
+        && wanted.wants().stream()
+            .allMatch(
+                want -> host.topology().limitOf(wanted.queue(), want.limit()).concurrency() == 0);
+  }
+
+  public void receive(int from, HorizonWanted wanted) {
+    QueueAccount account = accountFor(wanted.queue(), wanted.standIn());
+    if (account != null) {
+      account.receive(from, wanted, now());
+    }
+  }
+
   public void receive(int from, LeasesCounted counted) {
     QueueAccount account = accounts.get(counted.queue());
     if (account != null) {
-      account.receive(from, counted, host.topology(), now(), host::afterCommit);
+      account.receive(from, counted);
     }
+  }
+
+  public void receive(CountRefused refused) {
+    QueueAccount account = accounts.get(refused.queue());
+    if (account != null) {
+      account.receive(refused);
+    }
+  }
+
+  /** Null if this shard is not the queue's issuer, and is not to become it. */
+  private @Nullable QueueAccount accountFor(String queue, boolean standIn) {
+    QueueAccount account = accounts.get(queue);
+    Epoch latest = host.epochOf(queue);
+    if (!isHomeOf(queue)) {
+      if (account != null && latest != null && latest.compareTo(account.epoch()) > 0) {
+        stoodInFor.remove(queue);
+        yieldedUntil.put(queue, now() + YIELD_MILLIS);
+      }
+      if (standIn && !yieldedUntil.containsKey(queue) && host.topology().map().hasFormat(3)) {
+        stoodInFor.add(queue);
+      }
+      if (!stoodInFor.contains(queue)) {
+        accounts.remove(queue);
+        return null;
+      }
+    }
+    return accounts.computeIfAbsent(
+        queue, _ -> new QueueAccount(queue, epochAfter(latest), host, platform, this::epochAfter));
+  }
+
+  private boolean isHomeOf(String queue) {
+    return host.owns(JobKey.hashOf(queue));
   }
 
   public void tick() {
-    if (!accounts.isEmpty() && now() - tidiedAtMillis >= TIDY_EVERY_MILLIS) {
+    if (now() - tidiedAtMillis >= TIDY_EVERY_MILLIS) {
       tidiedAtMillis = now();
       accounts.values().removeIf(account -> account.tidy(tidiedAtMillis));
+      stoodInFor.retainAll(accounts.keySet());
+      yieldedUntil.values().removeIf(until -> until <= tidiedAtMillis);
     }
   }
 
-  private Epoch nextEpoch() {
-    return new Epoch(host.shard(), host.term(), ++epochs);
+  private Epoch epochAfter(@Nullable Epoch latest) {
+    return new Epoch(host.shard(), host.term(), ++epochs, null).after(latest);
   }
 
   private long now() {

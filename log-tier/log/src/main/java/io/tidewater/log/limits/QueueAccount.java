@@ -1,24 +1,27 @@
 package io.tidewater.log.limits;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.tidewater.platform.Network;
+import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.LimitMessage.CountRefused;
+import io.tidewater.protocol.message.LimitMessage.HorizonGranted;
+import io.tidewater.protocol.message.LimitMessage.HorizonWanted;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.Permit;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
 import io.tidewater.protocol.message.LimitMessage.Want;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,9 @@ final class QueueAccount {
   /** A queue whose jobs come this often needs no count before each. */
   private static final long IDLE_MILLIS = 60_000;
 
+  /** A horizon is raised by this much more than was asked, which serves the other shards too. */
+  private static final long HORIZON_STEP_MILLIS = 5_000;
+
   /** One dispatcher's part of one limit. */
   private record Share(int held, int demand, int starts, boolean lacksStarts) {}
 
@@ -43,6 +49,7 @@ final class QueueAccount {
     final long id;
     Map<Limit.Name, Share> shares = new HashMap<>();
     long heardAtMillis;
+    @Nullable Epoch epoch;
     @Nullable PermitsGranted answer;
 
     Holder(long id) {
@@ -51,22 +58,40 @@ final class QueueAccount {
   }
 
   private final String queue;
-  private final Network network;
-  private final Supplier<Epoch> epochs;
+  private final Issuer.Host host;
+  private final Platform platform;
+  private final UnaryOperator<Epoch> epochAfter;
   private final Map<Long, Holder> holders = new LinkedHashMap<>();
   private final Map<Limit.Name, StartBucket> buckets = new HashMap<>();
+
+  /** By the node that asked, and its shard. */
+  private final Map<List<Integer>, HorizonWanted> horizonsWanted = new LinkedHashMap<>();
+
   private Census census;
+  private long horizonMillis;
   private long usedAtMillis;
 
-  QueueAccount(String queue, Network network, Supplier<Epoch> epochs) {
+  /** {@code epochAfter} makes a new epoch that is later than the given one. */
+  QueueAccount(
+      String queue,
+      Epoch first,
+      Issuer.Host host,
+      Platform platform,
+      UnaryOperator<Epoch> epochAfter) {
     this.queue = queue;
-    this.network = network;
-    this.epochs = epochs;
-    census = new Census(queue, epochs.get(), network);
+    this.host = host;
+    this.platform = platform;
+    this.epochAfter = epochAfter;
+    census = new Census(queue, first, host, platform);
+  }
+
+  Epoch epoch() {
+    return census.epoch;
   }
 
   /** Null for a request that a later one has overtaken. */
-  @Nullable PermitsGranted grant(PermitsWanted wanted, Topology topology, long now) {
+  @Nullable PermitsGranted grant(PermitsWanted wanted, boolean withStarts, long now) {
+    Topology topology = host.topology();
     usedAtMillis = now;
     Holder holder = holders.computeIfAbsent(wanted.holder(), Holder::new);
     holder.heardAtMillis = now;
@@ -74,13 +99,19 @@ final class QueueAccount {
     if (last != null && wanted.number() <= last.number()) {
       return wanted.number() == last.number() ? last : null;
     }
-    if (dropSilentHolders(now) || (wanted.lostTrack() && census.epoch.equals(wanted.epoch()))) {
+    // One that has been with another issuer has forgotten its leases of this epoch.
+    boolean lostTrack =
+        census.epoch.equals(wanted.epoch())
+            ? wanted.lostTrack()
+            : census.epoch.equals(holder.epoch);
+    holder.epoch = wanted.epoch();
+    if (dropSilentHolders(now) || lostTrack) {
       recount();
     }
     // What a dispatcher says that it holds of another epoch is in the census.
     boolean current = census.epoch.equals(wanted.epoch());
     holder.shares = new HashMap<>();
-    Map<Limit.Name, Integer> inherited = census.openByLimit(topology);
+    Map<Limit.Name, Integer> inherited = census.openByLimit();
     List<Permit> permits = new ArrayList<>(wanted.wants().size());
     boolean needsCensus = false;
     for (Want want : wanted.wants()) {
@@ -91,29 +122,60 @@ final class QueueAccount {
       int slots = limit.concurrency() - inherited.getOrDefault(want.limit(), 0);
       int runningMax =
           current && census.isComplete() ? slotsFor(holder, want.limit(), slots, turns) : 0;
-      int starts = limit.ratePerSecond() > 0 ? startsFor(holder, want, limit, turns, now) : 0;
+      int starts =
+          withStarts && limit.ratePerSecond() > 0 ? startsFor(holder, want, limit, turns, now) : 0;
       int held = current ? Math.max(want.held(), runningMax) : 0;
       holder.shares.put(
           want.limit(), new Share(held, want.demand(), want.keptStarts() + starts, starts == 0));
       permits.add(new Permit(runningMax, starts));
     }
-    if (needsCensus) {
-      census.ask(topology, now);
-    }
     boolean counting = needsCensus && !(current && census.isComplete());
     holder.answer =
         new PermitsGranted(queue, holder.id, wanted.number(), census.epoch, counting, permits);
+    if (needsCensus && !census.ask()) {
+      recount();
+    }
     return holder.answer;
   }
 
-  void receive(
-      int from,
-      LeasesCounted counted,
-      Topology topology,
-      long now,
-      Consumer<Runnable> afterCommit) {
-    if (!census.receive(from, counted, topology, now, afterCommit)) {
+  void receive(int from, LeasesCounted counted) {
+    if (!census.receive(from, counted)) {
       recount();
+    }
+    serveHorizons();
+  }
+
+  void receive(CountRefused refused) {
+    if (refused.epoch().equals(census.epoch)) {
+      recountAfter(Collections.max(List.of(census.epoch, refused.latest())));
+    }
+  }
+
+  void receive(int from, HorizonWanted wanted, long now) {
+    usedAtMillis = now;
+    horizonsWanted.put(List.of(from, wanted.asker()), wanted);
+    serveHorizons();
+    if (!horizonsWanted.isEmpty() && !census.ask()) {
+      recount();
+    }
+  }
+
+  private void serveHorizons() {
+    for (var each = horizonsWanted.entrySet().iterator(); each.hasNext(); ) {
+      var asked = each.next();
+      HorizonWanted wanted = asked.getValue();
+      if (census.horizonOf(wanted.hashes()) < wanted.untilMillis()) {
+        if (wanted.untilMillis() > horizonMillis) {
+          horizonMillis = wanted.untilMillis() + HORIZON_STEP_MILLIS;
+        }
+        census.raiseHorizon(horizonMillis);
+      }
+      long untilMillis = census.horizonOf(wanted.hashes());
+      if (untilMillis >= wanted.untilMillis()) {
+        int node = asked.getKey().getFirst();
+        platform.network().send(node, new HorizonGranted(wanted.asker(), queue, untilMillis));
+        each.remove();
+      }
     }
   }
 
@@ -124,7 +186,11 @@ final class QueueAccount {
   }
 
   private void recount() {
-    census = new Census(queue, epochs.get(), network);
+    recountAfter(census.epoch);
+  }
+
+  private void recountAfter(Epoch latest) {
+    census = new Census(queue, epochAfter.apply(latest), host, platform);
     holders.values().forEach(holder -> holder.shares.clear());
   }
 

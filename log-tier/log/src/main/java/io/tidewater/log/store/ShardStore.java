@@ -9,6 +9,7 @@ import io.tidewater.log.store.cold.DueCounts;
 import io.tidewater.log.store.cold.ReadAhead;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
@@ -67,7 +68,7 @@ public final class ShardStore {
   /** As of the last checkpoint. */
   private Rows.Shard durable =
       new Rows.Shard(
-          Rows.FORMAT_MIN, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of(), null, null);
+          Rows.FORMAT_MIN, Checkpoint.NONE, 1, 1, 1, null, List.of(), List.of(), null, null, null);
 
   private volatile @Nullable StoreListener listener;
 
@@ -78,6 +79,7 @@ public final class ShardStore {
   private final SenderMarks marks = new SenderMarks();
   private final RecentOutcomes outcomes;
   private final Map<String, Changes.Holders> holders = new TreeMap<>();
+  private final FenceTable fences;
   private Changes.@Nullable Range range;
   private long nextSequence = 1;
 
@@ -95,6 +97,7 @@ public final class ShardStore {
     IdRows idRows = new IdRows(platform.index(), new Keys(shard));
     IdFilters filters = new IdFilters(idRows, storage.filterBudget(), platform.background());
     ids = new ColdIds(idRows, filters, cold, storage.space(), storage.fileBytesMax());
+    fences = new FenceTable(platform.clock());
     due = new DueCounts(index, cold, platform.clock());
     sharedScan =
         new SharedScan(index.slots(), cold, gate, reader, platform.clock(), storage.fileBytesMax());
@@ -166,7 +169,8 @@ public final class ShardStore {
             durable.holders(),
             durable.range(),
             durable.coldBelow(),
-            durable.outcomes()),
+            durable.outcomes(),
+            durable.fences()),
         0);
     cold.lanes().recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
@@ -237,6 +241,7 @@ public final class ShardStore {
     for (Changes.Holders queue : changes.holders()) {
       holders.compute(queue.queue(), (_, _) -> queue.holders().isEmpty() ? null : queue);
     }
+    fences.apply(changes.fences());
     range = changes.range() != null ? changes.range() : range;
     nextSequence = Math.max(nextSequence, changes.nextSequence());
   }
@@ -404,6 +409,10 @@ public final class ShardStore {
 
   public List<Changes.Holders> holders() {
     return List.copyOf(holders.values());
+  }
+
+  public FenceTable fences() {
+    return fences;
   }
 
   /** Null until the shard opens for jobs. */

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Limits as the workers see them, while nodes die, stand still, lose touch and join. */
 final class LimitFailoverTest {
@@ -75,6 +76,73 @@ final class LimitFailoverTest {
     }
     assertThat(traffic.startMillis).hasSizeGreaterThan(5 * RATE);
     assertRateHeld(traffic);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void noPartitionLetsAWideQueuePassItsLimit(long seed) {
+    int nodes = 3 + (int) seed % 3;
+    boolean byRate = seed % 2 == 0;
+    SmallCluster cluster = new SmallCluster(seed);
+    Traffic traffic = startWide(cluster, nodes, byRate ? RATE_LIMIT : concurrency(6));
+    var network = cluster.world.network();
+    for (int round = 0; round < 40; round++) {
+      int side = cluster.world.random().nextInt(1 << nodes);
+      for (int from = 1; from <= nodes; from++) {
+        for (int to = 1; to <= nodes; to++) {
+          boolean apart = (side >> (from - 1)) % 2 != (side >> (to - 1)) % 2;
+          if (from != to && (round % 2 == 0 ? cluster.world.chance(0.25) : apart)) {
+            network.cutOneWay(from, to);
+          }
+        }
+      }
+      // Every eighth lasts long enough for another shard to stand in.
+      cluster.world.runFor(round % 8 == 7 ? 5_000 : cluster.world.random().nextInt(100, 1_400));
+      network.heal();
+      cluster.world.runFor(cluster.world.random().nextInt(220, 400));
+    }
+    assertThat(traffic.startMillis).hasSizeGreaterThan(2_000);
+    if (byRate) {
+      assertRateHeld(traffic);
+    } else {
+      assertThat(traffic.runningPeak).isEqualTo(6);
+    }
+  }
+
+  @ParameterizedTest(name = "{0} nodes")
+  @ValueSource(ints = {3, 5})
+  void aWideQueueHasItsRateWithinASecondOfItsIssuersPauseAndOfItsReturn(int nodes) {
+    SmallCluster cluster = new SmallCluster(1);
+    Traffic traffic = startWide(cluster, nodes, RATE_LIMIT);
+    var issuer =
+        cluster.host(
+            Objects.requireNonNull(topology(cluster).shard(homeIn(topology(cluster))))
+                .preferredLeader());
+    long from = cluster.world.nowMillis();
+    issuer.pause();
+    cluster.world.runFor(5_000);
+    issuer.resume();
+    cluster.world.runFor(5_000);
+    assertThat(startsIn(traffic, from + 1_000, from + 5_000)).isGreaterThan(4L * RATE * 9 / 10);
+    assertThat(startsIn(traffic, from + 6_000, from + 10_000)).isGreaterThan(4L * RATE * 9 / 10);
+    assertRateHeld(traffic);
+  }
+
+  /** With so many workers that every node dispatches, and a backlog that outlasts the test. */
+  private static Traffic startWide(SmallCluster cluster, int nodes, Policy policy) {
+    IntStream.rangeClosed(4, nodes).forEach(cluster::start);
+    cluster.world.await(
+        "the shards split", () -> topology(cluster).map().shards().size() >= nodes, 60_000);
+    var change = new PolicyChange(policy, List.of());
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(QUEUE, "type0"), change));
+    Traffic traffic = new Traffic(cluster.world, 100, List.of("1"), 1, 4, 1, 150 * nodes);
+    traffic.runMillis = 15;
+    traffic.setRate(4_000);
+    cluster.world.runFor(4_000);
+    traffic.stopProducing();
+    cluster.world.runFor(500);
+    assertThat(topology(cluster).widthOf(QUEUE)).isEqualTo(nodes);
+    return traffic;
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -105,11 +105,6 @@ public final class History {
         status != EnqueueResult.Status.INVALID, submission::toString);
   }
 
-  public boolean isLimited(TypeName name) {
-    Kind kind = Kind.valueOf(name.type());
-    return kind.concurrency() != null || kind.sharesLimit();
-  }
-
   public int unanswered() {
     return unanswered;
   }

@@ -177,6 +177,7 @@ public final class Checkpointer {
     Changes resends =
         new Changes(List.of(), new long[0], store.marks().all(), List.of(), null, 0)
             .with(store.recentOutcomes().all())
+            .withFences(store.fences().all())
             .toStore(store.writesNewestFormat());
     Rows.Shard row =
         new Rows.Shard(
@@ -189,7 +190,8 @@ public final class Checkpointer {
                 store.holders(),
                 resends.marks(),
                 null,
-                resends.outcomes())
+                resends.outcomes(),
+                resends.fences())
             .withFileSum(store.cold().fileSum());
     rewrite.forEach(store.cold()::markDirty);
     List<CheckpointPlan.Touched> touched =

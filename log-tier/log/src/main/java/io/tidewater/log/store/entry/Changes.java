@@ -21,7 +21,8 @@ public record Changes(
     List<Holders> holders,
     @Nullable Range range,
     long nextSequence,
-    @Extension(60) @Nullable List<OutcomeBlock> outcomes) {
+    @Extension(60) @Nullable List<OutcomeBlock> outcomes,
+    @Extension(106) @Nullable List<Fence> fences) {
   /** The floor of a mark that stands for an {@link OutcomeBlock}. No sender's is negative. */
   private static final long BLOCK_FLOOR = -1;
 
@@ -32,18 +33,42 @@ public record Changes(
       List<Holders> holders,
       @Nullable Range range,
       long nextSequence) {
-    this(statuses, finished, marks, holders, range, nextSequence, null);
+    this(statuses, finished, marks, holders, range, nextSequence, null, null);
   }
 
   public Changes with(List<OutcomeBlock> blocks) {
     return new Changes(
-        statuses, finished, marks, holders, range, nextSequence, blocks.isEmpty() ? null : blocks);
+        statuses,
+        finished,
+        marks,
+        holders,
+        range,
+        nextSequence,
+        blocks.isEmpty() ? null : blocks,
+        fences);
   }
 
-  /** As it is stored. Before cluster format 3, outcomes were kept among the marks. */
+  public Changes withFences(List<Fence> written) {
+    return new Changes(
+        statuses,
+        finished,
+        marks,
+        holders,
+        range,
+        nextSequence,
+        outcomes,
+        written.isEmpty() ? null : written);
+  }
+
+  /**
+   * As it is stored. Before cluster format 3, outcomes were kept among the marks, and no fences.
+   */
   public Changes toStore(boolean inNewestFormat) {
-    if (inNewestFormat || outcomes == null) {
+    if (inNewestFormat) {
       return this;
+    }
+    if (outcomes == null) {
+      return withFences(List.of());
     }
     Stream<Mark> blocks =
         outcomes.stream()
@@ -80,7 +105,8 @@ public record Changes(
         holders,
         range,
         Math.max(nextSequence, sequencesBelow),
-        outcomes);
+        outcomes,
+        fences);
   }
 
   /**

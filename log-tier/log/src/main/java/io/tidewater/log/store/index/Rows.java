@@ -2,6 +2,7 @@ package io.tidewater.log.store.index;
 
 import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.protocol.TypeName;
@@ -34,7 +35,8 @@ public final class Rows {
       List<Changes.Holders> holders,
       List<Changes.Mark> marks,
       @Extension(32) @Nullable Long fileSum,
-      @Extension(61) @Nullable List<Changes.OutcomeBlock> outcomes) {
+      @Extension(61) @Nullable List<Changes.OutcomeBlock> outcomes,
+      @Extension(107) @Nullable List<Fence> fences) {
     /** With these numbers yet to be used. */
     public Shard next(long file, int lane) {
       return new Shard(
@@ -47,7 +49,8 @@ public final class Rows {
           holders,
           marks,
           fileSum,
-          outcomes);
+          outcomes,
+          fences);
     }
 
     public Shard withFileSum(long sum) {
@@ -61,7 +64,8 @@ public final class Rows {
           holders,
           marks,
           format < FORMAT ? null : sum,
-          outcomes);
+          outcomes,
+          fences);
     }
   }
 

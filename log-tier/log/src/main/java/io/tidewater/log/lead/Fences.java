@@ -1,0 +1,140 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.entry.Fence;
+import io.tidewater.platform.Network;
+import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.message.IssuerSearch;
+import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.LimitMessage.HorizonGranted;
+import io.tidewater.protocol.message.LimitMessage.HorizonWanted;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's view of its shard's {@link Fence}s. It asks for later horizons as leases need them.
+ */
+final class Fences {
+  /** A horizon is asked for this long before it is needed, which outlasts an issuer's failover. */
+  private static final long AHEAD_MILLIS = 5_000;
+
+  private static final long TIDY_EVERY_MILLIS = 10_000;
+
+  /** A horizon that has been asked for. */
+  private static final class Wish {
+    final long sinceMillis;
+    long untilMillis;
+    long neededAtMillis;
+    long askAtMillis;
+    List<Runnable> waiting = new ArrayList<>();
+
+    Wish(long now) {
+      sinceMillis = now;
+      askAtMillis = now;
+    }
+
+    void wake() {
+      List<Runnable> woken = waiting;
+      waiting = new ArrayList<>();
+      woken.forEach(Runnable::run);
+    }
+  }
+
+  private final ShardLeader leader;
+  private final Network network;
+
+  /** Those of this term. Below cluster format 3 the store keeps none. */
+  private final Map<String, Fence> written = new HashMap<>();
+
+  private final Map<String, Wish> wishes = new LinkedHashMap<>();
+  private long tidiedAtMillis;
+
+  Fences(ShardLeader leader, Network network) {
+    this.leader = leader;
+    this.network = network;
+  }
+
+  @Nullable Fence of(String queue) {
+    Fence fence = written.get(queue);
+    return fence != null ? fence : leader.store.fences().of(queue);
+  }
+
+  void put(Fence fence) {
+    written.put(fence.queue(), fence);
+    leader.proposals.setFence(fence);
+  }
+
+  /** Whether a limited lease may be recorded with this end. If not, {@link #await} may follow. */
+  boolean allows(String queue, long endMillis) {
+    Fence fence = of(queue);
+    long allowedMillis = fence == null ? 0 : fence.allowedUntilMillis();
+    if (endMillis + AHEAD_MILLIS > allowedMillis) {
+      Wish wish = wishes.computeIfAbsent(queue, _ -> new Wish(now()));
+      wish.untilMillis = Math.max(wish.untilMillis, endMillis + AHEAD_MILLIS);
+      wish.neededAtMillis = now();
+      askIfDue(queue, wish);
+    }
+    return endMillis <= allowedMillis;
+  }
+
+  /** Runs the action when the horizon has risen, or in a moment if it has not. */
+  void await(String queue, Runnable retry) {
+    Objects.requireNonNull(wishes.get(queue)).waiting.add(retry);
+  }
+
+  /** Whether the horizon has passed since a lease ended, so that its slot may be another's. */
+  boolean hasLapsed(String queue, long endMillis) {
+    Fence fence = of(queue);
+    return fence != null && endMillis < fence.allowedSinceMillis();
+  }
+
+  void receive(HorizonGranted granted) {
+    Fence fence = of(granted.queue());
+    Wish wish = wishes.get(granted.queue());
+    if (fence != null && wish != null && granted.untilMillis() > fence.allowedUntilMillis()) {
+      put(fence.allowing(granted.untilMillis(), leader.clock.wallMillis()));
+      wishes.remove(granted.queue());
+      wish.wake();
+    }
+  }
+
+  void tick() {
+    if (!wishes.isEmpty()) {
+      wishes
+          .values()
+          .removeIf(wish -> wish.waiting.isEmpty() && now() - wish.neededAtMillis > AHEAD_MILLIS);
+      wishes.forEach(this::askIfDue);
+    }
+    if (now() - tidiedAtMillis >= TIDY_EVERY_MILLIS) {
+      tidiedAtMillis = now();
+      written.values().removeIf(fence -> fence.mayBeForgotten(leader.clock.wallMillis()));
+    }
+  }
+
+  private void askIfDue(String queue, Wish wish) {
+    var range = leader.proposals.range();
+    if (now() < wish.askAtMillis || range == null) {
+      return;
+    }
+    wish.askAtMillis = now() + LimitMessage.ASK_MILLIS;
+    wish.wake();
+    Fence fence = of(queue);
+    var hashes = new Hashes(range.firstHash(), range.lastHash());
+    int lastIssuer = fence == null ? 0 : fence.epoch().shard();
+    IssuerSearch.shardsToAsk(leader.topology(), queue, lastIssuer, now() - wish.sinceMillis)
+        .forEach((shard, standIn) -> {
+          var wanted =
+              new HorizonWanted(
+                  shard.id(), queue, standIn, leader.shard(), hashes, wish.untilMillis);
+          shard.replicas().forEach(node -> network.send(node, wanted));
+        });
+  }
+
+  private long now() {
+    return leader.clock.monotonicMillis();
+  }
+}

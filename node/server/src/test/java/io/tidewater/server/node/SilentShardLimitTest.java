@@ -1,0 +1,146 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A concurrency limit on seven nodes, while some shard has no majority. */
+final class SilentShardLimitTest {
+  private static final List<Integer> NODES = IntStream.rangeClosed(1, 7).boxed().toList();
+  private static final long LEASE_MILLIS = 30_000;
+
+  /** A horizon is up to 10 s past the last lease. The rest is for finding a stand-in. */
+  private static final long STALL_MILLIS_MAX = LEASE_MILLIS + 20_000;
+
+  private final SmallCluster cluster = new SmallCluster(1);
+
+  SilentShardLimitTest() {
+    NODES.subList(3, 7).forEach(cluster::start);
+    cluster.world.await(
+        "the shards split", () -> topology().map().shards().size() >= NODES.size(), 60_000);
+    cluster.world.runFor(10_000);
+  }
+
+  @ParameterizedTest(name = "the issuer''s own: {0}, jobs of {1} ms")
+  @CsvSource({"true, 100", "false, 100", "true, 20000", "false, 20000"})
+  void theOtherShardsGoOnWithinTheLimit(boolean home, long runMillis) {
+    limit("default", "type0", 2);
+    var traffic =
+        new Traffic(cluster.world, 100, NODES.stream().map(String::valueOf).toList(), 1, 8);
+    traffic.runMillis = runMillis;
+    cluster.world.runFor(3_000);
+    traffic.stopProducing();
+    cluster.world.runFor(500);
+
+    // The other shard takes the queue's dispatcher with it, and so all that it knew.
+    int dispatcher = topology().dispatchersOf("default", 0).getFirst();
+    List<Integer> lost =
+        topology().map().shards().stream()
+            .map(shard ->
+                home
+                    ? shardOf("default").replicas().subList(0, 2)
+                    : List.of(dispatcher, shard.replicas().getFirst()))
+            .filter(pair -> pair.stream().distinct().count() == 2)
+            .filter(pair ->
+                topology().map().shards().stream()
+                    .anyMatch(any -> any.replicas().containsAll(pair)))
+            .filter(pair -> home || !shardOf("default").replicas().containsAll(pair))
+            .findFirst()
+            .orElseThrow();
+    lost.forEach(node -> cluster.host(node).powerLoss());
+    cluster.world.runFor(STALL_MILLIS_MAX);
+    assertThat(startsInNext(traffic, 21_000)).isGreaterThanOrEqualTo(leastStarts(runMillis));
+
+    lost.forEach(node -> cluster.host(node).start());
+    cluster.world.runFor(5_000);
+    assertThat(startsInNext(traffic, 21_000)).isGreaterThanOrEqualTo(leastStarts(runMillis));
+    assertThat(traffic.runningPeak).isEqualTo(2);
+  }
+
+  /** Two slots for 21 s, at four fifths of their best. */
+  private static int leastStarts(long runMillis) {
+    return (int) Math.max(2, 2 * 21_000 / runMillis * 4 / 5);
+  }
+
+  private int startsInNext(Traffic traffic, long millis) {
+    int before = traffic.startMillis.size();
+    cluster.world.runFor(millis);
+    return traffic.startMillis.size() - before;
+  }
+
+  @Test
+  void aShardThatIsCutOffKeepsItsSlotUntilItsLeaseEndsAndCannotRenewIt() {
+    limit(SmallCluster.QUEUE, "a", 1);
+    int dispatcher = topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
+    String id =
+        ids().stream()
+            .filter(any -> !shardOf(any).replicas().subList(0, 2).contains(dispatcher))
+            .findFirst()
+            .orElseThrow();
+    ClusterMap.Shard shard = shardOf(id);
+    cluster.enqueue(id);
+    LeaseToken lease = cluster.lease(0).getFirst();
+    long endMillis = cluster.world.nowMillis() + 100_000;
+    assertThat(cluster.tellDispatcher(extension(lease, 100_000))).isEqualTo(Outcome.Status.OK);
+    ids().forEach(cluster::enqueue);
+
+    List<Integer> side = shard.replicas().subList(0, 2);
+    cluster
+        .world
+        .network()
+        .partition(side, NODES.stream().filter(node -> !side.contains(node)).toList());
+    cluster.world.runFor(10_000);
+    List<Message> replies = new ArrayList<>();
+    var renewal = new ShardRequest.Settle(1, shard.id(), false, List.of(extension(lease, 900_000)));
+    side.forEach(node -> cluster.host(node).connect(replies::add).send(renewal));
+
+    while (cluster.lease(0).isEmpty()) {
+      assertThat(cluster.world.nowMillis()).isLessThan(endMillis + 20_000);
+    }
+    assertThat(cluster.world.nowMillis()).isGreaterThan(endMillis);
+    assertThat(replies)
+        .filteredOn(WorkerReply.Settled.class::isInstance)
+        .map(reply -> ((WorkerReply.Settled) reply).results())
+        .containsExactly(List.of(Outcome.Status.STALE));
+  }
+
+  private static List<String> ids() {
+    return IntStream.range(0, 30).mapToObj(i -> "job" + i).toList();
+  }
+
+  private static Outcome extension(LeaseToken lease, long millis) {
+    return new Outcome(lease, Outcome.Action.EXTEND, "", millis);
+  }
+
+  private void limit(String queue, String type, int jobs) {
+    var change = new PolicyChange(Policy.EMPTY.withConcurrency(jobs), List.of());
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(queue, type), change));
+    cluster.world.runFor(1_000);
+  }
+
+  private ClusterMap.Shard shardOf(String name) {
+    return Objects.requireNonNull(topology().shardOf(JobKey.hashOf(name)));
+  }
+
+  private Topology topology() {
+    return cluster.node(1).topology();
+  }
+}
