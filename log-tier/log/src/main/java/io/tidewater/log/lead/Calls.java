@@ -2,17 +2,20 @@ package io.tidewater.log.lead;
 
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Reply;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 
 /** The clients' requests that a leader has yet to answer, so that each gets exactly one reply. */
 final class Calls {
-  /** One request. Identity tells calls apart, since a client may repeat a number. */
+  private static final int SWEEP_AT_SIZE_MIN = 16;
+
+  /** One request. */
   final class Call {
     private final Link client;
     private final long requestId;
+    private boolean isOver;
 
     private Call(Link client, long requestId) {
       this.client = client;
@@ -24,7 +27,8 @@ final class Calls {
     }
 
     void reply(Reply reply) {
-      if (open.remove(this)) {
+      if (!isOver) {
+        isOver = true;
         client.send(reply);
       }
     }
@@ -34,21 +38,33 @@ final class Calls {
     }
   }
 
-  private final Set<Call> open = new LinkedHashSet<>();
+  /** With those that are over, until the next sweep. */
+  private final List<Call> begun = new ArrayList<>();
+
   private final Function<Long, Reply> redirects;
+  private int sweepAtSize = SWEEP_AT_SIZE_MIN;
 
   Calls(Function<Long, Reply> redirects) {
     this.redirects = redirects;
   }
 
   Call begin(Link client, long requestId) {
+    if (begun.size() >= sweepAtSize) {
+      begun.removeIf(call -> call.isOver);
+      sweepAtSize = Math.max(SWEEP_AT_SIZE_MIN, 2 * begun.size());
+    }
     Call call = new Call(client, requestId);
-    open.add(call);
+    begun.add(call);
     return call;
   }
 
   void giveUpAll(ObjLongConsumer<Link> heir) {
-    open.forEach(call -> heir.accept(call.client, call.requestId));
-    open.clear();
+    for (Call call : begun) {
+      if (!call.isOver) {
+        call.isOver = true;
+        heir.accept(call.client, call.requestId);
+      }
+    }
+    begun.clear();
   }
 }

@@ -1,9 +1,9 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.protocol.TypeName;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * What has happened to each type under this leader. A type that has been idle is forgotten, and
@@ -11,40 +11,56 @@ import java.util.SequencedMap;
  */
 final class Counters {
   private static final long FORGET_MILLIS = 600_000;
-  private static final int BYTES_PER_TYPE = 320;
+  private static final int BYTES_PER_TYPE = 360;
 
   private static final int TYPES_MIN = 1_024;
 
-  static final class Counts {
+  static final class Counts extends TypeTable.Row {
     long enqueued;
     long completed;
     long failed;
     long removed;
-    private boolean touched;
+    private long touchedInTick;
+
+    private Counts(TypeName name) {
+      super(name);
+    }
   }
 
-  private final SequencedMap<TypeName, Counts> byType =
-      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final TypeTable<Counts> byType = new TypeTable<>(Counts::new);
+  private long ticks;
+  private long forgotInTick;
   private long forgotAtMillis;
 
   Counts of(TypeName name) {
-    Counts counts = byType.computeIfAbsent(name, _ -> new Counts());
-    counts.touched = true;
+    Counts counts = byType.rowOf(name);
+    counts.touchedInTick = ticks;
     return counts;
   }
 
-  Map<TypeName, Counts> all() {
-    return byType;
+  void forEach(Consumer<Counts> visitor) {
+    byType.forEach(visitor);
   }
 
   void tick(long nowMillis, long bytesMax) {
-    while (byType.size() > Math.max(TYPES_MIN, bytesMax / BYTES_PER_TYPE)) {
-      byType.pollFirstEntry();
+    ticks++;
+    long typesMax = Math.max(TYPES_MIN, bytesMax / BYTES_PER_TYPE);
+    if (byType.size() > typesMax) {
+      // An eighth more go, as this looks at all of them.
+      forgetLongestIdle((int) (byType.size() - typesMax * 7 / 8));
     }
     if (nowMillis - forgotAtMillis >= FORGET_MILLIS) {
       forgotAtMillis = nowMillis;
-      byType.values().removeIf(counts -> !counts.touched);
-      byType.values().forEach(counts -> counts.touched = false);
+      byType.removeIf(counts -> counts.touchedInTick < forgotInTick);
+      forgotInTick = ticks;
     }
+  }
+
+  private void forgetLongestIdle(int types) {
+    LongStream.Builder times = LongStream.builder();
+    byType.forEach(counts -> times.add(counts.touchedInTick));
+    long throughTick = times.build().sorted().toArray()[types - 1];
+    int[] left = {types};
+    byType.removeIf(counts -> counts.touchedInTick <= throughTick && left[0]-- > 0);
   }
 }

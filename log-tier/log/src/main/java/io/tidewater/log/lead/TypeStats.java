@@ -20,7 +20,7 @@ final class TypeStats {
     leader.store.forEachTally((name, tally) -> rows.add(stored(name, tally)));
     leader.store.forEachDueCount((name, due) -> rows.add(noLongerDelayed(name, due)));
     leader.relay().forEachOldestDue((name, atMillis) -> rows.add(oldestDue(name, atMillis)));
-    leader.counters.all().forEach((name, counts) -> rows.add(counted(name, counts)));
+    leader.counters.forEach(counts -> rows.add(counted(counts)));
     return rows;
   }
 
@@ -48,8 +48,17 @@ final class TypeStats {
     return new LogType(name, 0, 0, 0, 0, atMillis, 0, 0, 0, 0);
   }
 
-  private static LogType counted(TypeName name, Counters.Counts counts) {
+  private static LogType counted(Counters.Counts counts) {
     return new LogType(
-        name, 0, 0, 0, 0, 0, counts.enqueued, counts.completed, counts.failed, counts.removed);
+        counts.name(),
+        0,
+        0,
+        0,
+        0,
+        0,
+        counts.enqueued,
+        counts.completed,
+        counts.failed,
+        counts.removed);
   }
 }

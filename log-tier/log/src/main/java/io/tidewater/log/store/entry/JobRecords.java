@@ -21,7 +21,7 @@ public final class JobRecords {
 
   /** The leading components of {@link Job}, which are all that a replica needs in memory. */
   public record Head(
-      byte[] id, String queue, String type, long enqueuedAtMillis, long dueAtMillis) {}
+      byte[] id, byte[] queue, byte[] type, long enqueuedAtMillis, long dueAtMillis) {}
 
   private JobRecords() {}
 

@@ -83,7 +83,7 @@ public final class HotJobs {
     }
     HotPage page = pages.getLast();
     int row = page.append(sequence, head.id());
-    int lane = lanes.numberOf(new TypeName(head.queue(), head.type()));
+    int lane = lanes.numberOf(head.queue(), head.type());
     long hash = JobKey.hashOf(head.id());
     page.set(row, HASH, hash);
     page.set(row, WAL_POSITION, walPosition);
@@ -97,7 +97,7 @@ public final class HotJobs {
       setStatus(sequence, delayed, 0);
     }
     if (byHash != null) {
-      byHash.add(ScopedId.keyOf(head.queue(), hash), sequence);
+      byHash.add(ScopedId.keyOf(new String(head.queue(), StandardCharsets.UTF_8), hash), sequence);
     }
   }
 
@@ -322,16 +322,16 @@ public final class HotJobs {
     return rows * HotPage.BYTES_PER_ROW + (long) statuses.size() * BYTES_PER_STATUS;
   }
 
-  /**
-   * The last page that starts at or before the number, or -1. Most numbers asked for are recent.
-   */
+  /** The last page that starts at or before the number, or -1. */
   private int pageOf(long sequence) {
     if (pages.isEmpty() || sequence < pages.getFirst().first()) {
       return -1;
     }
-    int low = 0;
     int high = pages.size() - 1;
-    for (int probe = Math.max(0, high - 4); low < high; probe = (low + high + 1) >> 1) {
+    // It is this one unless later pages have gone, or have gaps.
+    long pagesBack = Math.ceilDiv(pages.getLast().first() - sequence, rowsPerPage);
+    int low = Math.clamp(high - pagesBack, 0, high);
+    for (int probe = low + 1; low < high; probe = (low + high + 1) >> 1) {
       if (pages.get(probe).first() <= sequence) {
         low = probe;
       } else {

@@ -3,13 +3,11 @@ package io.tidewater.log.store.hot;
 import io.tidewater.log.store.entry.RunningTally;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Tally;
+import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.log.store.index.LaneRows;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.agrona.collections.IntArrayList;
@@ -20,24 +18,30 @@ public final class HotLanes {
   private static final int IDLE_LANES_MIN = 8_192;
 
   /** With the relay's lane, which any replica may come to need. */
-  private static final int BYTES_PER_LANE = 700;
+  private static final int BYTES_PER_LANE = 750;
 
   /** Spilling cannot be what a handful of types waits for. */
   private static final int LANES_UNCOUNTED = 64;
 
-  private static final class Counts extends RunningTally {
+  private static final class Lane extends TypeTable.Row {
+    final RunningTally tally = new RunningTally();
     final int number;
-    int nameBytes;
+    final int nameBytes;
     int jobs;
 
-    Counts(int number) {
+    Lane(TypeName name, int number) {
+      super(name);
       this.number = number;
+      nameBytes = name.sizeBytes();
     }
   }
 
-  private final Map<TypeName, Counts> byName = new LinkedHashMap<>();
-  private final List<Counts> byNumber = new ArrayList<>();
+  private final TypeTable<Lane> byName = new TypeTable<>(this::newLane);
+  private final List<@Nullable Lane> byNumber = new ArrayList<>();
+
+  /** The same by name alone, which a spill can copy without a look at each lane. */
   private final List<@Nullable TypeName> names = new ArrayList<>();
+
   private final IntArrayList freeNumbers = new IntArrayList();
   private final RunningTally total = new RunningTally();
   private int inUse;
@@ -45,39 +49,37 @@ public final class HotLanes {
   private int forgetAtSize = IDLE_LANES_MIN;
 
   /** The number is good until its lane has no jobs. */
-  int numberOf(TypeName name) {
-    Counts lane = byName.get(name);
-    if (lane == null) {
-      if (byName.size() >= forgetAtSize) {
-        forgetIdle();
-      }
-      if (freeNumbers.isEmpty()) {
-        freeNumbers.addInt(byNumber.size());
-        byNumber.add(new Counts(byNumber.size()));
-        names.add(null);
-      }
-      lane = byNumber.get(freeNumbers.removeAt(freeNumbers.size() - 1));
-      byName.put(name, lane);
-      names.set(lane.number, name);
-      lane.nameBytes = name.sizeBytes();
+  int numberOf(byte[] queue, byte[] type) {
+    if (byName.size() >= forgetAtSize) {
+      byName.removeIf(this::freeIfIdle);
+      forgetAtSize = Math.max(IDLE_LANES_MIN, 2 * byName.size());
     }
-    return lane.number;
+    return byName.rowOf(queue, type).number;
   }
 
-  private void forgetIdle() {
-    for (Iterator<Counts> lanes = byName.values().iterator(); lanes.hasNext(); ) {
-      Counts lane = lanes.next();
-      if (lane.jobs == 0) {
-        lanes.remove();
-        names.set(lane.number, null);
-        freeNumbers.addInt(lane.number);
-      }
+  private Lane newLane(TypeName name) {
+    if (freeNumbers.isEmpty()) {
+      freeNumbers.addInt(byNumber.size());
+      byNumber.add(null);
+      names.add(null);
     }
-    forgetAtSize = Math.max(IDLE_LANES_MIN, 2 * byName.size());
+    Lane lane = new Lane(name, freeNumbers.removeAt(freeNumbers.size() - 1));
+    byNumber.set(lane.number, lane);
+    names.set(lane.number, name);
+    return lane;
+  }
+
+  private boolean freeIfIdle(Lane lane) {
+    if (lane.jobs == 0) {
+      byNumber.set(lane.number, null);
+      names.set(lane.number, null);
+      freeNumbers.addInt(lane.number);
+    }
+    return lane.jobs == 0;
   }
 
   TypeName nameOf(int number) {
-    return Objects.requireNonNull(names.get(number));
+    return Objects.requireNonNull(byNumber.get(number)).name();
   }
 
   List<@Nullable TypeName> copyNames() {
@@ -85,8 +87,8 @@ public final class HotLanes {
   }
 
   void count(int number, @Nullable Status status, int length, int sign) {
-    Counts lane = byNumber.get(number);
-    lane.add(status, length, sign);
+    Lane lane = Objects.requireNonNull(byNumber.get(number));
+    lane.tally.add(status, length, sign);
     lane.jobs += sign;
     if (lane.jobs == (sign > 0 ? 1 : 0)) {
       inUse += sign;
@@ -110,10 +112,10 @@ public final class HotLanes {
   }
 
   public void forEach(BiConsumer<TypeName, Tally> visitor) {
-    byName.forEach((name, lane) -> {
-      Tally tally = lane.tally();
+    byName.forEach(lane -> {
+      Tally tally = lane.tally.tally();
       if (!tally.isEmpty()) {
-        visitor.accept(name, tally);
+        visitor.accept(lane.name(), tally);
       }
     });
   }

@@ -14,8 +14,8 @@ public final class SenderMarks {
   /** Well past the time for which a client resends. */
   private static final long KEEP_MILLIS = 300_000;
 
-  private static final class Sender {
-    final SortedLongs serials = new SortedLongs();
+  /** It is its serials, and does not hold them, which saves each job several cache misses. */
+  private static final class Sender extends SortedLongs {
     long floor;
     long fence;
     long seenMillis;
@@ -37,15 +37,17 @@ public final class SenderMarks {
     sender.seenMillis = nowMillis;
     sender.floor = Math.max(sender.floor, mark.floor());
     sender.fence = Math.max(sender.fence, mark.fence());
+    sender.removeThrough(sender.floor - 1);
     for (long serial : mark.serials()) {
-      sender.serials.add(serial);
+      if (serial >= sender.floor) {
+        sender.add(serial);
+      }
     }
-    sender.serials.removeThrough(sender.floor - 1);
   }
 
   public boolean isSaved(long senderId, long serial) {
     Sender sender = senders.get(senderId);
-    return sender != null && sender.serials.contains(serial);
+    return sender != null && sender.contains(serial);
   }
 
   /** The sender may have its answer from a later request, which this one must not contradict. */
@@ -68,7 +70,7 @@ public final class SenderMarks {
   public List<Changes.Mark> all() {
     List<Changes.Mark> marks = new ArrayList<>(senders.size());
     senders.forEachLong((id, sender) ->
-        marks.add(new Changes.Mark(id, sender.floor, sender.fence, sender.serials.toArray())));
+        marks.add(new Changes.Mark(id, sender.floor, sender.fence, sender.toArray())));
 
     return marks;
   }

@@ -4,12 +4,15 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /** An ordered set of longs for numbers that mostly join at the end and leave from the front. */
-public final class SortedLongs {
+public class SortedLongs {
   private static final int CAPACITY_MIN = 4;
 
   private long[] values = new long[CAPACITY_MIN];
   private int start;
   private int end;
+
+  /** No value is above this, so the usual calls need not wait for the array to be fetched. */
+  private long ceiling = Long.MIN_VALUE;
 
   public boolean isEmpty() {
     return start == end;
@@ -28,10 +31,13 @@ public final class SortedLongs {
       resize();
     }
     int at = ~indexOf(value);
+    ceiling = Math.max(ceiling, value);
     if (at >= 0 && start > 0 && at - start < end - at) {
       System.arraycopy(values, start, values, start - 1, at - start);
       start--;
       values[at - 1] = value;
+    } else if (at == end) {
+      values[end++] = value;
     } else if (at >= 0) {
       System.arraycopy(values, at, values, at + 1, end - at);
       end++;
@@ -50,12 +56,16 @@ public final class SortedLongs {
   }
 
   public void removeThrough(long value) {
-    int at = indexOf(value);
+    int at = value >= ceiling ? ~end : indexOf(value);
     startAt(at < 0 ? ~at : at + 1);
   }
 
   private void startAt(int index) {
     start = index;
+    if (start == end) {
+      start = 0;
+      end = 0;
+    }
     if (values.length > 16 * (end - start + CAPACITY_MIN)) {
       resize();
     }
@@ -66,7 +76,7 @@ public final class SortedLongs {
   }
 
   private int indexOf(long value) {
-    if (start == end || value > values[end - 1]) {
+    if (start == end || value > ceiling) {
       return ~end;
     }
     return value == values[start] ? start : Arrays.binarySearch(values, start, end, value);

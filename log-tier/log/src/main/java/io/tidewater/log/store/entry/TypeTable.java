@@ -1,0 +1,115 @@
+package io.tidewater.log.store.entry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.TypeName;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows by type, for look-ups that every job makes. Among thousands of types each object on the way
+ * is a cache miss, and a map by {@link TypeName} has eight where this has three.
+ */
+public final class TypeTable<R extends TypeTable.Row> {
+  /** What the table keeps of a row. */
+  public abstract static class Row {
+    private final TypeName name;
+    private final byte[] utf8;
+    private final int queueBytes;
+    private final long hash;
+    private @Nullable Row withSameHash;
+
+    protected Row(TypeName name) {
+      this.name = name;
+      byte[] queue = name.queue().getBytes(UTF_8);
+      byte[] type = name.type().getBytes(UTF_8);
+      utf8 = ByteBuffer.allocate(queue.length + type.length).put(queue).put(type).array();
+      queueBytes = queue.length;
+      hash = hashOf(queue, type);
+    }
+
+    public final TypeName name() {
+      return name;
+    }
+
+    private boolean isFor(byte[] queue, byte[] type) {
+      return Arrays.equals(utf8, 0, queueBytes, queue, 0, queue.length)
+          && Arrays.equals(utf8, queueBytes, utf8.length, type, 0, type.length);
+    }
+  }
+
+  private final Long2ObjectHashMap<Row> byHash = new Long2ObjectHashMap<>();
+  private final List<R> oldestFirst = new ArrayList<>();
+  private final Function<TypeName, R> newRow;
+
+  public TypeTable(Function<TypeName, R> newRow) {
+    this.newRow = newRow;
+  }
+
+  public R rowOf(TypeName name) {
+    return rowOf(name.queue().getBytes(UTF_8), name.type().getBytes(UTF_8));
+  }
+
+  /** Adds the row if it is missing. */
+  @SuppressWarnings("unchecked") // Every row came from newRow.
+  public R rowOf(byte[] queue, byte[] type) {
+    long hash = hashOf(queue, type);
+    for (Row row = byHash.get(hash); row != null; row = row.withSameHash) {
+      if (row.isFor(queue, type)) {
+        return (R) row;
+      }
+    }
+    R added = newRow.apply(new TypeName(new String(queue, UTF_8), new String(type, UTF_8)));
+    oldestFirst.add(added);
+    link(added);
+    return added;
+  }
+
+  public int size() {
+    return oldestFirst.size();
+  }
+
+  public void forEach(Consumer<R> visitor) {
+    oldestFirst.forEach(visitor);
+  }
+
+  /** Asks once about each row, the oldest first. */
+  public void removeIf(Predicate<R> test) {
+    oldestFirst.removeIf(row -> {
+      boolean goes = test.test(row);
+      if (goes) {
+        unlink(row);
+      }
+      return goes;
+    });
+  }
+
+  private void link(Row row) {
+    row.withSameHash = byHash.put(row.hash, row);
+  }
+
+  private void unlink(Row gone) {
+    for (Row row = Objects.requireNonNull(byHash.remove(gone.hash)), next;
+        row != null;
+        row = next) {
+      next = row.withSameHash;
+      if (!row.equals(gone)) {
+        link(row);
+      }
+    }
+  }
+
+  /** Swapped names share it, which gives the chains of equal hashes something to be tested by. */
+  private static long hashOf(byte[] queue, byte[] type) {
+    return JobKey.hashOf(queue) + JobKey.hashOf(type);
+  }
+}
