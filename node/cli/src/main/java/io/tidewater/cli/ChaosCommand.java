@@ -39,7 +39,7 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--duration",
       paramLabel = "DURATION",
       description =
-          "Begin rounds of faults for this long (default: 1m). A round of all takes about 4m.")
+          "Begin rounds of faults for this long (default: 1m). A round of all takes about 6m.")
   Duration duration = Duration.ofMinutes(1);
 
   @Option(
@@ -101,7 +101,7 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--clock-skew",
       paramLabel = "DURATION",
       scope = picocli.CommandLine.ScopeType.INHERIT,
-      description = "Allowed when judging what was early (default: 5ms).")
+      description = "How far the nodes' clocks may be from one another (default: 5ms).")
   Duration skew = Duration.ofMillis(5);
 
   @Option(

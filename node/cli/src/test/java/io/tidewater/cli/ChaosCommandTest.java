@@ -21,8 +21,8 @@ final class ChaosCommandTest {
             "--duration=1s",
             "--rate=200",
             "--hold=3s",
-            // These need a calm stretch or a rare event, which a run of seconds may not have.
-            "--waive=no-rerun,leases-survive,late-outcomes,stale-is-final,pause-holds,limits-hold",
+            // These have cases only while calm, and a busy machine never is. Any case is judged.
+            "--waive=prompt,crash-isolation,no-rerun,pause-holds",
             "--dir=" + directory);
     assertThat(run.exitCode()).as(run.out() + run.err()).isZero();
     assertThat(run.out())

@@ -2,7 +2,6 @@ package io.tidewater.chaos.check;
 
 import static io.tidewater.chaos.history.Promise.AVAILABLE;
 import static io.tidewater.chaos.history.Promise.BOUNDS;
-import static io.tidewater.chaos.history.Promise.DETOUR;
 import static io.tidewater.chaos.history.Promise.OLD_DISK;
 import static io.tidewater.chaos.history.Promise.REFUSAL;
 
@@ -19,7 +18,6 @@ import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Usage;
 import io.tidewater.chaos.history.Event.Via;
-import io.tidewater.chaos.history.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,9 +34,6 @@ record ClusterChecks(History history, Verdict verdict) {
 
   /** A serving node tries for 15 s before it answers 503. */
   private static final long GATEWAY_GAVE_UP = 14 * Faults.SECOND;
-
-  /** Time to find another way, and for a lease that was lost on the old one to run out. */
-  private static final long DETOUR_WITHIN = 6 * Faults.SECOND + 1_000 * Kind.LEASE_MILLIS;
 
   void run() {
     for (Breach breach : history.all(Breach.class)) {
@@ -58,9 +53,6 @@ record ClusterChecks(History history, Verdict verdict) {
     }
     checkRefusals();
     checkRefusingIsShown();
-    history.faults.all.stream()
-        .filter(fault -> fault.kind().equals(Fault.UNREACHABLE))
-        .forEach(this::checkDetour);
     history.all(Outage.class).forEach(this::checkSilence);
     for (Send send : history.sends.values()) {
       if (!send.message().startsWith(Send.NO_REPLY)) {
@@ -140,22 +132,6 @@ record ClusterChecks(History history, Verdict verdict) {
             said.refusing(),
             "statistics hid that jobs were being refused",
             () -> List.of(said));
-      }
-    }
-  }
-
-  /** Jobs that are sent early in the fault must be saved and run before it ends. */
-  private void checkDetour(Fault cut) {
-    for (Job job : history.jobs.values()) {
-      Send send = job.send;
-      if (send.kind() == Kind.PROBE
-          && send.start() > cut.start()
-          && send.start() < cut.end() - DETOUR_WITHIN) {
-        verdict.expect(
-            DETOUR,
-            Math.max(send.end(), job.removedBy()) < cut.end() - Faults.SECOND,
-            "a job waited for a node that only its clients could not reach",
-            history.id(send.id()));
       }
     }
   }

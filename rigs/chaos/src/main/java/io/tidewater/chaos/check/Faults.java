@@ -1,5 +1,7 @@
 package io.tidewater.chaos.check;
 
+import io.tidewater.chaos.check.Job.Run;
+import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Event.Via;
@@ -43,7 +45,7 @@ final class Faults {
     return during(start, end).isEmpty();
   }
 
-  /** How far a node's clock may have been from the clients'. */
+  /** How far the nodes' times may have been from one another. */
   long skew(long start, long end) {
     return during(start, end).stream().anyMatch(fault -> fault.kind().equals(Fault.CLOCK_JUMP))
         ? ANY_JUMP
@@ -58,6 +60,15 @@ final class Faults {
       }
     }
     return start;
+  }
+
+  /** The earliest that the lease may end; if {@code recorded}, by extensions that must survive. */
+  long deadline(Run run, boolean recorded) {
+    Delivery held = run.delivery();
+    return run.confirmed(Action.EXTEND)
+        .filter(report -> !recorded || isCalm(report.start(), report.end() + RECORDED_AFTER))
+        .mapToLong(report -> report.start() + 1_000 * report.millis())
+        .reduce(leasedAfter(held) + 1_000 * held.leaseMillis(), Math::max);
   }
 
   /** The earliest that the lease can have begun. A pushed job may have been held up on its way. */

@@ -46,9 +46,12 @@ final class History {
     }
   }
 
-  private record Batch(long start, long end) {
-    static Batch of(Delivery delivery) {
-      return new Batch(delivery.start(), delivery.end());
+  /** A named worker, or else one reply. */
+  private record Company(int worker, long start, long end) {
+    static Company of(Delivery delivery) {
+      return delivery.worker() == Delivery.UNNAMED
+          ? new Company(Delivery.UNNAMED, delivery.start(), delivery.end())
+          : new Company(delivery.worker(), 0, 0);
     }
   }
 
@@ -66,7 +69,8 @@ final class History {
 
   final List<Copy> copies = new ArrayList<>();
   final Faults faults;
-  private final Map<Batch, List<Job.Run>> batches = new HashMap<>();
+  final Clocks clocks;
+  private final Map<Company, List<Job.Run>> companies = new HashMap<>();
   private final Map<Class<?>, List<Event>> byClass = new HashMap<>();
 
   History(List<Event> events, long skewMicros) {
@@ -84,6 +88,7 @@ final class History {
         id(send.id()).sends.add(send);
       }
     }
+    clocks = new Clocks(all(Event.Stamp.class), sends);
     Map<Long, Job.Run> runs = new HashMap<>();
     for (Delivery delivery :
         all(Delivery.class).stream().sorted(Comparator.comparingLong(Delivery::end)).toList()) {
@@ -95,7 +100,7 @@ final class History {
       } else {
         seen(delivery.job(), delivery.end()).ifPresent(job -> job.runs.add(run));
       }
-      batches.computeIfAbsent(Batch.of(delivery), batch -> new ArrayList<>()).add(run);
+      companies.computeIfAbsent(Company.of(delivery), company -> new ArrayList<>()).add(run);
     }
     for (Report report : all(Report.class)) {
       Objects.requireNonNull(runs.get(report.delivery()), "a report's delivery")
@@ -128,9 +133,9 @@ final class History {
     return byClass.getOrDefault(type, List.of()).stream().map(type::cast).toList();
   }
 
-  /** The leases that came in one reply with this one, which is among them. */
-  List<Job.Run> batchOf(Delivery delivery) {
-    return Objects.requireNonNull(batches.get(Batch.of(delivery)));
+  /** The leases that are known to have gone to the same process. This one is among them. */
+  List<Job.Run> companyOf(Delivery delivery) {
+    return Objects.requireNonNull(companies.get(Company.of(delivery)));
   }
 
   Id id(String id) {

@@ -29,6 +29,19 @@ final class Job {
       return said(actions).filter(report -> report.status() == Status.OK);
     }
 
+    /** The latest that the lease can have run out. */
+    long endsBy() {
+      return endsBy(NEVER);
+    }
+
+    /** The same, by the extensions that were asked for before that time. */
+    long endsBy(long askedBefore) {
+      return said(Action.EXTEND)
+          .filter(report -> report.status() != Status.STALE && report.start() < askedBefore)
+          .mapToLong(report -> report.end() + 1_000 * report.millis())
+          .reduce(delivery.end() + 1_000 * delivery.leaseMillis(), Math::max);
+    }
+
     /** When the holder began to give the job back. */
     long givenUpAt() {
       return said(Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE)

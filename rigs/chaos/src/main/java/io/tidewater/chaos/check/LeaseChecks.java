@@ -12,6 +12,7 @@ import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
+import java.util.Comparator;
 import java.util.List;
 
 /** Checks when each job ran, under which attempt, and what its holders were told. */
@@ -128,24 +129,37 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
       return false;
     }
     return before.stream().anyMatch(run -> run.delivery().via() == Via.SQS)
-        || !faults.isCalm(job.send.start(), seenAt);
+        || !faults.isCalm(leasedAfter(job, attempt - 1), leasedBy(job, attempt, seenAt));
+  }
+
+  /** An attempt that nobody saw came after the ones before it. */
+  private long leasedAfter(Job job, int attempt) {
+    return job.runs.stream()
+        .map(Run::delivery)
+        .filter(delivery -> delivery.attempt() <= attempt)
+        .max(Comparator.comparingInt(Delivery::attempt))
+        .map(faults::leasedAfter)
+        .orElse(job.send.start());
+  }
+
+  private static long leasedBy(Job job, int attempt, long seenAt) {
+    return job.runs.stream()
+        .map(Run::delivery)
+        .filter(delivery -> delivery.attempt() == attempt)
+        .mapToLong(Delivery::end)
+        .reduce(seenAt, Math::min);
   }
 
   /**
    * A failover can grant one attempt twice. The earlier lease is not late while it has time left,
    * and may be the one that the shard honours, as long as it does not honour both.
    */
-  private boolean mayPrevail(Run earlier, Run later) {
+  private boolean mayPrevail(Run earlier, Report report, Run later) {
     Delivery first = earlier.delivery();
-    long endsAt =
-        earlier
-            .confirmed(Action.EXTEND)
-            .filter(report -> report.start() < later.delivery().end())
-            .mapToLong(report -> report.start() + 1_000 * report.millis())
-            .reduce(first.start() + 1_000 * first.leaseMillis(), Math::max);
     return later.delivery().attempt() == first.attempt()
-        && later.delivery().end() < Math.min(endsAt, earlier.givenUpAt())
-        && !faults.isCalm(first.start(), later.delivery().end())
+        && report.start() < earlier.endsBy(report.start())
+        && later.delivery().end() < earlier.givenUpAt()
+        && !faults.isCalm(faults.leasedAfter(first), later.delivery().end())
         && later.confirmed(Action.FAIL, Action.FAIL_PERMANENTLY).findAny().isEmpty();
   }
 
@@ -177,15 +191,17 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
             id);
       }
     }
-    if (!mayPrevail(earlier, next)
-        && (later.attempt() > first.attempt() || faults.leasedAfter(later) > first.end())) {
+    if (later.attempt() > first.attempt() || faults.leasedAfter(later) > first.end()) {
       for (Report report : earlier.reports()) {
         // Only a failure's answer is durable. A cut-off dispatcher may still grant the rest.
         boolean binding =
             report.action() == Action.FAIL
                 || report.action() == Action.FAIL_PERMANENTLY
                 || faults.isCalm(first.start(), report.end());
-        if (report.action() != Action.COMPLETE && report.start() > later.end() && binding) {
+        if (report.action() != Action.COMPLETE
+            && report.start() > later.end()
+            && binding
+            && !mayPrevail(earlier, report, next)) {
           verdict.expect(
               LATE_OUTCOMES,
               report.status() != Status.OK,

@@ -85,16 +85,18 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
     return run.reports().stream().mapToLong(Report::start).reduce(expiry, Math::min);
   }
 
-  /** Any three seconds' worth of starts must take two seconds at least, whatever the faults. */
+  /** Of three seconds' starts, a fifth of one second's may be early, and one for each lost node. */
   private void checkRate(Limit limit, List<Delivery> starts) {
     int count = 3 * limit.ratePerSecond();
     for (int end = count; end <= starts.size(); end++) {
       List<Delivery> window = starts.subList(end - count, end);
       long since = window.stream().mapToLong(faults::leasedAfter).min().orElseThrow();
       long until = window.getLast().end();
+      int lost = faults.during(since, until).stream().mapToInt(fault -> fault.nodes().size()).sum();
+      double gaps = count - 1 - limit.ratePerSecond() / 5.0 - lost;
       verdict.expect(
           LIMITS_HOLD,
-          until - since >= 2 * SECOND,
+          until - since >= Math.max(2, gaps / limit.ratePerSecond()) * SECOND,
           "jobs started faster than their rate",
           () -> List.of(limit, window.getFirst(), window.getLast()));
     }

@@ -2,7 +2,6 @@ package io.tidewater.chaos.check;
 
 import static io.tidewater.chaos.check.Faults.RECORDED_AFTER;
 import static io.tidewater.chaos.check.Faults.SECOND;
-import static io.tidewater.chaos.history.Promise.ATTEMPTS;
 import static io.tidewater.chaos.history.Promise.LEASES_SURVIVE;
 import static io.tidewater.chaos.history.Promise.NO_RERUN;
 import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
@@ -22,14 +21,12 @@ import java.util.Set;
 /** Checks that a lease lasts, unless a fault was entitled to end it. */
 record RerunChecks(History history, Verdict verdict, Faults faults) {
   /** These may rerun nothing at all. */
-  private static final Set<String> ORDERLY = Set.of(Fault.GRACEFUL, "resize", "join", "remove");
+  private static final Set<String> ORDERLY =
+      Set.of(Fault.GRACEFUL, "resize", "drain", "join", "remove");
 
   /** These take a node out of service, and leave the others' leases alone. */
   private static final Set<String> LOSSES =
-      Set.of("kill", "pause", "cut-off", "isolate", "deposed", "wipe", "old-disk", "power");
-
-  /** After so many losses in company, a job is charged regardless. */
-  private static final int SHARED_LOSSES_MAX = 8;
+      Set.of("kill", "pause", "cut-off", "isolate", "deposed", "wipe", "old-disk", Fault.POWER);
 
   RerunChecks(History history, Verdict verdict) {
     this(history, verdict, history.faults);
@@ -38,19 +35,18 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
   void run() {
     for (Job job : history.jobs.values()) {
       History.Id id = history.id(job.send.id());
-      for (int i = 0; i < job.runs.size(); i++) {
-        Run run = job.runs.get(i);
+      Run latest = null;
+      for (Run run : job.runs) {
         checkSurvival(id, job, run);
         checkNotStaleTooSoon(id, job, run);
-        if (i > 0) {
-          Run before = job.runs.get(i - 1);
-          if (run.delivery().attempt() < before.delivery().attempt()
-              && run.delivery().start() < before.delivery().end()) {
-            checkRerun(id, job, run, before.delivery()); // Its reply was held up, and overtaken.
-          } else {
-            checkRerun(id, job, before, run.delivery());
-          }
+        if (latest != null && wasOvertaken(run.delivery(), latest.delivery())) {
+          checkRerun(id, job, run, latest.delivery());
+          continue;
         }
+        if (latest != null) {
+          checkRerun(id, job, latest, run.delivery());
+        }
+        latest = run;
       }
       if (job.runs.size() == 1
           && faults.isCalm(job.send.start(), job.runs.getFirst().delivery().end())) {
@@ -58,6 +54,13 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
       }
       job.seenLeased.forEach(seen -> checkRecorded(id, job, seen));
     }
+  }
+
+  /** A gateway that stands still hands over a lease after later ones have arrived. */
+  private boolean wasOvertaken(Delivery late, Delivery other) {
+    return late.attempt() < other.attempt()
+        && late.start() < other.end()
+        && !faults.isCalm(late.start(), late.end());
   }
 
   private void checkRerun(History.Id id, Job job, Run previous, Delivery next) {
@@ -70,7 +73,8 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
     // A Java worker renews its lease unseen, but a fault may get in the way of that.
     boolean expired =
         (last.via() != Via.WORKER || !calm)
-            && next.end() + faults.skew(last.start(), next.end()) >= deadline(previous, !calm);
+            && next.end() + faults.skew(last.start(), next.end())
+                >= faults.deadline(previous, !calm);
     verdict.expect(
         NO_RERUN,
         expired || previous.givenUpAt() <= next.end(),
@@ -78,46 +82,6 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
             ? "a job ran again with no fault, failure or expired lease"
             : "a job ran again though its lease had time left and its dispatcher was not lost",
         id);
-    if (calm) {
-      verdict.expect(
-          ATTEMPTS,
-          costsOf(job, previous).contains(next.attempt() - last.attempt()),
-          "a job's own failure did not cost one attempt, or something else cost one",
-          id);
-    }
-  }
-
-  /** The attempts that the end of this lease may cost. Two values mean that clients cannot tell. */
-  private Set<Integer> costsOf(Job job, Run run) {
-    if (run.said(Action.RELEASE).anyMatch(report -> report.status() != Status.STALE)) {
-      return Set.of(0);
-    }
-    if (run.confirmed(Action.FAIL).findAny().isPresent() || run.delivery().via() == Via.SQS) {
-      return Set.of(1);
-    }
-    // It expired. That is free if several jobs were unreported when the batch's first lease ended.
-    long end =
-        history.batchOf(run.delivery()).stream()
-            .mapToLong(each -> deadline(each, false))
-            .min()
-            .orElseThrow();
-    List<Run> company =
-        history.batchOf(run.delivery()).stream()
-            .filter(other ->
-                other.delivery().delivery() != run.delivery().delivery()
-                    && other
-                        .confirmed(
-                            Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE)
-                        .noneMatch(report -> report.end() < end))
-            .toList();
-    if (company.isEmpty()) {
-      return Set.of(1);
-    }
-    boolean lostTogether =
-        run.reports().isEmpty()
-            && company.stream().anyMatch(other -> other.reports().isEmpty())
-            && job.runs.indexOf(run) < SHARED_LOSSES_MAX;
-    return lostTogether ? Set.of(0) : Set.of(0, 1);
   }
 
   /** A dispatcher that has just been lost may still start a job that it had buffered. */
@@ -139,7 +103,7 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
       long start = run.delivery().start();
       if (faults.isCalm(job.runs.getFirst().delivery().start(), report.end())
           && report.end() + faults.skew(start, report.end())
-              < Math.min(deadline(run, false), job.finishedAfter(id))) {
+              < Math.min(faults.deadline(run, false), job.finishedAfter(id))) {
         verdict.expect(
             TRUE_ANSWERS,
             report.status() != Status.STALE,
@@ -159,13 +123,14 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
             .min()
             .orElse(Job.NEVER);
     long least = job.send.start() + 1_000 * job.send.kind().leaseMillis();
-    long skew = faults.skew(job.send.start(), Math.max(least, seen.until()));
+    long shown = history.clocks.toClients(seen.until(), seen.start());
+    long skew = faults.skew(job.send.start(), Math.max(least, shown));
     verdict.expect(
         TRUE_ANSWERS,
-        seen.until() + skew >= least,
+        shown + skew >= least,
         "a look-up showed a lease as shorter than it was granted",
         id);
-    long until = Math.min(givenUp, Math.max(least, seen.until()) - skew);
+    long until = Math.min(givenUp, Math.max(least, shown) - skew);
     if (!faults.isCalm(seen.end(), Math.min(until, job.finishedBy()))) {
       verdict.expect(
           LEASES_SURVIVE,
@@ -185,7 +150,7 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
         || !faults.isCalm(faults.leasedAfter(held), held.end() + RECORDED_AFTER)) {
       return;
     }
-    long deadline = deadline(run, true);
+    long deadline = faults.deadline(run, true);
     long until = Math.min(deadline - faults.skew(held.start(), deadline), run.givenUpAt());
     if (until <= held.end() || faults.isCalm(held.end(), Math.min(until, lastWord))) {
       return;
@@ -204,14 +169,5 @@ record RerunChecks(History history, Verdict verdict, Faults faults) {
             .noneMatch(report -> report.status() == Status.STALE && report.end() < live),
         "a long lease was called stale before its end",
         id);
-  }
-
-  /** The earliest that the lease may end; if {@code recorded}, by extensions that must survive. */
-  private long deadline(Run run, boolean recorded) {
-    Delivery held = run.delivery();
-    return run.confirmed(Action.EXTEND)
-        .filter(report -> !recorded || faults.isCalm(report.start(), report.end() + RECORDED_AFTER))
-        .mapToLong(report -> report.start() + 1_000 * report.millis())
-        .reduce(faults.leasedAfter(held) + 1_000 * held.leaseMillis(), Math::max);
   }
 }

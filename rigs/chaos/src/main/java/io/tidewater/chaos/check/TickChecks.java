@@ -29,9 +29,10 @@ record TickChecks(History history, Verdict verdict) {
           runs.stream().allMatch(run -> run.key().equals(first.key())),
           "a tick made two jobs",
           () -> runs);
+      long due = history.clocks.toClients(first.due(), first.time());
       verdict.expect(
           NOTHING_EARLY,
-          first.time() + history.faults.skew(first.time(), first.due()) >= first.due(),
+          first.time() + history.faults.skew(first.time(), due) >= due,
           "a tick's job ran before the tick",
           () -> runs);
     }

@@ -2,6 +2,7 @@ package io.tidewater.chaos.check;
 
 import io.tidewater.chaos.fault.FaultKind;
 import io.tidewater.chaos.history.Event;
+import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class Verdict {
   /**
    * Judges a history.
    *
-   * @param skew how far the nodes' clocks may be from the clients'
+   * @param skew how far the nodes' clocks may be from one another
    * @param waived promises that may go without a case. Any that they do have is judged
    */
   public static Verdict of(List<Event> events, Duration skew, Set<Promise> waived) {
@@ -43,6 +44,11 @@ public final class Verdict {
     new DedupCheck(history, verdict).run();
     new LeaseChecks(history, verdict).run();
     new RerunChecks(history, verdict).run();
+    new Charges(history, verdict).run();
+    new OfferChecks(history, verdict).run();
+    new ListingChecks(history, verdict).run();
+    new RedriveChecks(history, verdict).run();
+    history.clocks.check(verdict, history.faults);
     new PolicyChecks(history, verdict).run();
     new ExpiryChecks(history, verdict).run();
     new RunAgainChecks(history, verdict).run();
@@ -76,7 +82,7 @@ public final class Verdict {
           case REFUSAL -> hadFault(FaultKind.QUOTA.label());
           case OLD_DISK ->
               hadFault(FaultKind.OLD_MAJORITY.label()) || hadFault(FaultKind.LOST_MAJORITY.label());
-          case DETOUR -> hadFault(FaultKind.UNREACHABLE.label());
+          case DETOUR -> hadFault(Fault.UNREACHABLE) || hadFault(Fault.RESET);
           case BACKUP -> hadFault(FaultKind.BACKUP.label());
           default -> true;
         };
@@ -92,7 +98,7 @@ public final class Verdict {
         byRule.forEach((rule, excerpts) ->
             excerpts.forEach(
                 excerpt -> text.append("%s: %s%n%s%n".formatted(promise.label(), rule, excerpt)))));
-    text.append(new Pauses(history).report());
+    text.append(new Pauses(history).report()).append(history.clocks.report());
     text.append("%n%-16s %10s %10s%n".formatted("promise", "cases", "broken"));
     for (Promise promise : Promise.values()) {
       text.append(

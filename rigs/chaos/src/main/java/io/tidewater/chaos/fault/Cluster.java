@@ -144,10 +144,14 @@ public final class Cluster implements AutoCloseable {
     node.start(command);
   }
 
-  void beginRemoval(Node node) {
+  void setDuty(Node node, ClusterMap.Duty duty) {
     try (Tidewater client = Tidewater.builder(addresses()).build()) {
-      client.admin().setDuty(node.id, ClusterMap.Duty.REMOVING);
+      client.admin().setDuty(node.id, duty);
     }
+  }
+
+  void beginRemoval(Node node) {
+    setDuty(node, ClusterMap.Duty.REMOVING);
     members.remove(node);
   }
 

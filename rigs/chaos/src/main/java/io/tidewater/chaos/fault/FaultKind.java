@@ -9,6 +9,7 @@ public enum FaultKind {
   KILL,
   PAUSE,
   RESTART,
+  REJOIN,
   CUT_OFF,
   ISOLATE,
   DEPOSED,
@@ -16,6 +17,7 @@ public enum FaultKind {
   ONE_LINK,
   REFUSE,
   UNREACHABLE,
+  RESET,
   DAMAGE,
   WIPE,
   OLD_DISK,
@@ -25,6 +27,7 @@ public enum FaultKind {
   FLURRY,
   QUOTA,
   BACKUP,
+  DRAIN,
   RESIZE,
   REPLACE;
 

@@ -31,6 +31,7 @@ final class Network implements AutoCloseable {
   private volatile Cut cut = (from, to) -> false;
   private volatile boolean heldNodes;
   private volatile int hidden = CLIENT;
+  private volatile boolean resetsLoad;
   private volatile boolean heldLoad;
 
   void front(int node, int port, int nodePort) throws IOException {
@@ -72,8 +73,12 @@ final class Network implements AutoCloseable {
     return heldNodes;
   }
 
-  /** Cuts the load's connections to the node, and leaves those that other nodes make for it. */
-  void hideFromLoad(int node) {
+  /**
+   * Holds or resets the load's connections to the node, and leaves those that other nodes make for
+   * it.
+   */
+  void hideFromLoad(int node, boolean reset) {
+    resetsLoad = reset;
     heldLoad = false;
     hidden = node;
   }
@@ -139,6 +144,9 @@ final class Network implements AutoCloseable {
   private void awaitOpen(int from, int to, Caller who) throws IOException, InterruptedException {
     while (Math.min(from, to) == CLIENT && Math.max(from, to) == hidden && who.isLoad()) {
       heldLoad = true;
+      if (resetsLoad) {
+        throw new IOException("reset");
+      }
       Thread.sleep(10);
     }
     while (cut.blocks(from, to)) {

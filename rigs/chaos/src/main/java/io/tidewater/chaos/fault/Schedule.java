@@ -9,6 +9,7 @@ import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.load.Backup;
 import io.tidewater.chaos.load.Load;
 import io.tidewater.chaos.load.Sleeper;
+import io.tidewater.protocol.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 
 /** Injects one fault at a time, in an order and on nodes that a seed decides. */
 public final class Schedule {
+  private static final long REJOIN_MICROS_MAX = 20_000_000;
+
   private final Cluster cluster;
   private final Load load;
   private final Recorder history;
@@ -74,6 +77,7 @@ public final class Schedule {
     return switch (kind) {
       case KILL -> bounce(minority, Node::kill, node -> {});
       case RESTART -> bounce(nodes.subList(0, 1), Node::terminate, node -> {});
+      case REJOIN -> rejoin(nodes.getFirst(), nodes.getLast());
       case WIPE -> bounce(nodes.subList(0, 1), Node::kill, Node::wipe);
       case KILL_ALL -> bounce(nodes, Node::kill, node -> {});
       case PAUSE -> pause(minority);
@@ -92,7 +96,8 @@ public final class Schedule {
               List.of(nodes.getFirst(), nodes.getLast()),
               (from, to) -> (from == one && to == other) || (from == other && to == one));
       case REFUSE -> refuse(nodes);
-      case UNREACHABLE -> hideFromClients(nodes.getFirst());
+      case UNREACHABLE -> hideFromClients(nodes.getFirst(), false);
+      case RESET -> hideFromClients(nodes.getFirst(), true);
       case DAMAGE ->
           bounce(nodes.subList(0, 1), Node::kill, node -> node.damage(random.nextLong()));
       case OLD_DISK -> {
@@ -105,6 +110,7 @@ public final class Schedule {
       case BACKUP -> backUp(nodes.getFirst());
       case FLURRY -> flurry(nodes);
       case QUOTA -> quota(nodes);
+      case DRAIN -> drain(nodes.getFirst());
       case RESIZE -> replace(nodes.getFirst(), List.of());
       case REPLACE -> replace(nodes.getFirst(), List.of(nodes.getLast()));
     };
@@ -124,6 +130,33 @@ public final class Schedule {
     rest(100, 3_000);
     each(nodes, cluster::start);
     return nodes;
+  }
+
+  /** A node that stopped gracefully must come back without waiting for a peer that is down. */
+  private List<Node> rejoin(Node dead, Node restarted) throws IOException, InterruptedException {
+    dead.kill();
+    rest(2_000, 4_000);
+    bounce(List.of(restarted), Node::terminate, node -> {});
+    cluster.awaitAlive(List.of(restarted));
+    long start = history.now();
+    while (!restarted.isReady()) {
+      if (history.now() - start > REJOIN_MICROS_MAX) {
+        history.breach(
+            Promise.AVAILABLE,
+            "node " + restarted.id + " stopped gracefully, and then waited for node " + dead.id);
+        break;
+      }
+      Thread.sleep(50);
+    }
+    cluster.start(dead);
+    return List.of(dead, restarted);
+  }
+
+  private List<Node> drain(Node node) throws InterruptedException {
+    cluster.setDuty(node, ClusterMap.Duty.DRAINING);
+    rest(4_000, 6_000);
+    cluster.setDuty(node, ClusterMap.Duty.ACTIVE);
+    return List.of(node);
   }
 
   private List<Node> pause(List<Node> nodes) throws IOException, InterruptedException {
@@ -182,7 +215,13 @@ public final class Schedule {
     Node rolledBack = nodes.get(minority);
     List<Node> holders = nodes.subList(minority + 1, nodes.size());
     List<Node> returning = nodes.subList(0, minority + 1);
-    rolledBack.copyDisk();
+    if (random.nextBoolean()) {
+      rolledBack.copyDisk();
+    } else {
+      // This copy says that its node stopped gracefully, which must not vouch for it twice.
+      bounce(List.of(rolledBack), Node::terminate, Node::copyDisk);
+      cluster.awaitReady();
+    }
     rest(2_000, 3_000);
     each(away, Node::kill);
     rest(3_000, 4_000);
@@ -226,8 +265,8 @@ public final class Schedule {
   }
 
   /** Long enough for a lease that was lost on the way to run out, and the job to come again. */
-  private List<Node> hideFromClients(Node node) throws InterruptedException {
-    cluster.network.hideFromLoad(node.id);
+  private List<Node> hideFromClients(Node node, boolean reset) throws InterruptedException {
+    cluster.network.hideFromLoad(node.id, reset);
     rest(17_000, 19_000);
     if (!cluster.network.heldLoad()) {
       throw new IllegalStateException("no client was cut off, so the fault tested nothing");

@@ -72,18 +72,26 @@ public sealed interface Event {
     public static final String NO_REPLY = "no reply: ";
   }
 
-  /** For a pushed job, {@code start} is its arrival too, and the dispatcher is not known. */
+  /** The cluster's time at some moment of a send, which the cluster wrote into the job. */
+  record Stamp(long send, long time) implements Event {}
+
+  /**
+   * For a pushed job, {@code start} is its arrival too, and the dispatcher is not known. {@code
+   * worker} numbers the processes that poll under a name.
+   */
   record Delivery(
       long delivery,
       Copy job,
       int attempt,
       Via via,
       int dispatcher,
+      int worker,
       long leaseMillis,
       long start,
       long end)
       implements Event {
     public static final int UNKNOWN_DISPATCHER = 0;
+    public static final int UNNAMED = 0;
   }
 
   /** A look-up showed the job as {@code leased}, which means that its lease is recorded. */
@@ -132,6 +140,16 @@ public sealed interface Event {
   /** The jobs that a backup of this span gave a new cluster. */
   record Restored(List<Copy> jobs, long start, long end) implements Event {}
 
+  /** A whole listing of a paused type's waiting jobs, by the sends that their payloads name. */
+  record Listed(String queue, Kind kind, List<Long> sends, long start, long end) implements Event {}
+
+  /** SQS accepted a message, for a queue that moves it to another after so many receives. */
+  record Undeliverable(long message, int receivesMax, long time) implements Event {}
+
+  /** A receive of such a message, from its own queue or from the one that it was moved to. */
+  record Received(long message, boolean moved, int count, boolean intact, long time)
+      implements Event {}
+
   /** What statistics that covered every shard said. */
   record Refusing(boolean refusing, long start, long end) implements Event {}
 
@@ -149,6 +167,8 @@ public sealed interface Event {
 
     public static final String GRACEFUL = "restart";
     public static final String UNREACHABLE = "unreachable";
+    public static final String RESET = "reset";
+    public static final String POWER = "power";
     public static final String FULL_DISK = "full-disk";
     public static final String CLOCK_JUMP = "clock";
   }

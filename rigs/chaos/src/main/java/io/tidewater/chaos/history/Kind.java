@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** The job types of the load, each with its share of sends and its policy. */
 public enum Kind {
-  PLAIN(165),
+  PLAIN(145),
   /** Runs on queues that only Java clients use, and measures pauses. */
   PROBE(150),
   /** Shares its ID with other sends. */
@@ -22,6 +22,10 @@ public enum Kind {
   DEPLOYED(15),
   /** Its poller drops some batches whole, as if it had crashed. */
   CRASHED(10),
+  /** Shares its named workers with the next. */
+  BYSTANDER(20),
+  /** Crashes its worker, and is sent every few seconds whatever the rate. */
+  FATAL(0),
   /** Fails until it is dead. Some are redriven, and then succeed. */
   POISON(30),
   DELAYED(60),
@@ -91,10 +95,18 @@ public enum Kind {
   }
 
   public int attemptsMax() {
-    return this == POISON ? 3 : 20;
+    return switch (this) {
+      case POISON -> 3;
+      case BYSTANDER, FATAL -> 2;
+      default -> 20;
+    };
   }
 
   public long leaseMillis() {
-    return this == LATE || this == CRASHED ? 1_000 : LEASE_MILLIS;
+    return switch (this) {
+      case LATE, CRASHED -> 1_000;
+      case BYSTANDER, FATAL -> 2_000;
+      default -> LEASE_MILLIS;
+    };
   }
 }

@@ -1,17 +1,13 @@
 package io.tidewater.chaos.load;
 
-import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Restored;
 import io.tidewater.client.Admin;
 import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
-import io.tidewater.protocol.JobPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A backup of the load's cluster, and when it was taken. */
 public record Backup(Path file, List<String> queues, long start, long end) {
@@ -22,22 +18,14 @@ public record Backup(Path file, List<String> queues, long start, long end) {
     try (Tidewater client = Tidewater.builder(servers).connect()) {
       Admin admin = client.admin();
       admin.backups().restore(file, false, count -> {});
-      List<Copy> jobs = new ArrayList<>();
+      List<Port.Found> jobs = new ArrayList<>();
       // In this order, since a waiting job may expire meanwhile.
       for (String queue : queues) {
-        addAll(jobs, from -> admin.listWaiting(Selections.queue(queue), PAGE, from));
-        addAll(jobs, from -> admin.listDead(Selections.queue(queue), PAGE, from));
+        jobs.addAll(
+            JavaPort.listAll(from -> admin.listWaiting(Selections.queue(queue), PAGE, from)));
+        jobs.addAll(JavaPort.listAll(from -> admin.listDead(Selections.queue(queue), PAGE, from)));
       }
-      return new Restored(jobs, start, end);
+      return new Restored(jobs.stream().map(Port.Found::job).toList(), start, end);
     }
-  }
-
-  private static void addAll(List<Copy> jobs, Function<@Nullable String, JobPage> pages) {
-    String cursor = null;
-    do {
-      JobPage page = pages.apply(cursor);
-      page.jobs().forEach(view -> jobs.add(JavaPort.found(view).job()));
-      cursor = page.cursor();
-    } while (cursor != null);
   }
 }

@@ -5,6 +5,7 @@ import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Event.SeenLeased;
+import io.tidewater.chaos.history.Event.Stamp;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
@@ -19,9 +20,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -30,10 +34,22 @@ final class Consumers {
   private static final long EXTEND_EVERY_MILLIS = 2_000;
   private static final long EAGER_EVERY_MILLIS = 250;
   private static final long WATCH_AFTER_MILLIS = 1_300;
-  private static final long REPORT_MICROS_MAX = 90_000_000;
+  private static final int FRAGILE_PROCESSES = 2;
+  private static final int POLLS_AT_ONCE = 3;
+  private static final long REPORT_MICROS_MAX = 600_000_000;
 
   /** All that a confirmation tells of the outcome that it is for. */
   private record Said(JobKey key, int attempt, Action action) {}
+
+  /** One life of a process that polls under a name, several times at once. */
+  private static final class Life {
+    final int number;
+    volatile boolean crashed;
+
+    Life(int number) {
+      this.number = number;
+    }
+  }
 
   private final Recorder history;
   private final Ports ports;
@@ -41,6 +57,7 @@ final class Consumers {
   private final int holdSeconds;
   private final Tasks tasks;
   private final AtomicLong deliveries = new AtomicLong();
+  private final AtomicInteger lives = new AtomicInteger();
   private final List<Worker> workers = new ArrayList<>();
   private final Map<Said, List<Report>> unconfirmed = new ConcurrentHashMap<>();
 
@@ -68,6 +85,12 @@ final class Consumers {
           worker.close();
         });
     tasks.repeat(100, () -> poll(ports.byId(ThreadLocalRandom.current()), queues.crashed()));
+    for (int process = 0; process < FRAGILE_PROCESSES; process++) {
+      AtomicReference<Life> life = new AtomicReference<>(new Life(lives.incrementAndGet()));
+      for (int poll = 0; poll < POLLS_AT_ONCE; poll++) {
+        tasks.repeat(20, () -> pollAs(life, queues.fragile()));
+      }
+    }
     for (String queue : queues.mixed()) {
       for (Port port :
           List.of(
@@ -123,21 +146,49 @@ final class Consumers {
     long end = history.now();
     boolean crashes = ThreadLocalRandom.current().nextInt(4) == 0;
     for (Port.Lease lease : leases) {
-      long delivery = deliveries.incrementAndGet();
-      history.add(
-          new Delivery(
-              delivery,
-              lease.job(),
-              lease.attempt(),
-              port.via(),
-              lease.dispatcher(),
-              lease.millis(),
-              start,
-              end));
+      long delivery = record(port, lease, Delivery.UNNAMED, start, end);
       if (!crashes || Kind.ofType(lease.type()) != Kind.CRASHED) {
         tasks.start(() -> run(port, queue, lease, delivery));
       }
     }
+  }
+
+  /** A fatal job ends the life that took it, which then reports nothing more. Another begins. */
+  private void pollAs(AtomicReference<Life> process, String queue) throws IOException {
+    Life life = Objects.requireNonNull(process.get());
+    long start = history.now();
+    List<Port.Lease> leases = ports.http().lease(queue, "life-" + life.number);
+    long end = history.now();
+    for (Port.Lease lease : leases) {
+      long delivery = record(ports.http(), lease, life.number, start, end);
+      Kind kind = Kind.ofType(lease.type());
+      tasks.start(() -> {
+        Plan plan = plan(kind, lease.job(), lease.attempt());
+        Thread.sleep(plan.runMillis());
+        if (kind == Kind.FATAL) {
+          life.crashed = true;
+          process.compareAndSet(life, new Life(lives.incrementAndGet()));
+        } else if (!life.crashed) {
+          report(ports.http(), queue, lease, delivery, plan.action());
+        }
+      });
+    }
+  }
+
+  private long record(Port port, Port.Lease lease, int worker, long start, long end) {
+    long delivery = deliveries.incrementAndGet();
+    history.add(
+        new Delivery(
+            delivery,
+            lease.job(),
+            lease.attempt(),
+            port.via(),
+            lease.dispatcher(),
+            worker,
+            lease.millis(),
+            start,
+            end));
+    return delivery;
   }
 
   private void run(Port port, String queue, Port.Lease lease, long delivery)
@@ -155,14 +206,18 @@ final class Consumers {
     Thread.sleep(left);
     boolean inSqs = plan.action() != Action.RELEASE && plan.action() != Action.FAIL_PERMANENTLY;
     Action action = port.via() == Via.SQS && !inSqs ? Action.FAIL : plan.action();
-    report(port, queue, lease, delivery, action);
-    if (action == Action.COMPLETE && ThreadLocalRandom.current().nextInt(30) == 0) {
+    if (report(port, queue, lease, delivery, action) == Status.STALE) {
+      Thread.sleep(100);
+      // A repeat of the same outcome may be confirmed, if an unanswered try had ended the lease.
+      boolean failed = action == Action.FAIL || action == Action.FAIL_PERMANENTLY;
+      report(port, queue, lease, delivery, failed ? Action.EXTEND : Action.FAIL);
+    } else if (action == Action.COMPLETE && ThreadLocalRandom.current().nextInt(30) == 0) {
       Thread.sleep(100);
       report(port, queue, lease, delivery, action);
     }
   }
 
-  private void report(Port port, String queue, Port.Lease lease, long delivery, Action action)
+  private Status report(Port port, String queue, Port.Lease lease, long delivery, Action action)
       throws InterruptedException {
     long millis =
         action == Action.EXTEND
@@ -178,6 +233,7 @@ final class Consumers {
       }
     }
     history.add(new Report(delivery, action, millis, start, history.now(), status));
+    return status;
   }
 
   private static long waitAfter(Kind kind, Action action) {
@@ -204,10 +260,14 @@ final class Consumers {
             leased.attempt(),
             Via.WORKER,
             Delivery.UNKNOWN_DISPATCHER,
+            Delivery.UNNAMED,
             Kind.LEASE_MILLIS,
             now,
             now));
     Kind kind = Kind.ofType(leased.type());
+    if (kind == Kind.PROBE) {
+      history.add(new Stamp(job.send(), 1_000 * leased.enqueuedAt().toEpochMilli()));
+    }
     Plan plan = plan(kind, job, leased.attempt());
     try {
       Thread.sleep(plan.runMillis());

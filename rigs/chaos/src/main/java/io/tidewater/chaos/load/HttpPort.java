@@ -61,7 +61,16 @@ record HttpPort(Web web) implements Port.ById {
 
   @Override
   public List<Lease> lease(String queue) throws IOException {
-    return web.call("POST", "/v1/leases", Map.of("queue", queue, "max", LEASES_MAX, "wait_ms", 300))
+    return lease(Map.of("queue", queue, "max", LEASES_MAX, "wait_ms", 300));
+  }
+
+  /** Asks for few, so that a worker's jobs come in several polls. */
+  List<Lease> lease(String queue, String worker) throws IOException {
+    return lease(Map.of("queue", queue, "worker", worker, "max", 2, "wait_ms", 300));
+  }
+
+  private List<Lease> lease(Map<String, Object> request) throws IOException {
+    return web.call("POST", "/v1/leases", request)
         .body()
         .path("jobs")
         .valueStream()

@@ -12,16 +12,20 @@ import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Selection;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The Java client, with leases taken by hand. */
 record JavaPort(Tidewater client) implements Port.ById {
@@ -100,6 +104,17 @@ record JavaPort(Tidewater client) implements Port.ById {
         view.attempts(),
         view.lastError(),
         view.state() == JobView.State.LEASED ? view.atMillis() : 0);
+  }
+
+  static List<Found> listAll(Function<@Nullable String, JobPage> pages) {
+    List<Found> jobs = new ArrayList<>();
+    String cursor = null;
+    do {
+      JobPage page = pages.apply(cursor);
+      page.jobs().forEach(view -> jobs.add(found(view)));
+      cursor = page.cursor();
+    } while (cursor != null);
+    return jobs;
   }
 
   static Selection only(Copy job) {

@@ -47,6 +47,7 @@ public final class Load implements AutoCloseable {
   private final Producers producers;
   private final Consumers consumers;
   private final Ticks ticks;
+  private final Redrives redrives;
   private final Tasks chores;
   private final Tasks watchers;
 
@@ -72,6 +73,7 @@ public final class Load implements AutoCloseable {
     producers = new Producers(settings, ports, queues, history);
     consumers = new Consumers(history, ports, operator::isRedriven, settings.holdSeconds());
     ticks = new Ticks(ports.java(1).client(), queues.ticks(), history);
+    redrives = new Redrives(ports.sqs(), queuePrefix, history);
     chores = new Tasks(history);
     watchers = new Tasks(history);
   }
@@ -79,6 +81,7 @@ public final class Load implements AutoCloseable {
   public void start() throws IOException, InterruptedException {
     operator.setPolicies(settings.rate());
     operator.pause(Kind.PARKED);
+    redrives.setPolicy();
     consumers.start(queues);
     ticks.start();
     Thread.sleep(1_000); // A policy applies within a second.
@@ -99,6 +102,11 @@ public final class Load implements AutoCloseable {
           }
         });
     chores.repeat(5_000, ticks::put);
+    chores.repeat(3_000, producers::sendFatal);
+    for (String queue : queues.mixed()) {
+      chores.repeat(5_000, () -> operator.listParked(queue));
+    }
+    redrives.start();
     producers.start();
   }
 
@@ -143,6 +151,7 @@ public final class Load implements AutoCloseable {
   public void drain() throws InterruptedException {
     producers.stop();
     chores.stop();
+    redrives.stop();
     long unfinished = -1;
     try {
       for (Kind kind :

@@ -3,6 +3,7 @@ package io.tidewater.chaos.load;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.Deletion;
 import io.tidewater.chaos.history.Event.Limit;
+import io.tidewater.chaos.history.Event.Listed;
 import io.tidewater.chaos.history.Event.Paused;
 import io.tidewater.chaos.history.Event.Redrive;
 import io.tidewater.chaos.history.Kind;
@@ -11,7 +12,7 @@ import io.tidewater.client.Admin;
 import io.tidewater.client.PolicyEdit;
 import io.tidewater.client.Selections;
 import io.tidewater.client.TidewaterException;
-import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Selection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class Operator {
       admin.changePolicy(queue, "*", policyOf(Kind.PLAIN));
     }
     admin.changePolicy(queues.crashed(), "*", policyOf(Kind.CRASHED));
+    admin.changePolicy(queues.fragile(), "*", policyOf(Kind.BYSTANDER));
     for (String queue : queues.mixed()) {
       admin.changePolicy(queue, Kind.POISON.type(), policyOf(Kind.POISON));
       admin.changePolicy(queue, Kind.LATE.type(), policyOf(Kind.LATE));
@@ -90,7 +92,7 @@ final class Operator {
   /** Of eight dead letters, redrives six and deletes one, each by its key and only once. */
   void redriveSome(Tasks tasks) throws IOException {
     for (String queue : queues.mixed()) {
-      for (Copy job : listDead(queue, Kind.POISON, false)) {
+      for (Copy job : listDead(Selections.type(queue, Kind.POISON.type()), false)) {
         if (redriven.add(job.send())) {
           tasks.start(job.send() % 8 == 1 ? () -> delete(job) : () -> redrive(job));
         }
@@ -98,13 +100,22 @@ final class Operator {
     }
   }
 
+  /** Small pages, so that faults fall between them. */
+  void listParked(String queue) throws IOException {
+    long start = history.now();
+    Selection parked = Selections.type(queue, Kind.PARKED.type());
+    List<Long> sends =
+        JavaPort.call(() -> JavaPort.listAll(from -> admin.listWaiting(parked, 50, from))).stream()
+            .map(found -> found.job().send())
+            .toList();
+    history.add(new Listed(queue, Kind.PARKED, sends, start, history.now()));
+  }
+
   /** Returns how many there are. */
   long recordDeadLetters() throws IOException {
     long count = 0;
     for (String queue : queues.all()) {
-      for (Kind kind : Kind.values()) {
-        count += listDead(queue, kind, true).size();
-      }
+      count += listDead(Selections.queue(queue), true).size();
     }
     return count;
   }
@@ -136,23 +147,16 @@ final class Operator {
     }
   }
 
-  private List<Copy> listDead(String queue, Kind kind, boolean atEnd) throws IOException {
+  private List<Copy> listDead(Selection dead, boolean atEnd) throws IOException {
     List<Copy> jobs = new ArrayList<>();
-    String cursor = null;
-    do {
-      String from = cursor;
-      var page =
-          JavaPort.call(() -> admin.listDead(Selections.type(queue, kind.type()), 1_000, from));
-      for (JobView view : page.jobs()) {
-        Port.Found found = JavaPort.found(view);
-        Copy job = found.job();
-        if (atEnd || (job.send() % 8 != 0 && !isRedriven(job.send()))) {
-          history.add(found.asDeadLetter(atEnd, history.now()));
-          jobs.add(job);
-        }
+    for (Port.Found found :
+        JavaPort.call(() -> JavaPort.listAll(from -> admin.listDead(dead, 1_000, from)))) {
+      Copy job = found.job();
+      if (atEnd || (job.send() % 8 != 0 && !isRedriven(job.send()))) {
+        history.add(found.asDeadLetter(atEnd, history.now()));
+        jobs.add(job);
       }
-      cursor = page.cursor();
-    } while (cursor != null);
+    }
     return jobs;
   }
 

@@ -32,7 +32,8 @@ record Plan(long runMillis, Action action) {
               : new Plan(attempt == 1 ? 900 + random.nextInt(1_500) : 700, oneOf(Action.values()));
       case EAGER -> new Plan(attempt > 2 ? 0 : 1_500, oneOf(Action.COMPLETE, Action.FAIL));
       case SNOOZED -> new Plan(0, oneOf(Action.RELEASE, Action.COMPLETE));
-      case EDITED, DEPLOYED, EXPIRING, PERISHABLE -> new Plan(random.nextInt(400), Action.COMPLETE);
+      case EDITED, DEPLOYED, EXPIRING, PERISHABLE, BYSTANDER ->
+          new Plan(random.nextInt(400), Action.COMPLETE);
       case LIMITED, POOLED_A, POOLED_B -> new Plan(200, Action.COMPLETE);
       case BACKED_OFF -> new Plan(0, attempt == 1 ? Action.FAIL : Action.COMPLETE);
       default -> new Plan(0, Action.COMPLETE);

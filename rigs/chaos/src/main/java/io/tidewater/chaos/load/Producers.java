@@ -69,6 +69,10 @@ final class Producers {
     return send(ports.java(0), "", queues.mixed(0), Kind.FLOOD, bytes, 0);
   }
 
+  void sendFatal() {
+    send(ports.java(0), "", queues.fragile(), Kind.FATAL, 0, 0);
+  }
+
   private void plan(Kind kind) {
     Port port =
         switch (kind) {
@@ -127,6 +131,7 @@ final class Producers {
           case EAGER -> queues.polled(planned);
           case DEPLOYED -> queues.deployed();
           case CRASHED -> queues.crashed();
+          case BYSTANDER -> queues.fragile();
           case LONG, PLAIN, SNOOZED ->
               random.nextBoolean() ? queues.polled(planned) : queues.mixed(planned);
           default -> queues.mixed(planned);

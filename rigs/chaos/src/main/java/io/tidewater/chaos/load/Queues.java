@@ -15,6 +15,7 @@ record Queues(
     List<String> polled,
     String deployed,
     String crashed,
+    String fragile,
     String ticks) {
   static Queues named(String prefix) {
     return new Queues(
@@ -23,6 +24,7 @@ record Queues(
         IntStream.range(0, 8).mapToObj(n -> prefix + "-polled" + n).toList(),
         prefix + "-deployed",
         prefix + "-crashed",
+        prefix + "-fragile",
         prefix + "-ticks");
   }
 
@@ -43,7 +45,7 @@ record Queues(
   }
 
   List<String> all() {
-    return Stream.of(pushed(), polled, List.of(deployed, crashed, ticks))
+    return Stream.of(pushed(), polled, List.of(deployed, crashed, fragile, ticks))
         .flatMap(List::stream)
         .toList();
   }

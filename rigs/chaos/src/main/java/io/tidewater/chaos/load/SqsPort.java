@@ -50,6 +50,10 @@ record SqsPort(Web web) implements Port {
 
   @Override
   public List<Lease> lease(String queue) throws IOException {
+    return receive(queue).stream().map(message -> leaseOf(queue, message)).toList();
+  }
+
+  List<JsonNode> receive(String queue) throws IOException {
     return call(
             "ReceiveMessage",
             queue,
@@ -67,7 +71,6 @@ record SqsPort(Web web) implements Port {
         .body()
         .path("Messages")
         .valueStream()
-        .map(message -> leaseOf(queue, message))
         .toList();
   }
 
@@ -87,8 +90,7 @@ record SqsPort(Web web) implements Port {
             : errorOf(response).endsWith("MessageNotInflight") ? Status.STALE : Status.INVALID;
   }
 
-  private Web.Response call(String action, String queue, Map<String, Object> fields)
-      throws IOException {
+  Web.Response call(String action, String queue, Map<String, Object> fields) throws IOException {
     Map<String, Object> body = new HashMap<>(fields);
     body.put("QueueUrl", "http://localhost/000000000000/" + queue);
     return web.call(

@@ -2,12 +2,15 @@ package io.tidewater.chaos.check;
 
 import static io.tidewater.chaos.history.Promise.ATTEMPTS;
 import static io.tidewater.chaos.history.Promise.BACKUP;
+import static io.tidewater.chaos.history.Promise.CRASH_ISOLATION;
 import static io.tidewater.chaos.history.Promise.EXPIRY;
 import static io.tidewater.chaos.history.Promise.INTACT;
 import static io.tidewater.chaos.history.Promise.LIMITS_HOLD;
+import static io.tidewater.chaos.history.Promise.LISTING;
 import static io.tidewater.chaos.history.Promise.NOTHING_EARLY;
 import static io.tidewater.chaos.history.Promise.ONE_JOB_A_TICK;
 import static io.tidewater.chaos.history.Promise.RUN_AGAIN;
+import static io.tidewater.chaos.history.Promise.SQS_REDRIVE;
 import static io.tidewater.chaos.history.Promise.TRUE_ANSWERS;
 
 import io.tidewater.chaos.check.VerdictTest.Case;
@@ -15,14 +18,19 @@ import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Limit;
+import io.tidewater.chaos.history.Event.Listed;
 import io.tidewater.chaos.history.Event.LookUp;
+import io.tidewater.chaos.history.Event.Received;
 import io.tidewater.chaos.history.Event.Restored;
 import io.tidewater.chaos.history.Event.Scheduled;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Tick;
+import io.tidewater.chaos.history.Event.Undeliverable;
 import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,7 +39,8 @@ final class FeatureCases {
   private FeatureCases() {}
 
   static List<Case> all() {
-    return Stream.of(charges(), limits(), expiry(), edits(), ticks(), backups())
+    return Stream.of(
+            charges(), limits(), expiry(), edits(), ticks(), backups(), listings(), redrives())
         .flatMap(List::stream)
         .toList();
   }
@@ -58,7 +67,7 @@ final class FeatureCases {
               s.finish(job, s.pick(1, 2), 300);
             }),
         new Case(
-            ATTEMPTS,
+            CRASH_ISOLATION,
             "jobs that are lost together are charged",
             s -> {
               Copy first = s.saved("a", 0);
@@ -76,6 +85,77 @@ final class FeatureCases {
               s.lease(job, 1, 10);
               s.finish(s.saved("b", 0), 1, 10);
               s.finish(job, s.pick(2, 1), 9_000);
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "the jobs of a named worker's other polls are charged",
+            s -> {
+              s.worker = 1;
+              Copy first = s.saved("a", 0);
+              Copy second = s.saved("b", 0);
+              s.lease(first, 1, 10);
+              s.lease(second, 1, 500);
+              s.worker = 2;
+              s.finish(first, 1, 9_000);
+              s.finish(second, s.pick(1, 2), 9_100);
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "a job dies beside the one that crashed its worker",
+            s -> {
+              s.kind = Kind.BYSTANDER;
+              Copy job = s.failedOnce();
+              Copy other = s.saved("b", 0);
+              s.lease(job, 2, 300);
+              s.lease(other, 1, s.pick(400, 300));
+              s.finish(other, s.pick(2, 1), 9_000);
+              s.add(new DeadLetter(job, 2, false, true, Story.at(9_000)));
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "a suspect has company",
+            s -> {
+              Copy first = s.saved("a", 0);
+              Copy second = s.saved("b", 0);
+              for (long time : List.of(10L, 9_000L)) {
+                s.lease(first, 1, time);
+                s.lease(second, 1, time);
+              }
+              s.finish(first, 1, 18_000);
+              s.finish(second, 1, s.pick(18_100, 18_000));
+            }),
+        new Case(
+            ATTEMPTS,
+            "a job that crashes its worker alone is never charged",
+            s -> {
+              s.worker = 1;
+              s.finish(s.saved("b", 0), 1, 5);
+              Copy job = s.saved("a", 0);
+              s.lease(job, 1, 10);
+              s.finish(job, s.pick(2, 1), 9_000);
+            }),
+        new Case(
+            ATTEMPTS,
+            "a short lease that was reported in time spares a long one",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.add(
+                  new Delivery(
+                      -1, s.saved("b", 0), 1, Via.HTTP, 1, 0, 1_000, Story.at(10), Story.at(11)));
+              s.report(-1, Action.COMPLETE, 700, Status.OK);
+              s.report(s.lease(s.saved("c", 0), 1, 10), Action.COMPLETE, 3_000, Status.OK);
+              s.lease(job, 1, 10);
+              s.finish(job, s.pick(2, 1), 9_000);
+            }),
+        new Case(
+            ATTEMPTS,
+            "a fault long before the last attempt allows another",
+            s -> {
+              s.kind = Kind.POISON;
+              s.fault(0, s.pick(6_000, 1_000));
+              Copy job = s.saved("a", 0);
+              s.lease(job, 3, 5_000);
+              s.finish(job, 4, 14_000);
             }),
         new Case(
             ATTEMPTS,
@@ -271,6 +351,61 @@ final class FeatureCases {
               s.finish(job, 1, 300);
               s.add(new Restored(List.of(garbledIfBroken(s, job)), Story.at(100), Story.at(200)));
             }));
+  }
+
+  private static List<Case> listings() {
+    return List.of(
+        new Case(LISTING, "a listing skips a job", s -> list(s, s.pick(1, 0), 300)),
+        new Case(LISTING, "a listing repeats a job", s -> list(s, s.pick(1, 2), 300)),
+        new Case(LISTING, "a listing shows a finished job", s -> list(s, 1, s.pick(150, 50))),
+        new Case(
+            LISTING,
+            "a listing shows another type's job",
+            s -> {
+              s.kind = s.pick(Kind.PLAIN, Kind.PARKED);
+              list(s, 1, 300);
+            }));
+  }
+
+  private static void list(Story s, int times, long runsAt) {
+    Copy job = s.saved("a", 0);
+    List<Long> shown = Collections.nCopies(times, job.send());
+    s.add(new Listed("q", Kind.PLAIN, shown, Story.at(100), Story.at(200)));
+    s.finish(job, 1, runsAt);
+  }
+
+  private static List<Case> redrives() {
+    return List.of(
+        new Case(
+            SQS_REDRIVE,
+            "a failover loses a message that is being moved",
+            s -> {
+              s.fault(0, 100);
+              redrive(s, 2, s.pick(1, 0));
+            }),
+        new Case(
+            SQS_REDRIVE,
+            "a failover lets a message be received once too often",
+            s -> {
+              s.fault(0, 100);
+              redrive(s, s.pick(2, 3), 1);
+            }),
+        new Case(SQS_REDRIVE, "a message is moved too soon", s -> redrive(s, s.pick(2, 1), 1)),
+        new Case(SQS_REDRIVE, "a message is moved twice", s -> redrive(s, 2, s.pick(1, 2))),
+        new Case(
+            SQS_REDRIVE,
+            "a move changes a message",
+            s -> {
+              redrive(s, 2, 0);
+              s.add(new Received(1, true, 1, !s.broken, Story.at(50)));
+            }));
+  }
+
+  private static void redrive(Story s, int receives, int moves) {
+    s.add(new Undeliverable(1, 2, Story.at(0)));
+    for (int count = 1; count <= receives + moves; count++) {
+      s.add(new Received(1, count > receives, count, true, Story.at(10L * count)));
+    }
   }
 
   private static Copy expiring(Story s) {

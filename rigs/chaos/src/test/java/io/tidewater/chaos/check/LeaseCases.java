@@ -192,7 +192,15 @@ final class LeaseCases {
               s.finish(job, 2, s.pick(9_000, 5_000));
               s.add(
                   new Delivery(
-                      -1, job, 1, Via.HTTP, 1, Kind.LEASE_MILLIS, Story.at(2), Story.at(10_000)));
+                      -1,
+                      job,
+                      1,
+                      Via.HTTP,
+                      1,
+                      0,
+                      Kind.LEASE_MILLIS,
+                      Story.at(2),
+                      Story.at(10_000)));
             }),
         new Case(
             LEASES_SURVIVE,
@@ -225,6 +233,46 @@ final class LeaseCases {
               s.report(first, Action.FAIL, 2_000, Status.OK);
               s.report(second, Action.FAIL, 2_100, s.pick(Status.STALE, Status.OK));
               s.finish(job, 2, 3_000);
+            }),
+        new Case(
+            LATE_OUTCOMES,
+            "the earlier of two leases of one attempt is honoured after its end",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.fault(0, 5_000);
+              long first = s.lease(job, 1, 10);
+              s.lease(job, 1, 1_000);
+              s.report(first, Action.FAIL, s.pick(7_900, 8_100), Status.OK);
+              s.finish(job, 2, 9_500);
+            }),
+        new Case(
+            NO_RERUN,
+            "an overtaken lease hides the next rerun",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.add(new Fault("pause", List.of(2), Story.at(5), Story.at(10_000)));
+              s.lease(job, 2, 9_000);
+              s.add(
+                  new Delivery(
+                      -1,
+                      job,
+                      1,
+                      Via.HTTP,
+                      1,
+                      0,
+                      Kind.LEASE_MILLIS,
+                      Story.at(2),
+                      Story.at(10_000)));
+              s.finish(job, 3, s.pick(17_100, 12_000));
+            }),
+        new Case(
+            LIMITS_HOLD,
+            "jobs start a third too fast",
+            s -> {
+              s.add(new Limit("q", List.of(Kind.PLAIN), 0, 10));
+              for (int i = 0; i < 30; i++) {
+                s.finish(s.saved("a" + i, 0), 1, 10 + i * s.pick(95L, 75L));
+              }
             }),
         new Case(
             LATE_OUTCOMES,

@@ -27,6 +27,7 @@ final class Story {
   Kind kind = Kind.PLAIN;
   Via via = Via.HTTP;
   int dispatcher = 1;
+  int worker;
   long delayMillis;
   long snoozeMillis;
   long unfinished;
@@ -79,7 +80,15 @@ final class Story {
     long delivery = events.size();
     add(
         new Delivery(
-            delivery, job, attempt, via, dispatcher, Kind.LEASE_MILLIS, at(time), at(time + 1)));
+            delivery,
+            job,
+            attempt,
+            via,
+            dispatcher,
+            worker,
+            Kind.LEASE_MILLIS,
+            at(time),
+            at(time + 1)));
     return delivery;
   }
 

@@ -91,7 +91,8 @@ final class VerdictTest {
   }
 
   static Stream<Case> cases() {
-    return Stream.of(jobs(), ids(), LeaseCases.all(), FeatureCases.all(), cluster())
+    return Stream.of(
+            jobs(), ids(), LeaseCases.all(), FeatureCases.all(), TimeCases.all(), cluster())
         .flatMap(List::stream);
   }
 

@@ -1,0 +1,133 @@
+package io.tidewater.chaos.check;
+
+import static io.tidewater.chaos.history.Promise.ATTEMPTS;
+import static io.tidewater.chaos.history.Promise.CRASH_ISOLATION;
+
+import io.tidewater.chaos.check.Job.Run;
+import io.tidewater.chaos.history.Event.Action;
+import io.tidewater.chaos.history.Event.DeadLetter;
+import io.tidewater.chaos.history.Event.Delivery;
+import io.tidewater.chaos.history.Event.Report;
+import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Via;
+import java.util.List;
+import java.util.Set;
+
+/** Checks, while calm, what the end of each lease cost its job, and that suspects run alone. */
+record Charges(History history, Verdict verdict, Faults faults) {
+  private static final int LOSSES_TO_RUN_ALONE = 2;
+
+  /** After so many losses in company, a job is charged regardless. */
+  private static final int SHARED_LOSSES_MAX = 8;
+
+  /** A dispatcher that is later than this in ending a lease has stalled, and that is not calm. */
+  private static final long NOTICED_WITHIN = Faults.SECOND / 4;
+
+  Charges(History history, Verdict verdict) {
+    this(history, verdict, history.faults);
+  }
+
+  void run() {
+    for (Job job : history.jobs.values()) {
+      History.Id id = history.id(job.send.id());
+      int losses = 0;
+      for (int i = 0; i < job.runs.size(); i++) {
+        Run run = job.runs.get(i);
+        long since = job.runs.getFirst().delivery().start();
+        boolean isLast = i + 1 == job.runs.size();
+        long until = isLast ? run.endsBy() + NOTICED_WITHIN : job.runs.get(i + 1).delivery().end();
+        if (!faults.isCalm(since, until)) {
+          break;
+        }
+        if (losses >= LOSSES_TO_RUN_ALONE) {
+          verdict.expect(
+              CRASH_ISOLATION,
+              others(run).stream().noneMatch(other -> ranTogether(run, other)),
+              "a job that had twice been lost in company did not run alone",
+              id);
+        }
+        boolean spared = i < SHARED_LOSSES_MAX && wasLostInCompany(run);
+        if (!isLast) {
+          checkCost(id, run, spared, job.runs.get(i + 1).delivery().attempt());
+        } else if (spared) {
+          verdict.expect(
+              CRASH_ISOLATION,
+              job.deaths.stream().allMatch(DeadLetter::expired),
+              "a job died of a crash that it shared with others",
+              id);
+        }
+        losses = spared ? losses + 1 : run.reports().isEmpty() ? losses : 0;
+      }
+    }
+  }
+
+  private void checkCost(History.Id id, Run run, boolean spared, int nextAttempt) {
+    int cost = nextAttempt - run.delivery().attempt();
+    if (spared) {
+      verdict.expect(
+          CRASH_ISOLATION, cost == 0, "a job was charged for a crash that it shared", id);
+    } else {
+      verdict.expect(
+          ATTEMPTS,
+          costsOf(run).contains(cost),
+          "a job's own failure did not cost one attempt, or something else cost one",
+          id);
+    }
+  }
+
+  /** Two values mean that clients cannot tell whether another lease was open as this one ended. */
+  private Set<Integer> costsOf(Run run) {
+    if (run.said(Action.RELEASE).anyMatch(report -> report.status() != Status.STALE)) {
+      return Set.of(0);
+    }
+    if (run.confirmed(Action.FAIL).findAny().isPresent() || run.delivery().via() == Via.SQS) {
+      return Set.of(1);
+    }
+    Delivery held = run.delivery();
+    // A fault may have swallowed the reply to one of the same worker's earlier polls.
+    boolean unseenCompany =
+        held.worker() != Delivery.UNNAMED
+            && !faults.isCalm(held.start() - 1_000 * held.leaseMillis(), held.start());
+    return unseenCompany || others(run).stream().anyMatch(other -> mayShareLoss(run, other))
+        ? Set.of(0, 1)
+        : Set.of(1);
+  }
+
+  /** Whether both may have been open when the first of the two expired. */
+  private boolean mayShareLoss(Run run, Run other) {
+    long expiry = Math.min(faults.deadline(run, false), faults.deadline(other, false));
+    return other.delivery().start() <= run.endsBy() + NOTICED_WITHIN
+        && run.delivery().start() <= other.endsBy() + NOTICED_WITHIN
+        && other
+            .confirmed(Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE)
+            .noneMatch(report -> report.end() < expiry);
+  }
+
+  private boolean wasLostInCompany(Run run) {
+    return run.reports().isEmpty()
+        && run.delivery().via() != Via.SQS
+        && others(run).stream()
+            .anyMatch(other ->
+                other.reports().isEmpty()
+                    && ranTogether(run, other)
+                    && faults.isCalm(other.delivery().start(), other.delivery().end()));
+  }
+
+  private boolean ranTogether(Run run, Run other) {
+    return run.delivery().dispatcher() == other.delivery().dispatcher()
+        && run.delivery().end() < heldUntil(other)
+        && other.delivery().end() < heldUntil(run);
+  }
+
+  private long heldUntil(Run run) {
+    return run.reports().stream()
+        .mapToLong(Report::start)
+        .reduce(faults.deadline(run, false), Math::min);
+  }
+
+  private List<Run> others(Run run) {
+    return history.companyOf(run.delivery()).stream()
+        .filter(other -> other.delivery().delivery() != run.delivery().delivery())
+        .toList();
+  }
+}
