@@ -45,6 +45,9 @@ if the others' median is worse than its own figures were when it was relieved, a
 On 48 machines at 450,000 jobs a second, relief fed itself. Each node that took over a shard slowed down, and nine were relieved within ten seconds, leaving some others with commits of 100 to 200 ms.
 Where the median is itself past the harmless level, a node must now be four times as bad.
 
+That treated the symptom. A node's two shards go to two others, and two swamped nodes of 48 do not move the median, so the guard above never fired and the takers were relieved in their turn.
+The control group now remembers each node's share of all work when it relieves one. A node whose share has since grown by 15% is not relieved. If it is behind and worse off than the first was, the first gets its work back.
+
 Among 1,008 new processes, each dispatcher in turn lagged while its code was compiled, was marked slow, and passed the queue to another as cold. Twelve nodes were relieved in 22 s, and jobs waited 34 s.
 A node is now not judged in its first 20 s of a role, and the fifth that may be relieved is of the nodes at work. The longest wait was then 1.2 s. The first run also began while nodes were still starting, so not all of the gain is this change's.
 

@@ -3,12 +3,14 @@ package io.tidewater.control;
 import io.tidewater.control.ControlMessage.Load;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.QueueLoad;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which nodes are so much slower than the rest that those should lead and dispatch for
@@ -16,6 +18,9 @@ import java.util.function.ToLongFunction;
  *
  * <p>A relieved node looks well whether it is or not. So it gets its work back on trial, and waits
  * twice as long after each trial that it fails.
+ *
+ * <p>A node that has taken on another's work may be slow for that alone, and relieving it would
+ * pass on still more. If it does worse than the other did, the other gets the work back.
  */
 final class SlowNodes {
   /** Below these a node harms no one, however quick the others are. */
@@ -33,6 +38,9 @@ final class SlowNodes {
   private static final int RELIEVED_SHARE_MAX = 5;
   private static final int DOUBLINGS_MAX = 5;
 
+  /** A node's share of all work varies by less than this, unless it is given more. */
+  private static final double SHARE_GROWTH_MIN = 1.15;
+
   private static final class History {
     /** It runs down half as fast while the node keeps up, as a neighbour's load comes in bursts. */
     long behindMillis;
@@ -44,6 +52,9 @@ final class SlowNodes {
     long returnsAtMillis;
     long relievedAtMillis;
     int relapses = -1;
+
+    /** Each node's share of all work when this one was relieved. */
+    Map<Integer, Double> sharesBefore = Map.of();
   }
 
   private final Map<Integer, History> histories = new TreeMap<>();
@@ -70,8 +81,8 @@ final class SlowNodes {
     slow.removeIf(node -> !histories.containsKey(node));
     long elapsed = nowMillis - updatedAtMillis;
     updatedAtMillis = nowMillis;
-    long atWork =
-        reports.values().stream().filter(load -> load.intake() + startsOf(load) > 0).count();
+    long atWork = reports.values().stream().filter(load -> workOf(load) > 0).count();
+    double allWork = Math.max(1, reports.values().stream().mapToLong(SlowNodes::workOf).sum());
     long usualLag = median(reports, Load::lagMicros);
     long usualCommit = median(reports, Load::commitMicros);
     reports.forEach((node, load) -> {
@@ -89,23 +100,47 @@ final class SlowNodes {
       if (slow.contains(node)) {
         if (Math.max(usualLag, usualCommit) > history.harmMicros) {
           // The others cannot bear its work, so the cure is worse than the ill.
-          history.keepsWorkUntilMillis = nowMillis + (restMillis << history.relapses);
-          slow.remove(node);
+          giveBack(node, nowMillis);
         } else if (history.behindMillis == 0 && nowMillis >= history.returnsAtMillis) {
           slow.remove(node);
         }
       } else if (history.behindMillis >= PATIENCE_MILLIS) {
+        long harmMicros = load.lagMicros() + Math.max(load.commitMicros(), usualCommit);
+        Integer giver = lastToBurden(node, workOf(load) / allWork);
         if (otherCure.test(load)) {
           history.behindMillis = 0;
-        } else if (isWarmAndAtWork(load, history)
-            && nowMillis >= history.keepsWorkUntilMillis
+        } else if (!isWarmAndAtWork(load, history)) {
+          return;
+        } else if (giver != null) {
+          if (harmMicros > historyOf(giver).harmMicros) {
+            giveBack(giver, nowMillis);
+            history.behindMillis = 0;
+          }
+        } else if (nowMillis >= history.keepsWorkUntilMillis
             && slow.size() < Math.max(1, atWork / RELIEVED_SHARE_MAX)) {
-          history.harmMicros = load.lagMicros() + Math.max(load.commitMicros(), usualCommit);
+          history.harmMicros = harmMicros;
+          history.sharesBefore = new TreeMap<>();
+          reports.forEach((each, its) -> history.sharesBefore.put(each, workOf(its) / allWork));
           relieve(node, nowMillis);
         }
       }
     });
     return Set.copyOf(slow);
+  }
+
+  /** The latest relief since which the node's share of the work has grown, if any. */
+  private @Nullable Integer lastToBurden(int node, double share) {
+    return slow.stream()
+        .filter(relieved ->
+            share > SHARE_GROWTH_MIN * historyOf(relieved).sharesBefore.getOrDefault(node, 1.0))
+        .max(Comparator.comparingLong(relieved -> historyOf(relieved).relievedAtMillis))
+        .orElse(null);
+  }
+
+  private void giveBack(int node, long nowMillis) {
+    History history = historyOf(node);
+    history.keepsWorkUntilMillis = nowMillis + (restMillis << history.relapses);
+    slow.remove(node);
   }
 
   private void relieve(int node, long nowMillis) {
@@ -125,9 +160,13 @@ final class SlowNodes {
   }
 
   private static boolean isWarmAndAtWork(Load load, History history) {
-    return load.intake() + startsOf(load) > 0
+    return workOf(load) > 0
         && (load.intake() == 0 || history.ledMillis >= WARM_UP_MILLIS)
         && (startsOf(load) == 0 || history.dispatchedMillis >= WARM_UP_MILLIS);
+  }
+
+  private static long workOf(Load load) {
+    return load.intake() + startsOf(load);
   }
 
   private static long startsOf(Load load) {

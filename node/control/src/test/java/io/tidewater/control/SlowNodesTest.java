@@ -75,10 +75,44 @@ class SlowNodesTest {
     assertThat(after(20)).isEmpty();
   }
 
+  @Test
+  void aNodeThatIsSwampedByAnothersWorkGivesItBackAndPassesNothingOn() {
+    relieveTheFirstOfThirty();
+    report(2, 1_500, 100, 200);
+    for (int second = 0; second < 4; second++) {
+      assertThat(after(1)).isSubsetOf(1);
+    }
+    assertThat(after(1)).isEmpty();
+    List.of(2, 3).forEach(node -> report(node, 1, 4));
+    report(1, 30, 40);
+    assertThat(after(25)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatBearsAnothersWorkBetterKeepsItWhileOthersAreStillRelieved() {
+    relieveTheFirstOfThirty();
+    report(2, 1_500, 10, 20);
+    report(4, 10, 20);
+    assertThat(after(20)).containsExactlyInAnyOrder(1, 4);
+  }
+
+  private void relieveTheFirstOfThirty() {
+    IntStream.rangeClosed(1, 30).forEach(node -> report(node, 1, 4));
+    after(20);
+    report(1, 30, 40);
+    assertThat(after(4)).containsExactly(1);
+    report(1, 0, 1, 0);
+    List.of(2, 3).forEach(node -> report(node, 1_500, 1, 4));
+  }
+
   private void report(int node, long lagMillis, long commitMillis) {
+    report(node, 1_000, lagMillis, commitMillis);
+  }
+
+  private void report(int node, long intake, long lagMillis, long commitMillis) {
     reports.put(
         node,
-        new Load(1_000, Map.of(), Map.of(), Map.of(), lagMillis * 1_000, commitMillis * 1_000));
+        new Load(intake, Map.of(), Map.of(), Map.of(), lagMillis * 1_000, commitMillis * 1_000));
   }
 
   private Set<Integer> after(int more) {
