@@ -49,7 +49,7 @@ final class Memory {
 
   long creditBytesMax() {
     // The second bound leaves room for the largest job at the smallest limit.
-    return Math.min(bytesForJobs() * 5 / 16, limitBytes * 2 / 3 - recordBytes());
+    return Math.max(0, Math.min(bytesForJobs() * 5 / 16, limitBytes * 2 / 3 - recordBytes()));
   }
 
   long bufferBytesMax() {

@@ -49,6 +49,19 @@ class CrowdingTest {
   }
 
   @Test
+  void sessionsThatLeaveNoRoomForCreditKeepTheirRounds() {
+    var rig = new Rig(1, LEAST, 1, 3_000);
+    new FakeWorker(rig, List.of(), 4, false, FakeWorker.sleeping(rig, 1));
+    rig.runMillis(5_000);
+    long rounds = rig.shards.stream().mapToLong(shard -> shard.rounds).sum();
+    FakeJob job = rig.shards.getLast().enqueue("mail", 100, 0);
+    rig.runMillis(1_000);
+    assertThat(job.finished).isTrue();
+    rig.runMillis(4_000);
+    assertThat(rig.shards.stream().mapToLong(shard -> shard.rounds).sum()).isEqualTo(rounds);
+  }
+
+  @Test
   void backlogsThatNobodyWorksDoNotDelayAQueueThatHasAWorker() {
     var rig = new Rig(1, LEAST, 1, 0);
     IntStream.range(0, 300).forEach(i -> addShard(rig, "unworked" + i).enqueue("mail", 100, 0));
