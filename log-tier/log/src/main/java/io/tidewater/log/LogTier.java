@@ -267,6 +267,10 @@ public final class LogTier implements Component {
     return context.enqueueTimes().counts();
   }
 
+  public long roomBytes() {
+    return quota.roomBytes();
+  }
+
   public NodeStats.Space space() {
     if (replicas.isEmpty()) {
       return NodeStats.Space.NONE;

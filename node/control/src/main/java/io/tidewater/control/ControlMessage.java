@@ -24,6 +24,7 @@ public sealed interface ControlMessage extends Message {
    *
    * @param boot a random number for this life of the node
    * @param dispatching false once the node knows that it takes no work, and its dispatcher is empty
+   * @param roomBytes for more jobs, by its quota or its file system, whichever has less
    */
   @Tag(75)
   record Heartbeat(
@@ -37,6 +38,7 @@ public sealed interface ControlMessage extends Message {
       boolean dispatching,
       long diskBytes,
       long diskQuotaBytes,
+      long roomBytes,
       List<Led> led,
       List<Integer> finishedSplits,
       Load load)

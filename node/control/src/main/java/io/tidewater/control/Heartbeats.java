@@ -140,6 +140,7 @@ final class Heartbeats {
             isDispatching(),
             stats.diskBytes(),
             stats.diskQuotaBytes(),
+            tiers.roomBytes(),
             replicas.led(),
             tiers.finishedSplits(),
             load.read(sentAtMillis));

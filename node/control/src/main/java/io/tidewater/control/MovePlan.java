@@ -19,7 +19,6 @@ import java.util.stream.Stream;
  */
 final class MovePlan {
   static final int REPAIRS_PER_NODE_MAX = 2;
-  static final double ROOMY = 0.7;
   private static final double CRAMPED = 0.85;
   private static final int MEMBERS_FOR_FIVE_CONTROL_NODES = 20;
 
@@ -135,8 +134,7 @@ final class MovePlan {
     for (int node : busiestFirst) {
       List<Integer> others = without(shard.target(), node);
       int other =
-          placement.pickIdle(
-              others, each -> each != node && placement.fullness(each, bytes) < ROOMY, 1);
+          placement.pickIdle(others, each -> each != node && placement.isRoomy(each, bytes), 1);
       if (other == 0) {
         continue;
       }

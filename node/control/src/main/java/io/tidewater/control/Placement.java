@@ -19,6 +19,8 @@ import java.util.function.IntPredicate;
  * and its bytes both follow its share of the hashes, so that share is the one measure of load.
  */
 final class Placement {
+  private static final double ROOMY = 0.7;
+
   /** Shares that differ only by rounding count as equal. */
   static final double ROUNDING = 1e-9;
 
@@ -117,6 +119,12 @@ final class Placement {
   double fullness(int node, long moreBytes) {
     Survey.Node report = survey.node(node);
     return (double) (report.diskBytes() + moreBytes) / Math.max(1, report.diskQuotaBytes());
+  }
+
+  /** Whether a responsive node would be far from full with that many bytes more. */
+  boolean isRoomy(int node, long moreBytes) {
+    // Its file system may be smaller than its quota.
+    return fullness(node, moreBytes) < ROOMY && moreBytes < survey.node(node).roomBytes();
   }
 
   /**

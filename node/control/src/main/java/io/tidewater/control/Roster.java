@@ -169,6 +169,7 @@ final class Roster {
               last.boot(),
               last.diskBytes(),
               last.diskQuotaBytes(),
+              last.roomBytes(),
               last.stopping(),
               last.dispatching()));
       finishedSplits.addAll(last.finishedSplits());

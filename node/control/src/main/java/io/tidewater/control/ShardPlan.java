@@ -216,9 +216,7 @@ final class ShardPlan {
     while (replicas.size() < draft.base().copies()) {
       int node =
           placement.pickIdle(
-              replicas,
-              each -> placement.fullness(each, bytes) < MovePlan.ROOMY,
-              MovePlan.REPAIRS_PER_NODE_MAX);
+              replicas, each -> placement.isRoomy(each, bytes), MovePlan.REPAIRS_PER_NODE_MAX);
       if (node == 0) {
         parent.target().forEach(holder -> placement.addLoad(holder, share));
         return false;

@@ -38,6 +38,7 @@ record Survey(
       long boot,
       long diskBytes,
       long diskQuotaBytes,
+      long roomBytes,
       boolean stopping,
       boolean dispatching) {}
 

@@ -35,6 +35,9 @@ public interface Tiers {
   /** Whether this node's dispatcher has any job buffered or leased. */
   boolean holdsJobs();
 
+  /** How much more this node would take in jobs. */
+  long roomBytes();
+
   NodeStats stats(boolean withTypes);
 
   /** The types that {@link #stats} lacks now, since only the disk has them: one queue's, or all. */

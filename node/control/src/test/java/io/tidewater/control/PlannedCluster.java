@@ -26,6 +26,7 @@ final class PlannedCluster {
   final Map<Integer, Long> diskBytes = new TreeMap<>();
   final Map<String, Survey.Queue> queues = new TreeMap<>();
   final Set<Integer> slow = new TreeSet<>();
+  private long roomBytes = QUOTA_BYTES;
   ClusterMap map;
   boolean ordersComplete = true;
   double intake;
@@ -99,6 +100,10 @@ final class PlannedCluster {
     map = draft.delta().applyTo(map);
   }
 
+  void limitRoomTo(long bytes) {
+    roomBytes = bytes;
+  }
+
   /** Returns whether the planner changed anything. */
   boolean step() {
     map.removed().forEach(running::remove);
@@ -111,6 +116,7 @@ final class PlannedCluster {
                 boots.getOrDefault(id, 1L),
                 diskBytes.getOrDefault(id, 0L),
                 QUOTA_BYTES,
+                roomBytes,
                 false,
                 false)));
     Set<Integer> settled = new TreeSet<>();

@@ -236,6 +236,15 @@ class PlannerTest {
   }
 
   @Test
+  void aShardIsNotSplitOntoFileSystemsThatCannotHoldItsHalf() {
+    PlannedCluster cluster = PlannedCluster.founded(3, 1);
+    IntStream.rangeClosed(1, 3).forEach(node -> cluster.diskBytes.put(node, 1_800L << 30));
+    cluster.limitRoomTo(100L << 30);
+    cluster.settle();
+    assertThat(cluster.map.shards()).hasSize(3);
+  }
+
+  @Test
   void drainingOneOfThreeNodesTakesItsLeadershipsAndQueuesButNotItsReplicas() {
     PlannedCluster cluster = PlannedCluster.founded(3, 1);
     cluster.setDuty(2, Duty.DRAINING);

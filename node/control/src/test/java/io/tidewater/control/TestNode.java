@@ -210,6 +210,11 @@ final class TestNode implements Program, Tiers {
   }
 
   @Override
+  public long roomBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public boolean holdsJobs() {
     return holdsJobs;
   }

@@ -61,6 +61,11 @@ record LocalTiers(
   }
 
   @Override
+  public long roomBytes() {
+    return log.roomBytes();
+  }
+
+  @Override
   public boolean holdsJobs() {
     return dispatcher.holdsJobs();
   }
