@@ -196,8 +196,9 @@ A seed costs 0.12 to 0.3 s of a core, by machine. Each row is one commit and fre
 | febb4c3 | 1,000,000 to 1,099,999 | 16 |
 | f0e74db | 2,000,000 to 2,099,999 | 7 |
 | b2360f3 | 36,000 from 7,000,000 up | 1 |
-| 70fa5d9 | 30,000,000 to 30,099,999 | 1, which is still open below |
+| 70fa5d9 | 30,000,000 to 30,099,999 | 1: a passed-on request that the network repeated after its leader's restart (`RepeatedAfterRestartTest`) |
 | 2bf055e5 | 50,000 from 40,000,000 up | 6 |
+| 48807363 | 100,000 | 12 |
 
 The run at 70fa5d9 simulated 465 hours, in 20 minutes on 24 cores. In it 2 seeds gave a split larger disks, 2,913 turned the beacons' worker away, and none excused a shard from draining.
 
@@ -207,28 +208,42 @@ about 130 that repeated seed 15's late offer and were not traced one by one.
 Earlier, the model had been wrong four more times. It expected prompt offers from a dispatcher with too little memory (32080), and a split on disks that dead letters had filled (604923).
 It took a disk's last byte twice running (401084), and audited while a shard still held an enqueue that its client had given up on (607248).
 
+## The twelve of 48807363
+
+Twelve of 100,000 seeds failed, none of them on `NO_SAVED_JOB_LOST`. They had six causes in the product and one in the model. Two older seeds are listed with them.
+
+| Seeds | Seen as | Cause | Test |
+|---|---|---|---|
+| 50531767 | A needless rerun | A stopping node found its dispatcher idle and said farewell. A shard's new leader, 1 ms short of hearing that, then opened a round and fed it. Finding it idle now also closes it | `InheritedJobsTest` |
+| 50524992, 50534566 | The quota passed by 3% and 24% | Set-aside files were deleted without a sync of their folder. A catch-up used their room, and a power cut brought them back | `OldFilesTest` |
+| 50494403 | A false report that a majority had lost data | The same for the mark of a log that had been moved aside. It came back, and was read as a lost end of the new log, twice | `WalDamageTest` |
+| 50403919, 50432045, 50492706 | No leader for good | A node with a damaged identity and map was taken for a founder, which may join only through its control group's leader. Its peers could elect none without it | `MembershipTest` |
+| 50501366 | A full node's log stuck for all its shards | A follower that was still fetching state reported room, and so made a majority with room. Only the full follower could acknowledge, and was forced to take job after job | `HandoverTest` |
+| 50384035, 50423168; 40272017 at 2bf055e5 | Jobs left after a minute | Other jobs had a turn after each crash suspect, so each cost a whole emptying of the only worker: 11 suspects of 2.2 s took 5.5 s each. An emptied worker now runs suspects for 5 s in a row | `LeaseTest` |
+| 50444506, 50482530 | A majority had lost data | It had. The model judged a rolled-back node by the latest map of the nodes that were up, which was as old as its own, and destroyed a second copy | |
+| 8056714 | A split stuck on small disks | Placement knew only the quota. Heartbeats now carry the room that a node has | `PlannerTest` |
+
+We had put the quota's seeds down to the copy of the log, since set-aside files were on the disk. What gave them away was a `done-1` marker beside shard 1's files.
+Reading every other deletion then found three more that a power cut could undo: a ballast piece, a damaged control state, and the marker that makes a start drop a diverged replica's log. The last would have dropped the new replica's log too.
+
+Suspects still run one at a time, so 64 jobs of an hour that lose two workers cost 64 worker-hours. Running them in halving groups would cost the culprit's workers one or two more crashes. That was weighed and not built.
+
+Seed 40180151 at 2bf055e5 had 20 shards and 7 queues on a dispatcher of 64 KB, which started about four jobs a second. Its records had made the bound on credit negative, so every session seemed both low on credit and hoarding it.
+Each spoke at every tick, and lost its round and its place in the lists of types every two seconds. A dispatcher of the least size meets that at about 2,700 shards (`CrowdingTest`). Mending it alone did not make the seed pass at its commit.
+
+### Checks that were tightened
+
+A review of the checks that the rebuild had loosened found five that could hide a fault.
+
+| Check | It allowed | Now |
+|---|---|---|
+| `ATTEMPTS_EXACT` | Whatever the dispatcher called a shared loss | A spared lease must have had company on its connection, and those of one poll that expire must all be spared |
+| `DRAINS_ON_A_FULL_DISK` | A node that was down for any reason | Its last start must have failed on a full disk |
+| `NO_NEEDLESS_RERUN` | A limited job's rerun, if its dispatcher was ever lost | The loss must be within 1.5 s, as for other jobs |
+| `NOTHING_EARLY` and others | 500 ms after a wrong clock, on top of any jumps | 250 ms, and not on top |
+| `EXPIRES_ON_TIME` | A late start after a release or a shared loss | Every first attempt is judged |
+
 ## Still open
 
-- **Seed 40272017 fails at 2bf055e5**, and passes if it is given a few seconds more. After 55 kills of clients most of its jobs are crash suspects, and its one worker runs those one at a time. Suspects under a limit got hardly a turn until the others were done.
-- A follower that its shard needs takes jobs for which it has no room. If another program also takes whatever is freed, its log fills, and it then counts as down for all its shards. One in 600 altered storms stalled so, beside a node that had lost its index.
-- Seed 9135089 at e0b95316 was refused with live jobs at 24.96% of a 768 KB file system, where the check wants 25%. The nodes' disks were 80% full, mostly with the log and the ballast. Neither the check nor the system was changed.
-
-- **Seed 30062349 fails at 70fa5d9:** an enqueue that was answered `duplicate` made a job. The network repeated a passed-on request, and the copy came 780 ms later, after the leader had restarted
-  and the ID had become free. A node forgets which such requests it has seen when it restarts, and a sender's fence stops only earlier requests, not the same one again. A passed-on cancel would be repeated likewise.
-  The server's `PeerChannel` never sends a message twice, so by our reading real nodes cannot meet this, but `Network` allows it. The seed is not among the tests.
-- A split judges room by the quota. On a file system that is smaller, it can start, run out, and keep its partial copy until there is room, so enqueues are refused sooner (seed 8056714).
-- A polling node of 0.1.0 ignores a hollow replica's referral, so the first bug above is closed only once every node is upgraded.
-- No seed has older nodes, one copy, a salvage, a check on rates, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
+- No seed has one copy, a salvage, a check on rates, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
 - A truncation or a hole is durable at once, and a move between folders syncs the one that it leaves. A real file system may lose the first two, which only brings finished jobs' bytes back.
-
-## 100,000 seeds at 48807363
-
-Twelve failed, none of them on `NO_SAVED_JOB_LOST`. They are open, and only the quota's first was looked into: set-aside files were on that disk.
-
-| Check | Seeds |
-|---|---|
-| `CLUSTER_RECOVERS` | 50403919, 50482530, 50492706, 50501366 |
-| `DRAINS_ON_A_FULL_DISK` | 50432045, 50444506, 50494403 |
-| `EVERY_JOB_FINISHES` | 50384035, 50423168 |
-| `DISK_WITHIN_QUOTA` | 50524992, 50534566 |
-| `NO_NEEDLESS_RERUN` | 50531767 |
