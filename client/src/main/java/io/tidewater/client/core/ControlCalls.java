@@ -61,7 +61,7 @@ final class ControlCalls implements Part {
   @Override
   public void reconsider() {
     for (Try open : List.copyOf(tries)) {
-      if (open.pending.done
+      if (open.pending.isDone()
           || (open.peer.health() == Peer.Health.SILENT
               && open.repeatable
               && cluster.anyPeer() != null)) {
@@ -75,7 +75,7 @@ final class ControlCalls implements Part {
   public void flush() {
     while (!waiting.isEmpty() && !pause.isSet()) {
       Pending next = waiting.element();
-      if (!next.done) {
+      if (!next.isDone()) {
         Peer peer = next.tries == 0 ? cluster.anyPeer() : cluster.anotherPeer();
         if (peer == null) {
           return;
@@ -105,14 +105,14 @@ final class ControlCalls implements Part {
       super(Kind.PROMPT);
       this.pending = pending;
       this.peer = peer;
-      landedBefore = pending.mayHaveLanded;
+      landedBefore = pending.mayHaveLanded();
     }
 
     @Override
     Message request(long requestId) {
       ControlRequest request = pending.question.apply(requestId);
       repeatable = !(request instanceof ControlRequest.Init);
-      pending.mayHaveLanded = true;
+      pending.setMayHaveLanded(true);
       return request;
     }
 
@@ -120,7 +120,7 @@ final class ControlCalls implements Part {
     void answered(Reply reply) {
       cluster.learn(reply);
       if (reply instanceof Refusal.Rejected rejected) {
-        pending.mayHaveLanded = landedBefore;
+        pending.setMayHaveLanded(landedBefore);
         ledger.fail(pending, rejected.code(), rejected.message());
       } else if (reply instanceof ControlReply answer) {
         if (ledger.finish(pending)) {
@@ -134,16 +134,16 @@ final class ControlCalls implements Part {
 
     @Override
     void lost(boolean mayHaveArrived) {
-      pending.mayHaveLanded = landedBefore || mayHaveArrived;
+      pending.setMayHaveLanded(landedBefore || mayHaveArrived);
       end();
     }
 
     private void end() {
       tries.remove(this);
-      if (!repeatable && pending.mayHaveLanded) {
+      if (!repeatable && pending.mayHaveLanded()) {
         ledger.fail(pending, Failure.UNAVAILABLE, peer.address + " gave no definite answer");
       }
-      if (!pending.done) {
+      if (!pending.isDone()) {
         waiting.add(pending);
       }
     }

@@ -96,7 +96,7 @@ abstract class Courier<T extends Errand> implements Part {
 
   @Override
   public void reconsider() {
-    unrouted.removeIf(errand -> errand.done);
+    unrouted.removeIf(errand -> errand.isDone());
     if (!routedBy.equals(cluster.topology())) {
       routedBy = cluster.topology();
       List<T> waiting = unrouted;
@@ -163,7 +163,7 @@ abstract class Courier<T extends Errand> implements Part {
   private final class Lane {
     private final int shardId;
     private final PriorityQueue<T> queued =
-        new PriorityQueue<>((a, b) -> Long.compare(a.serial, b.serial));
+        new PriorityQueue<>((a, b) -> Long.compare(a.serial(), b.serial()));
     private final List<Batch> inFlight = new ArrayList<>();
     private long queuedBytes;
     private long inFlightBytes;
@@ -224,7 +224,7 @@ abstract class Courier<T extends Errand> implements Part {
     }
 
     private boolean hasQueued() {
-      while (!queued.isEmpty() && queued.element().done) {
+      while (!queued.isEmpty() && queued.element().isDone()) {
         take();
       }
       return !queued.isEmpty();
@@ -268,9 +268,9 @@ abstract class Courier<T extends Errand> implements Part {
     Message request(long requestId) {
       Request request = pack(requestId, lane.shardId, errands);
       for (T errand : errands) {
-        if (!errand.mayHaveLanded) {
+        if (!errand.mayHaveLanded()) {
           firstTries.add(errand);
-          errand.mayHaveLanded = true;
+          errand.setMayHaveLanded(true);
         }
       }
       return request;
@@ -289,11 +289,11 @@ abstract class Courier<T extends Errand> implements Part {
           peer.probe();
         }
       } else if (reply instanceof Refusal.Rejected rejected) {
-        firstTries.forEach(errand -> errand.mayHaveLanded = false);
+        firstTries.forEach(errand -> errand.setMayHaveLanded(false));
         errands.forEach(errand -> ledger.fail(errand, rejected.code(), rejected.message()));
       } else {
         unpack(reply, errands);
-        if (errands.stream().allMatch(errand -> errand.done)) {
+        if (errands.stream().allMatch(errand -> errand.isDone())) {
           leaders.served(lane.shardId);
         } else {
           leaders.turnedAway(lane.shardId, peer.id, peer.id);
@@ -304,7 +304,7 @@ abstract class Courier<T extends Errand> implements Part {
 
     @Override
     void lost(boolean mayHaveArrived) {
-      firstTries.forEach(errand -> errand.mayHaveLanded = false);
+      firstTries.forEach(errand -> errand.setMayHaveLanded(false));
       errands.forEach(errand -> errand.lost(mayHaveArrived));
       end();
     }
@@ -313,7 +313,7 @@ abstract class Courier<T extends Errand> implements Part {
       lane.inFlight.remove(this);
       lane.inFlightBytes -= bytes;
       for (T errand : errands) {
-        if (!errand.done) {
+        if (!errand.isDone()) {
           beforeResend(errand);
           carry(errand);
         }

@@ -83,7 +83,7 @@ final class Enqueues extends Courier<Enqueues.Pending> {
     long[] serials = new long[errands.size()];
     List<NewJob> jobs = new ArrayList<>(serials.length);
     for (int i = 0; i < serials.length; i++) {
-      serials[i] = errands.get(i).serial;
+      serials[i] = errands.get(i).serial();
       jobs.add(errands.get(i).job);
     }
     return new ShardRequest.Enqueue(requestId, shard, sender, ledger.floor(), serials, jobs);
@@ -117,7 +117,8 @@ final class Enqueues extends Courier<Enqueues.Pending> {
       case FORBIDDEN -> pending.failed(new Failure(Failure.FORBIDDEN, result.message(), false));
       // Room may free up before a copy that is still on its way arrives.
       case QUOTA_EXHAUSTED ->
-          pending.failed(new Failure(Failure.QUOTA_EXHAUSTED, result.message(), pending.astray));
+          pending.failed(
+              new Failure(Failure.QUOTA_EXHAUSTED, result.message(), pending.isAstray()));
       default -> cluster.scheduler.defer(() -> pending.listener.saved(pending.job.id(), result));
     }
   }

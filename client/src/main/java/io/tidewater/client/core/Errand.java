@@ -1,27 +1,24 @@
 package io.tidewater.client.core;
 
-import org.jspecify.annotations.Nullable;
-
 /** Something that a caller wants carried out, from the call until its result. */
-abstract class Errand {
-  /** Its place among those of its {@link Ledger}, from 1. */
-  long serial;
+abstract class Errand extends Ledger.Entry {
+  private boolean mayHaveLanded;
+  private boolean astray;
 
-  /** Its neighbours among its ledger's open errands. A set would cost two more cache misses. */
-  @Nullable Errand older;
+  /** Whether some try has had no definite answer. */
+  @Override
+  final boolean mayHaveLanded() {
+    return mayHaveLanded;
+  }
 
-  @Nullable Errand newer;
-  long deadlineMillis;
-  boolean done;
+  final void setMayHaveLanded(boolean may) {
+    mayHaveLanded = may;
+  }
 
-  /** Some try has had no definite answer. */
-  boolean mayHaveLanded;
-
-  /** Some try has had no answer at all, and could yet arrive. */
-  boolean astray;
-
-  /** Tells the caller. Only the ledger calls this, once. */
-  abstract void failed(Failure failure);
+  /** Whether some try has had no answer at all, and could yet arrive. */
+  final boolean isAstray() {
+    return astray;
+  }
 
   final void lost(boolean mayHaveArrived) {
     mayHaveLanded |= mayHaveArrived;

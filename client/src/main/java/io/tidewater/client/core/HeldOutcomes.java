@@ -28,10 +28,10 @@ final class HeldOutcomes {
   void add(Lease lease, Outcome outcome, Collection<Lease> running) {
     long now = scheduler.now();
     if (outcome.action() == Outcome.Action.COMPLETE
-        && lease.slackEndsAtMillis > now
+        && lease.slackEndsAtMillis() > now
         && anyHasSlack(running, now)) {
       held.add(new Held(lease, outcome, now));
-      alarm.ringBy(lease.slackEndsAtMillis);
+      alarm.ringBy(lease.slackEndsAtMillis());
     } else {
       release();
       report.accept(lease, outcome);
@@ -54,7 +54,7 @@ final class HeldOutcomes {
 
   private static boolean anyHasSlack(Collection<Lease> running, long now) {
     for (Lease lease : running) {
-      if (lease.slackEndsAtMillis > now) {
+      if (lease.slackEndsAtMillis() > now) {
         return true;
       }
     }

@@ -6,18 +6,19 @@ import io.tidewater.protocol.Limits;
 /** A job that a {@link Subscription} holds, from its delivery until its outcome. */
 public final class Lease {
   private final Delivery delivery;
-  final long receivedAtMillis;
-  long slackEndsAtMillis = Long.MIN_VALUE;
-  long renewAtMillis;
-  boolean renewing;
-  boolean overran;
-  boolean stuck;
-  boolean writtenOff;
+  private final long receivedAtMillis;
+  private final long slackEndsAtMillis;
+  private long renewAtMillis;
+  private boolean renewing;
+  private boolean overran;
+  private boolean stuck;
+  private boolean writtenOff;
   private volatile boolean lost;
 
-  Lease(Delivery delivery, long nowMillis) {
+  Lease(Delivery delivery, long nowMillis, long slackMillis) {
     this.delivery = delivery;
     receivedAtMillis = nowMillis;
+    slackEndsAtMillis = nowMillis + slackMillis;
     renewAtMillis = nowMillis + renewalMillis();
   }
 
@@ -32,6 +33,66 @@ public final class Lease {
 
   void lose() {
     lost = true;
+  }
+
+  /** Gives it up while its handler runs on. */
+  void writeOff(boolean isUnreported) {
+    writtenOff = isUnreported;
+    lose();
+  }
+
+  /** True once, if it was written off: a completion is then still news. */
+  boolean takeWriteOff() {
+    boolean was = writtenOff;
+    writtenOff = false;
+    return was;
+  }
+
+  long receivedAtMillis() {
+    return receivedAtMillis;
+  }
+
+  /** Until then its completion may wait for others to share a message with. */
+  long slackEndsAtMillis() {
+    return slackEndsAtMillis;
+  }
+
+  long renewAtMillis() {
+    return renewAtMillis;
+  }
+
+  /** Whether an answer about it is awaited from the cluster. */
+  boolean isRenewing() {
+    return renewing;
+  }
+
+  void startRecording() {
+    renewing = true;
+  }
+
+  void startRenewal(long nowMillis) {
+    renewing = true;
+    renewAtMillis = nowMillis + renewalMillis();
+  }
+
+  void answered() {
+    renewing = false;
+  }
+
+  boolean hasOverrun() {
+    return overran;
+  }
+
+  void markOverrun() {
+    overran = true;
+  }
+
+  boolean isStuck() {
+    return stuck;
+  }
+
+  void markStuck() {
+    stuck = true;
   }
 
   int dispatcher() {

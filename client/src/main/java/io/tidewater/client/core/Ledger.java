@@ -5,15 +5,41 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The errands that have no result yet, oldest first. It fails those that run out of time. */
-final class Ledger<T extends Errand> {
+final class Ledger<T extends Ledger.Entry> {
+  /** An errand as its ledger knows it. */
+  abstract static class Entry {
+    private long serial;
+
+    /** Its neighbours among the open errands. A set would cost two more cache misses. */
+    private @Nullable Entry older;
+
+    private @Nullable Entry newer;
+    private long deadlineMillis;
+    private boolean done;
+
+    /** Its place among those of its ledger, from 1. */
+    final long serial() {
+      return serial;
+    }
+
+    final boolean isDone() {
+      return done;
+    }
+
+    abstract boolean mayHaveLanded();
+
+    /** Tells the caller. Only the ledger calls this, once. */
+    abstract void failed(Failure failure);
+  }
+
   private record Waiter(long serial, CompletableFuture<@Nullable Void> future) {}
 
   private final Cluster cluster;
   private final long timeoutMillis;
   private final Scheduler.Alarm expiry;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private @Nullable Errand oldest;
-  private @Nullable Errand newest;
+  private @Nullable Entry oldest;
+  private @Nullable Entry newest;
   private long lastSerial;
 
   /** A timeout of {@link Scheduler#NEVER} is none. */
@@ -23,7 +49,8 @@ final class Ledger<T extends Errand> {
     expiry = cluster.scheduler.alarm(this::expire);
   }
 
-  void add(T errand) {
+  void add(T added) {
+    Entry errand = added;
     errand.serial = ++lastSerial;
     errand.older = newest;
     if (newest == null) {
@@ -39,7 +66,7 @@ final class Ledger<T extends Errand> {
   }
 
   /** Returns whether it was still open, in which case the caller must give its result. */
-  boolean finish(Errand errand) {
+  boolean finish(Entry errand) {
     if (errand.done) {
       return false;
     }
@@ -52,9 +79,9 @@ final class Ledger<T extends Errand> {
     return true;
   }
 
-  void fail(Errand errand, String code, String reason) {
+  void fail(Entry errand, String code, String reason) {
     if (finish(errand)) {
-      errand.failed(new Failure(code, reason, errand.mayHaveLanded));
+      errand.failed(new Failure(code, reason, errand.mayHaveLanded()));
     }
   }
 
@@ -80,7 +107,7 @@ final class Ledger<T extends Errand> {
     return future;
   }
 
-  private void unlink(Errand errand) {
+  private void unlink(Entry errand) {
     if (errand.older == null) {
       oldest = errand.newer;
     } else {

@@ -64,7 +64,7 @@ final class MapWatch implements Part {
     if (failure != null) {
       abandon(failure.code(), failure.reason());
     }
-    waiters.removeIf(waiter -> waiter.done);
+    waiters.removeIf(waiter -> waiter.isDone());
     if (fetch != null && (fetch.peer.health() != Peer.Health.UP || hasWorkerMoved(fetch.peer))) {
       fetch.forget();
       fetch = null;

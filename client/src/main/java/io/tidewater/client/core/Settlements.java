@@ -86,7 +86,7 @@ final class Settlements extends Courier<Settlements.Pending> {
 
   @Override
   public void reconsider() {
-    fresh.removeIf(pending -> pending.done);
+    fresh.removeIf(pending -> pending.isDone());
     for (Report report : List.copyOf(reports)) {
       report.detourIfSilent();
     }
@@ -123,13 +123,13 @@ final class Settlements extends Courier<Settlements.Pending> {
 
   @Override
   boolean mayShare(Pending first, Pending next) {
-    return first.mayHaveLanded == next.mayHaveLanded;
+    return first.mayHaveLanded() == next.mayHaveLanded();
   }
 
   @Override
   Request pack(long requestId, int shard, List<Pending> errands) {
     return new ShardRequest.Settle(
-        requestId, shard, errands.get(0).mayHaveLanded, outcomesOf(errands));
+        requestId, shard, errands.get(0).mayHaveLanded(), outcomesOf(errands));
   }
 
   @Override
@@ -186,7 +186,7 @@ final class Settlements extends Courier<Settlements.Pending> {
     }
 
     void send() {
-      errands.forEach(pending -> pending.mayHaveLanded = true);
+      errands.forEach(pending -> pending.setMayHaveLanded(true));
       reports.add(this);
       dispatcher.start(this);
       detourIfSilent();
@@ -208,14 +208,14 @@ final class Settlements extends Courier<Settlements.Pending> {
     void answered(Reply reply) {
       if (reply instanceof Refusal.Rejected rejected) {
         for (Pending pending : errands) {
-          pending.mayHaveLanded = false;
+          pending.setMayHaveLanded(false);
           ledger.fail(pending, rejected.code(), rejected.message());
         }
       } else if (reply instanceof WorkerReply.Settled settled
           && settled.results().size() == errands.size()) {
         unpack(reply, errands);
         for (int i = 0; i < errands.size(); i++) {
-          errands.get(i).mayHaveLanded = settled.results().get(i) != Outcome.Status.ELSEWHERE;
+          errands.get(i).setMayHaveLanded(settled.results().get(i) != Outcome.Status.ELSEWHERE);
         }
       }
       end();
@@ -223,14 +223,14 @@ final class Settlements extends Courier<Settlements.Pending> {
 
     @Override
     void lost(boolean mayHaveArrived) {
-      errands.forEach(pending -> pending.mayHaveLanded = mayHaveArrived);
+      errands.forEach(pending -> pending.setMayHaveLanded(mayHaveArrived));
       end();
     }
 
     private void end() {
       reports.remove(this);
       for (Pending pending : errands) {
-        if (!pending.done) {
+        if (!pending.isDone()) {
           carry(pending);
         }
       }

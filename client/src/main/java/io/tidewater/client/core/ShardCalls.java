@@ -121,7 +121,7 @@ final class ShardCalls extends Courier<ShardCalls.Pending> {
 
   @Override
   void beforeResend(Pending pending) {
-    if (!pending.repeatable && pending.mayHaveLanded) {
+    if (!pending.repeatable && pending.mayHaveLanded()) {
       ledger.fail(pending, Failure.UNAVAILABLE, "the shard's leader was lost before it answered");
     }
   }

@@ -81,16 +81,14 @@ public final class Subscription implements Part {
       held.add(lease, new Outcome(lease.delivery().lease(), action, error, millis), running);
       startExcess();
       feeds.slotFreed();
-    } else if (lease.writtenOff && action == Outcome.Action.COMPLETE && !ended) {
-      lease.writtenOff = false;
+    } else if (action == Outcome.Action.COMPLETE && !ended && lease.takeWriteOff()) {
       settle(lease, Outcome.of(lease.delivery().lease(), action));
     }
   }
 
   /** Like {@link #finish}, for a job that runs on. If it completes after all, that is reported. */
   public void writeOff(Lease lease, Outcome.Action action, String error) {
-    lease.writtenOff = running.contains(lease);
-    lease.lose();
+    lease.writeOff(running.contains(lease));
     finish(lease, action, error, Outcome.BY_POLICY);
   }
 
@@ -170,22 +168,22 @@ public final class Subscription implements Part {
       }
     }
     if (!excess.isEmpty()) {
-      upkeep.ringBy(excess.element().receivedAtMillis + EXCESS_MILLIS);
+      upkeep.ringBy(excess.element().receivedAtMillis() + EXCESS_MILLIS);
     }
   }
 
   private void start(Lease lease) {
-    upkeep.ringBy(Math.min(lease.renewAtMillis, lease.runEndsAtMillis()));
+    upkeep.ringBy(Math.min(lease.renewAtMillis(), lease.runEndsAtMillis()));
     scheduler.defer(() -> listener.start(lease));
   }
 
   private void startOnceRecorded(Lease lease) {
-    lease.renewing = true;
+    lease.startRecording();
     settlements
         .record(lease.delivery())
         .thenAccept(recorded -> {
-          lease.renewing = false;
-          if (recorded && !stopping && !lease.overran) {
+          lease.answered();
+          if (recorded && !stopping && !lease.hasOverrun()) {
             start(lease);
           } else {
             finish(lease, Outcome.Action.RELEASE, "", Outcome.BY_POLICY);
@@ -212,7 +210,7 @@ public final class Subscription implements Part {
   private void upkeep() {
     long now = scheduler.now();
     boolean overfed = false;
-    while (!excess.isEmpty() && excess.element().receivedAtMillis + EXCESS_MILLIS <= now) {
+    while (!excess.isEmpty() && excess.element().receivedAtMillis() + EXCESS_MILLIS <= now) {
       feeds.ration(excess.element().dispatcher());
       release(excess.remove());
       overfed = true;
@@ -226,36 +224,35 @@ public final class Subscription implements Part {
 
   private void keepAlive(Lease lease, long now) {
     long stuckAt = lease.runEndsAtMillis() + UNWIND_MILLIS;
-    if (!lease.overran && now >= lease.runEndsAtMillis()) {
-      lease.overran = true;
+    if (!lease.hasOverrun() && now >= lease.runEndsAtMillis()) {
+      lease.markOverrun();
       scheduler.defer(() -> listener.overran(lease));
-    } else if (!lease.stuck && now >= stuckAt) {
-      lease.stuck = true;
+    } else if (!lease.isStuck() && now >= stuckAt) {
+      lease.markStuck();
       scheduler.defer(() -> listener.stuck(lease));
     }
-    if (lease.stuck) {
+    if (lease.isStuck()) {
       return;
     }
-    upkeep.ringBy(lease.overran ? stuckAt : lease.runEndsAtMillis());
-    if (lease.renewing || lease.isLost()) {
+    upkeep.ringBy(lease.hasOverrun() ? stuckAt : lease.runEndsAtMillis());
+    if (lease.isRenewing() || lease.isLost()) {
       return;
     }
     // Renewing a little early lets many leases share one wake-up and one message.
-    if (lease.renewAtMillis - lease.renewalMillis() / 4 > now) {
-      upkeep.ringBy(lease.renewAtMillis);
+    if (lease.renewAtMillis() - lease.renewalMillis() / 4 > now) {
+      upkeep.ringBy(lease.renewAtMillis());
       return;
     }
     long millis = Math.min(lease.lengthMillis(), Math.max(0, stuckAt + UNWIND_MILLIS - now));
-    lease.renewing = true;
-    lease.renewAtMillis = now + lease.renewalMillis();
+    lease.startRenewal(now);
     settlements
         .report(new Outcome(lease.delivery().lease(), Outcome.Action.EXTEND, "", millis))
         .whenComplete((status, failure) -> {
-          lease.renewing = false;
+          lease.answered();
           if (status == Outcome.Status.STALE) {
             lease.lose();
           } else if (running.contains(lease)) {
-            upkeep.ringBy(lease.renewAtMillis);
+            upkeep.ringBy(lease.renewAtMillis());
           }
         });
   }
@@ -265,8 +262,7 @@ public final class Subscription implements Part {
     public void delivered(WorkerReply.Deliveries deliveries) {
       long now = scheduler.now();
       for (Delivery job : deliveries.jobs()) {
-        Lease lease = new Lease(job, now);
-        lease.slackEndsAtMillis = now + deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS;
+        Lease lease = new Lease(job, now, deliveries.slackMillis() - ClientCore.TIMER_GRID_MILLIS);
         if (stopping) {
           release(lease);
         } else {

@@ -7,6 +7,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -26,6 +27,11 @@ class ArchitectureTest {
     "io.tidewater.dispatch..",
     "io.tidewater.control..",
     "io.tidewater.server.node.."
+  };
+
+  /** These do not keep the rule yet. Packages may leave this list, and none may join it. */
+  private static final String[] STILL_SHARING_FIELDS = {
+    "io.tidewater.dispatch..", "io.tidewater.log.lead", "io.tidewater.chaos.check"
   };
 
   /** What would make a run differ from one with the same seed. */
@@ -88,6 +94,28 @@ class ArchitectureTest {
         .beFreeOfCycles()
         .check(CLASSES);
     assertFieldsArePrivate("io.tidewater.log.store..");
+  }
+
+  /** Nested classes count as part of the class around them. */
+  @Test
+  void noClassWritesTheFieldsOfAnother() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(STILL_SHARING_FIELDS)
+        .should()
+        .setFieldWhere(
+            DescribedPredicate.describe(
+                "another class declares it",
+                write ->
+                    write.getTarget().resolveMember().stream()
+                        .anyMatch(field ->
+                            !outermost(field.getOwner())
+                                .equals(outermost(write.getOriginOwner())))))
+        .check(CLASSES);
+  }
+
+  private static JavaClass outermost(JavaClass type) {
+    return type.getEnclosingClass().map(ArchitectureTest::outermost).orElse(type);
   }
 
   private static void assertFieldsArePrivate(String packages) {

@@ -147,7 +147,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       } else if (held.remove() instanceof HttpContent content) {
         take(exchange, content);
       } else {
-        exchange.begun = true;
+        exchange.begin();
         if (exchange.expectsContinue) {
           writer.sendContinue();
         }
@@ -159,7 +159,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean mayTake(Exchange exchange) {
-    if (exchange.begun) {
+    if (exchange.hasBegun()) {
       return !(held.element() instanceof HttpContent content && content.content().isReadable())
           || exchange.hasRoom(() -> channel.eventLoop().execute(this::advance));
     }
@@ -178,7 +178,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (content instanceof LastHttpContent) {
       reading = null;
       exchange.endBody();
-      if (!exchange.keepAlive) {
+      if (!exchange.keepsAlive()) {
         stopReading();
       }
       if (exchange.upload == null) {
@@ -197,7 +197,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void answered(Exchange exchange, Response response) {
     if (channel.eventLoop().inEventLoop()) {
-      exchange.response = response;
+      exchange.answerWith(response);
       advance();
     } else {
       channel.eventLoop().execute(() -> answered(exchange, response));
@@ -207,10 +207,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Returns whether any was sent. */
   private boolean sendReplies() {
     boolean sent = false;
-    while (!running.isEmpty() && running.element().response != null) {
+    while (!running.isEmpty() && running.element().response() != null) {
       Exchange exchange = running.remove();
-      writer.send(exchange, requireNonNull(exchange.response));
-      if (!exchange.keepAlive) {
+      writer.send(exchange, requireNonNull(exchange.response()));
+      if (!exchange.keepsAlive()) {
         stopReading();
       }
       sent = true;
@@ -225,8 +225,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void end(HttpError error) {
     Route route = reading == null ? null : reading.route;
     Response farewell = route == null ? error.toResponse() : route.explain(error);
-    if (reading != null && reading.upload != null && reading.begun) {
-      reading.response = farewell;
+    if (reading != null && reading.upload != null && reading.hasBegun()) {
+      reading.answerWith(farewell);
     } else {
       running.add(new Exchange(server, farewell));
     }

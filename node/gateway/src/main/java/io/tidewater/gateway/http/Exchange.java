@@ -30,9 +30,9 @@ final class Exchange {
   /** Null unless the route runs while its body arrives. */
   final @Nullable Upload upload;
 
-  boolean keepAlive;
-  boolean begun;
-  @Nullable Response response;
+  private boolean keepAlive;
+  private boolean begun;
+  private @Nullable Response response;
 
   Exchange(
       HttpServer server,
@@ -73,6 +73,33 @@ final class Exchange {
     route = null;
     upload = null;
     response = farewell;
+  }
+
+  /** Whether the connection may take another request after this one. */
+  boolean keepsAlive() {
+    return keepAlive;
+  }
+
+  void makeLast() {
+    keepAlive = false;
+  }
+
+  /** Whether its head has been taken in. */
+  boolean hasBegun() {
+    return begun;
+  }
+
+  void begin() {
+    begun = true;
+  }
+
+  /** Null until it is answered. */
+  @Nullable Response response() {
+    return response;
+  }
+
+  void answerWith(Response reply) {
+    response = reply;
   }
 
   private Route.Kind kind() {

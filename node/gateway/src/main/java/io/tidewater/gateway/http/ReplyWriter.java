@@ -111,7 +111,7 @@ final class ReplyWriter {
                 .log("Could not send an HTTP reply of {} bytes", bytes);
             undo(response);
             var _ = channel.close();
-          } else if (!exchange.keepAlive) {
+          } else if (!exchange.keepsAlive()) {
             closeGently();
           }
           onWritten.run();
@@ -123,10 +123,10 @@ final class ReplyWriter {
     headers.add(HttpHeaderNames.DATE, HttpDate.now());
     headers.add("x-content-type-options", "nosniff");
     response.headers().forEach(headers::add);
-    if (!exchange.keepAlive || !exchange.request.head().protocolVersion().isKeepAliveDefault()) {
+    if (!exchange.keepsAlive() || !exchange.request.head().protocolVersion().isKeepAliveDefault()) {
       headers.add(
           HttpHeaderNames.CONNECTION,
-          exchange.keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+          exchange.keepsAlive() ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
     }
     server.traffic.countReply(response.status());
   }
@@ -139,7 +139,7 @@ final class ReplyWriter {
       send(exchange, Response.of(response.contentType(), new byte[0]));
       return;
     }
-    exchange.keepAlive = false;
+    exchange.makeLast();
     exchange.claim.release();
     var start =
         new DefaultHttpResponse(
