@@ -43,40 +43,6 @@ public record ClusterMap(
           0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(),
           List.of(), 0, List.of(), null);
 
-  /** A map with no shared limits and no schedules. */
-  public ClusterMap(
-      long clusterId,
-      long version,
-      int formatVersion,
-      int copies,
-      List<Member> members,
-      List<Integer> controlNodes,
-      List<Shard> shards,
-      Map<TypeName, Policy> policies,
-      Map<String, Integer> queueWidths,
-      List<Forming> forming,
-      List<Split> splits,
-      List<Integer> controlLeaving,
-      int foundingNodes,
-      List<Integer> removed) {
-    this(
-        clusterId,
-        version,
-        formatVersion,
-        copies,
-        members,
-        controlNodes,
-        shards,
-        policies,
-        queueWidths,
-        forming,
-        splits,
-        controlLeaving,
-        foundingNodes,
-        removed,
-        null);
-  }
-
   public ClusterMap with(@Nullable Definitions others) {
     return Records.with(ClusterMap.class, this, "definitions", others);
   }

@@ -27,32 +27,6 @@ public record Policy(
   public static final Policy EMPTY =
       new Policy(null, null, null, null, null, null, null, null, null, null, null, null);
 
-  /** A policy with no labels, shared limit or expiry. */
-  public Policy(
-      @Nullable List<Long> retryMillis,
-      @Nullable Long leaseMillis,
-      @Nullable Long maxRunMillis,
-      @Nullable Long rememberMillis,
-      @Nullable Double ratePerSecond,
-      @Nullable Integer concurrency,
-      @Nullable Double weight,
-      @Nullable Boolean paused,
-      @Nullable Long queueQuotaBytes) {
-    this(
-        retryMillis,
-        leaseMillis,
-        maxRunMillis,
-        rememberMillis,
-        ratePerSecond,
-        concurrency,
-        weight,
-        paused,
-        queueQuotaBytes,
-        null,
-        null,
-        null);
-  }
-
   public Policy withRetries(@Nullable List<Long> waitsMillis) {
     return Records.with(Policy.class, this, "retryMillis", waitsMillis);
   }

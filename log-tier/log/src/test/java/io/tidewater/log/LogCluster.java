@@ -107,12 +107,12 @@ final class LogCluster {
                 splits,
                 List.of(),
                 0,
-                List.of()));
+                List.of(), null));
     onEach(node -> node.log.topologyChanged(topology));
   }
 
   void rememberRareIdsFor(long millis) {
-    setRarePolicy(new Policy(null, null, null, millis, null, null, null, null, null));
+    setRarePolicy(Policy.EMPTY.withRemember(millis));
   }
 
   void setRarePolicy(Policy policy) {
