@@ -107,7 +107,8 @@ final class LogCluster {
                 splits,
                 List.of(),
                 0,
-                List.of(), null));
+                List.of(),
+                null));
     onEach(node -> node.log.topologyChanged(topology));
   }
 

@@ -189,6 +189,11 @@ final class EnqueueCommand extends ClientCommand {
     if (line.number() == 1 && (bytes[0] & 0xFE) == 0xFE) {
       throw new UserError("line 1: the file is in UTF-16; save it as UTF-8");
     }
+    // Or the array's last job, which alone has no comma after it, would be enqueued by itself.
+    if (line.number() == 1 && bytes[0] == '[') {
+      throw new UserError(
+          "line 1: the file is a JSON array; give one job a line, as `jq -c '.[]'` does");
+    }
     try {
       JobReader.Item item = reader.read(bytes);
       if (item.problem() != null) {

@@ -52,6 +52,13 @@ class EverydayUseTest {
   }
 
   @Test
+  void aJsonArrayIsRefusedWhole() throws Exception {
+    String array = "[\n{\"type\":\"t\"},\n{\"type\":\"t\",\"id\":\"last\"}\n]";
+    Run.on(cluster, array, "enqueue", "--queue", "array").failedWith("one job a line");
+    run("job", "show", "last").failedWith("no unfinished or dead job");
+  }
+
+  @Test
   void aCommandGetsThePayloadAsInputAndNoShellSeesIt() throws Exception {
     String payload = "$(echo no) `echo no`; * \n";
     run("enqueue", "-q", "shell", "-t", "t", "--id", "s1", "--payload", payload).ok();

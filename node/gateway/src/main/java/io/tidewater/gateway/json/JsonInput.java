@@ -73,7 +73,10 @@ public final class JsonInput {
       throw new BadJsonException("the JSON is past a limit: " + e.getOriginalMessage());
     } catch (JacksonException e) {
       String where = e.getLocation() == null ? "" : " at byte " + e.getLocation().getByteOffset();
-      throw new BadJsonException("malformed JSON" + where + ": " + e.getOriginalMessage());
+      // The parser goes on to name settings of its own, which no sender can change.
+      String why =
+          e.getOriginalMessage().replaceFirst("(: enable `| \\(not recognized as one).*", "");
+      throw new BadJsonException("malformed JSON" + where + ": " + why);
     }
   }
 

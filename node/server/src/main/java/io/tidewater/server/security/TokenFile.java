@@ -16,9 +16,12 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -32,6 +35,7 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
 
@@ -104,15 +108,26 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
     try {
       return JSON.readValue(Files.readAllBytes(file), TokenFile.class);
     } catch (JacksonException e) {
-      // The parser's own message may quote a secret, so neither it nor the exception is passed on.
-      String cause =
-          e.getCause() instanceof IllegalArgumentException invalid
-              ? invalid.getMessage()
-              : "expected JSON with cluster_secret and tokens, each token with name, secret,"
-                  + " and any of produce, work, admin and read";
-      int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
-      throw new IOException(file + ", line " + line + ": " + cause);
+      int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
+      throw new IOException(file + (line > 0 ? ", line " + line : "") + ": " + causeOf(e));
     }
+  }
+
+  /** The parser's own message may quote a secret, so neither it nor the exception is passed on. */
+  private static String causeOf(JacksonException failure) {
+    if (failure.getCause() instanceof IllegalArgumentException invalid) {
+      return String.valueOf(invalid.getMessage());
+    }
+    if (failure instanceof StreamReadException) {
+      return "not valid JSON, or a field is given twice";
+    }
+    String shape =
+        "expected JSON with cluster_secret and tokens, each token with name, secret,"
+            + " and any of produce, work, admin and read";
+    return failure instanceof UnrecognizedPropertyException unknown
+            && unknown.getPropertyName().length() < SECRET_CHARS_MIN
+        ? "unknown field " + unknown.getPropertyName() + "; " + shape
+        : shape;
   }
 
   /** Replaces the file atomically, readable by its owner alone. */
