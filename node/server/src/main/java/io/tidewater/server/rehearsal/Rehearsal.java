@@ -8,12 +8,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Takes three simulated nodes through a restart and a crash under load, only so that this JVM has
- * loaded, linked and compiled that code. A node that first meets it as it takes over a busy shard
- * holds the shard's jobs up for some hundred milliseconds.
+ * Takes three simulated nodes through a brownout, a restart and a crash under load, only so that
+ * this JVM has loaded, linked and compiled that code. A node that first meets it as it takes over a
+ * busy shard, or as a backlog begins or ends, holds the shard's jobs up for some hundred
+ * milliseconds.
  */
 public final class Rehearsal {
-  private static final long QUOTA_BYTES = 16 << 20;
+  private static final long QUOTA_BYTES = 48 << 20;
   private static final long STEP_MILLIS_MAX = 10_000;
   private static final int BUSY_MILLIS_APART = 4;
   private static final int CALM_MILLIS_APART = 100;
@@ -41,6 +42,11 @@ public final class Rehearsal {
     hosts.forEach(load::connect);
     load.runFor(3_000, CALM_MILLIS_APART);
     load.runFor(400, BUSY_MILLIS_APART);
+    load.setStalled(true);
+    load.runFor(1_600, BUSY_MILLIS_APART);
+    load.askForStats();
+    load.setStalled(false);
+    load.runFor(3_000, 5 * BUSY_MILLIS_APART);
     for (Host<HostedNode> host : hosts.subList(0, 2)) {
       restart(host);
     }
