@@ -229,7 +229,9 @@ Reading every other deletion then found three more that a power cut could undo: 
 Suspects still run one at a time, so 64 jobs of an hour that lose two workers cost 64 worker-hours. Running them in halving groups would cost the culprit's workers one or two more crashes. That was weighed and not built.
 
 Seed 40180151 at 2bf055e5 had 20 shards and 7 queues on a dispatcher of 64 KB, which started about four jobs a second. Its records had made the bound on credit negative, so every session seemed both low on credit and hoarding it.
-Each spoke at every tick, and lost its round and its place in the lists of types every two seconds. A dispatcher of the least size meets that at about 2,700 shards (`CrowdingTest`). Mending it alone did not make the seed pass at its commit.
+Each spoke at every tick, and lost its round and its place in the lists of types every two seconds. A dispatcher of the least size meets that at about 2,700 shards (`CrowdingTest`). Mending that alone did not make the seed pass at its commit, so we forced its sizes on other seeds, and 16 of 24 failed, even in calm weather.
+A dispatcher that has forgotten types walks each shard's list for each pool, and paid for all those walks at once. They filled the memory, and left no room for the types that would have ended them.
+Each pool now has one walk, and further ones share a 32nd of the memory. The first nine of those seeds, of which six had failed, then passed.
 
 ### Checks that were tightened
 

@@ -89,6 +89,7 @@ final class Listings {
   private final TypeEviction eviction;
   private final SequencedMap<Subject, Listing> listings = new LinkedHashMap<>();
   private final Map<Long, Pass> openPages = new HashMap<>();
+  private long passBytes;
   private long lastId;
   private boolean stirred;
 
@@ -193,10 +194,13 @@ final class Listings {
       }
       int count = pageSize(listing.subject);
       Victims victims = victimsFor(listing, count, now);
-      if (victims == null || (pass == null && !memory.tryTake(Use.SESSIONS, PASS_BYTES))) {
+      if (victims == null) {
         return;
       }
       if (pass == null) {
+        if (!payForPass(listing)) {
+          continue;
+        }
         pass = new Pass(listing, session);
         listing.passes.put(index, pass);
         listing.wanted.clear(index);
@@ -205,6 +209,15 @@ final class Listings {
       listing.nextSession = index + 1;
       ask(pass, count);
     }
+  }
+
+  /** One for each pool and shard could fill the memory, and leave no room to finish any. */
+  private boolean payForPass(Listing listing) {
+    boolean paid =
+        (listing.passes.isEmpty() || passBytes < memory.limitBytes() / 32)
+            && memory.tryTake(Use.SESSIONS, PASS_BYTES);
+    passBytes += paid ? PASS_BYTES : 0;
+    return paid;
   }
 
   private int pageSize(Subject subject) {
@@ -269,6 +282,7 @@ final class Listings {
   private void end(Pass pass) {
     if (pass.listing.passes.remove(pass.session.index, pass)) {
       memory.free(Use.SESSIONS, PASS_BYTES);
+      passBytes -= PASS_BYTES;
     }
   }
 }

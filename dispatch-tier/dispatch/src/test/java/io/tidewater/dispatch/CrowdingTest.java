@@ -102,6 +102,20 @@ class CrowdingTest {
   }
 
   @Test
+  void manyPoolsWithForgottenTypesAtManyShardsAreAllServed() {
+    var rig = new Rig(1, 4 * MEMORY, 1, 60);
+    List<FakeJob> jobs = new ArrayList<>();
+    for (int pool = 0; pool < 12; pool++) {
+      List<String> types =
+          IntStream.range(15 * pool, 15 * pool + 15).mapToObj(i -> "type" + i).toList();
+      new FakeWorker(rig, types, 4, false, FakeWorker.sleeping(rig, 20));
+      rig.shards.forEach(shard -> types.forEach(type -> jobs.add(shard.enqueue(type, 100, 0))));
+    }
+    rig.runMillis(120_000);
+    assertThat(jobs.stream().filter(job -> !job.finished).count()).isZero();
+  }
+
+  @Test
   void aTypeThatLosesItsRecordKeepsItsRate() {
     var rig = new Rig(1, MEMORY, 1, 1);
     rig.setPolicy("paced", Policies.rate(1));
