@@ -139,7 +139,11 @@ public final class Damage {
         .gate()
         .run(
             Background.Pool.MAINTENANCE,
-            () -> reader.read(slice, (_, _, _) -> {}),
+            () -> {
+              // The system would read megabytes ahead of a plain read, and hold up the log's syncs.
+              reader.fetch(slice);
+              return reader.read(slice, (_, _, _) -> {});
+            },
             damaged -> {
               store.noteDamaged(damaged);
               done.accept(sliceBytes);

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,7 +31,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColdLanes {
   /** A cached lane's objects and map entries. */
-  private static final int BYTES_PER_LANE = 280;
+  private static final int BYTES_PER_LANE = 296;
+
+  /** A checkpoint finds it in the background, so that publishing new counts takes no look-up. */
+  private static final class Cached {
+    Rows.Lane lane;
+
+    Cached(Rows.Lane lane) {
+      this.lane = lane;
+    }
+  }
+
+  /** {@code cached} is set if the lane stays in the cache. */
+  private record Change(Rows.Lane before, Rows.Lane after, @Nullable Cached cached) {}
 
   /**
    * One checkpoint's changes. Its background task has the only use of it until {@link #publish}.
@@ -41,13 +52,14 @@ public final class ColdLanes {
     private final Map<Integer, Rows.Lane> before = new TreeMap<>();
     private final Map<TypeName, Integer> numbers = new HashMap<>();
     private final Map<Integer, RunningTally> changes = new HashMap<>();
-    private final List<Rows.Lane> after = new ArrayList<>();
+    private final List<Change> changed = new ArrayList<>();
     private final List<String> queuesToSum = List.copyOf(unsummed);
     private final Map<String, Long> sums = new HashMap<>();
     private final List<Rows.Lane> reloaded = new ArrayList<>();
     private final boolean reloads = fitsAgain();
     private final int firstNew;
     private int nextNumber;
+    private Tally totalAfter = total;
 
     private Step(int nextNumber) {
       firstNew = nextNumber;
@@ -56,7 +68,7 @@ public final class ColdLanes {
 
     /** Makes the lane if there is none. */
     public int numberOf(TypeName name) throws IOException {
-      Rows.Lane lane = byName.get(name);
+      Rows.Lane lane = cached(name);
       Integer number = lane != null ? Integer.valueOf(lane.number()) : numbers.get(name);
       if (number != null) {
         return number;
@@ -80,18 +92,19 @@ public final class ColdLanes {
     public void write(Rows.Shard shard, List<Index.Change> into) throws IOException {
       for (int number : changes.keySet()) {
         if (!before.containsKey(number)) {
-          Rows.Lane cached = byNumber.get(number);
+          Rows.Lane cached = cached(number);
           before.put(number, cached != null ? cached : Objects.requireNonNull(rows.read(number)));
         }
       }
-      Tally sum = total;
       for (Rows.Lane old : before.values()) {
         Tally change = changes.getOrDefault(old.number(), new RunningTally()).tally();
-        after.add(new Rows.Lane(old.number(), old.name(), old.tally().plus(change)));
-        rows.put(after.getLast(), old.number() >= firstNew, into);
-        sum = sum.plus(change);
+        Rows.Lane lane = new Rows.Lane(old.number(), old.name(), old.tally().plus(change));
+        boolean stays = !reloads && !lane.tally().isEmpty();
+        changed.add(new Change(old, lane, stays ? byNumber.get(lane.number()) : null));
+        rows.put(lane, old.number() >= firstNew, into);
+        totalAfter = totalAfter.plus(change);
       }
-      into.add(rows.put(LaneRows.Stamp.of(shard, sum)));
+      into.add(rows.put(LaneRows.Stamp.of(shard, totalAfter)));
       if (reloads) {
         rows.forEach(reloaded::add);
       }
@@ -107,19 +120,19 @@ public final class ColdLanes {
       reloaded.forEach(ColdLanes.this::cache);
       bytesByQueue.putAll(sums);
       queuesToSum.forEach(unsummed::remove);
-      Iterator<Rows.Lane> olds = before.values().iterator();
-      after.forEach(lane -> replace(olds.next(), lane));
-      listed = after.isEmpty() && !reloads ? listed : null;
+      changed.forEach(ColdLanes.this::apply);
+      total = totalAfter;
+      listed = changed.isEmpty() && !reloads ? listed : null;
     }
   }
 
   private final LaneRows rows;
   private final NameBudget budget;
 
-  /** The one that changed last comes last. */
-  private final SequencedMap<Integer, Rows.Lane> byNumber = new LinkedHashMap<>();
+  /** Once half of the budget is used, the one that changed last comes last. */
+  private final SequencedMap<Integer, Cached> byNumber = new LinkedHashMap<>();
 
-  private final Map<TypeName, Rows.Lane> byName = new HashMap<>();
+  private final Map<TypeName, Cached> byName = new HashMap<>();
 
   /** Only for the queues that {@link #bytesOf} has been asked about. */
   private final Map<String, Long> bytesByQueue = new HashMap<>();
@@ -146,6 +159,7 @@ public final class ColdLanes {
     bytesMax = budget.shareBytes();
     rows.forEach(lane -> {
       countIn(lane, 1);
+      total = total.plus(lane.tally());
       cache(lane);
       trim();
     });
@@ -168,7 +182,7 @@ public final class ColdLanes {
   /** Follows a step, once the reads that began before it have ended. */
   public void trim() {
     while (cachedBytes > bytesMax) {
-      uncache(byNumber.firstEntry().getValue());
+      uncache(byNumber.firstEntry().getValue().lane);
       listed = null;
     }
   }
@@ -180,17 +194,25 @@ public final class ColdLanes {
 
   /** Null if there is no such lane, or memory lacks it. */
   public Rows.@Nullable Lane cached(int number) {
-    return byNumber.get(number);
+    return laneOf(byNumber.get(number));
   }
 
   public Rows.@Nullable Lane cached(TypeName name) {
-    return byName.get(name);
+    return laneOf(byName.get(name));
+  }
+
+  private static Rows.@Nullable Lane laneOf(@Nullable Cached cached) {
+    return cached == null ? null : cached.lane;
   }
 
   /** Any thread may keep the list. */
   public List<Rows.Lane> cached() {
-    listed = listed != null ? listed : List.copyOf(byNumber.values());
+    listed = listed != null ? listed : byNumber.values().stream().map(cached -> cached.lane).toList();
     return listed;
+  }
+
+  int cachedCount() {
+    return byNumber.size();
   }
 
   Tally total() {
@@ -214,7 +236,7 @@ public final class ColdLanes {
   public long bytesOf(String queue) {
     if (bytesByQueue.putIfAbsent(queue, 0L) == null) {
       Map<String, Long> one = new HashMap<>(Map.of(queue, 0L));
-      byNumber.values().forEach(lane -> addBytes(one, lane, 1));
+      byNumber.values().forEach(cached -> addBytes(one, cached.lane, 1));
       bytesByQueue.putAll(one);
       if (!isWhole()) {
         unsummed.add(queue);
@@ -256,22 +278,27 @@ public final class ColdLanes {
 
     /** In the read's callback. Null only if the lane's jobs have finished. */
     public @Nullable TypeName of(int number) {
-      Rows.Lane lane = byNumber.get(number);
+      Rows.Lane lane = cached(number);
       return lane != null ? lane.name() : read.get(number);
     }
   }
 
   /** Thousands change in each checkpoint of a backlog, and nearly all only in their counts. */
-  private void replace(Rows.Lane old, Rows.Lane lane) {
-    if (!lane.tally().isEmpty() && byName.replace(lane.name(), lane) != null) {
-      byNumber.putLast(lane.number(), lane);
-      total = total.plus(lane.tally()).minus(old.tally());
-      addBytes(bytesByQueue, old, -1);
-      addBytes(bytesByQueue, lane, 1);
-    } else {
-      countIn(old, -1);
-      countIn(lane, 1);
-      cache(lane);
+  private void apply(Change change) {
+    Cached cached = change.cached();
+    if (cached == null) {
+      countIn(change.before(), -1);
+      countIn(change.after(), 1);
+      cache(change.after());
+      return;
+    }
+    cached.lane = change.after();
+    if (cachedBytes > bytesMax / 2) {
+      byNumber.putLast(cached.lane.number(), cached);
+    }
+    if (!bytesByQueue.isEmpty()) {
+      addBytes(bytesByQueue, change.before(), -1);
+      addBytes(bytesByQueue, change.after(), 1);
     }
   }
 
@@ -279,7 +306,6 @@ public final class ColdLanes {
     if (!lane.tally().isEmpty()) {
       count += sign;
       nameBytes += (long) sign * lane.name().sizeBytes();
-      total = sign > 0 ? total.plus(lane.tally()) : total.minus(lane.tally());
       addBytes(bytesByQueue, lane, sign);
     }
   }
@@ -292,8 +318,9 @@ public final class ColdLanes {
   private void cache(Rows.Lane lane) {
     uncache(lane);
     if (!lane.tally().isEmpty()) {
-      byNumber.put(lane.number(), lane);
-      byName.put(lane.name(), lane);
+      Cached cached = new Cached(lane);
+      byNumber.put(lane.number(), cached);
+      byName.put(lane.name(), cached);
       cachedBytes += BYTES_PER_LANE + lane.name().sizeBytes();
     }
   }

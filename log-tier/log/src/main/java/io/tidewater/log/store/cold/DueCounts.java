@@ -101,7 +101,9 @@ public final class DueCounts {
     public void publish() {
       if (before != null) {
         before.putAll(after);
-        before.keySet().removeIfInt(lane -> cold.lanes().cached(lane) == null);
+        if (before.size() > cold.lanes().cachedCount()) {
+          before.keySet().removeIfInt(lane -> cold.lanes().cached(lane) == null);
+        }
       }
     }
   }
