@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class BatchWriter {
   private static final byte[] PADDING = new byte[BatchHeader.BLOCK_BYTES];
 
+  /** A batch in this last part of a new file fills it out, which saves that a sync of its own. */
+  private static final int LAST_PART = 32;
+
   private final Disk disk;
   private final WriteMark mark;
   private final int segmentBytes;
@@ -20,6 +23,12 @@ final class BatchWriter {
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private @Nullable SegmentFile lastFile;
   private long end;
+
+  /**
+   * Files must leave the log in order. The sync can wait until another does, and a backlog's new file
+   * has brought one by then.
+   */
+  private boolean deletionIsUnsynced;
 
   /** It tells of a part of the log that is lost, and must not do so again after a power cut. */
   private boolean markIsAhead;
@@ -44,7 +53,7 @@ final class BatchWriter {
       if (old.spare()) {
         clear(old.file());
       } else {
-        delete(old.file());
+        unlink(old.file());
       }
     }
     if (previousEnd != end) {
@@ -57,6 +66,8 @@ final class BatchWriter {
     lastFile = null;
     if (offset == 0) {
       begin(file, before);
+    } else if (segmentBytes - offset <= segmentBytes / LAST_PART) {
+      fillOut(file);
     }
     BatchHeader header = encode(batch, segment.salt(), previousEnd);
     file.write(offset, buffer, uncached);
@@ -76,14 +87,27 @@ final class BatchWriter {
   }
 
   SegmentFile delete(SegmentFile file) throws IOException {
-    file.delete();
-    syncFolder();
+    unlink(file);
+    syncDeletion();
     return file;
   }
 
+  private void unlink(SegmentFile file) throws IOException {
+    syncDeletion();
+    file.delete();
+    deletionIsUnsynced = true;
+  }
+
+  private void syncDeletion() throws IOException {
+    if (deletionIsUnsynced) {
+      syncFolder();
+    }
+  }
+
   private void begin(SegmentFile file, @Nullable SegmentFile before) throws IOException {
-    if (before != null) {
+    if (before != null && before.size() < segmentBytes) {
       fillOut(before);
+      before.sync();
     }
     file.open();
     if (file.size() > 0) {
@@ -92,17 +116,15 @@ final class BatchWriter {
     }
   }
 
-  private static void clear(SegmentFile file) throws IOException {
+  private void clear(SegmentFile file) throws IOException {
+    syncDeletion();
     file.writeZeros(0, BatchHeader.BLOCK_BYTES);
     file.sync();
   }
 
   /** Only a whole file is reused, since only that is sure to need no more room on the disk. */
   private void fillOut(SegmentFile file) throws IOException {
-    if (file.size() < segmentBytes) {
-      file.writeZeros(file.size(), segmentBytes);
-      file.sync();
-    }
+    file.writeZeros(file.size(), segmentBytes);
   }
 
   private BatchHeader encode(Batch batch, long salt, long previousEnd) {
@@ -127,6 +149,7 @@ final class BatchWriter {
   private void syncFolder() throws IOException {
     try {
       disk.syncFolder(SegmentFile.FOLDER);
+      deletionIsUnsynced = false;
     } catch (IOException e) {
       throw new IOException("cannot sync the write-ahead log's folder: " + e.getMessage(), e);
     }
