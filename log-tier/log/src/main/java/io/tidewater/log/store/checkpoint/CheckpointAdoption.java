@@ -3,17 +3,14 @@ package io.tidewater.log.store.checkpoint;
 import static io.tidewater.platform.Invariant.check;
 
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.StoreListener;
 import io.tidewater.log.store.cold.ColdJobs;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.hot.HotJobs;
 import io.tidewater.log.store.hot.HotJobs.HotJob;
-import io.tidewater.log.store.hot.HotPage;
-import io.tidewater.log.store.hot.Spill;
 import io.tidewater.log.store.index.SpillFile;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,8 +39,8 @@ final class CheckpointAdoption {
           store
               .loose()
               .between(
-                  plan.spill().getFirst().ref().sequence(),
-                  plan.spill().getLast().ref().sequence()));
+                  plan.spill().firstSequence(),
+                  plan.spill().lastSequence()));
     }
   }
 
@@ -90,40 +87,20 @@ final class CheckpointAdoption {
     file.markActive(store.nowMillis());
     cold.add(file);
     store.storage().kept().add(store.shard(), file);
-    Spill spill = plan.spill();
-    BitSet lanesSeen = new BitSet();
-    for (int i = 0; i < spill.size(); i++) {
-      HotPage page = spill.pages().get(i);
-      int row = spill.rows().getInt(i);
-      long sequence = page.get(row, HotPage.SEQUENCE);
-      if (page.get(row, HotPage.LENGTH) == 0) {
-        file.finish(sequence);
-        cold.markDirty(file);
-        continue;
-      }
-      int lane = (int) page.get(row, HotPage.LANE);
-      if (store.listener() != null && !lanesSeen.get(lane)) {
-        lanesSeen.set(lane);
-        store.listener().spillingPlain(store.hot().nameAt(page, row), file.last());
-      }
-      HotJob withStatus = store.hot().statusOf(sequence) == null ? null : store.hot().get(sequence);
-      store.hot().removeSpilled(page, row);
-      if (withStatus != null) {
-        adoptStatus(file, withStatus, spill.statuses().get(i));
-      }
+    StoreListener listener = store.listener();
+    if (listener != null) {
+      plan.spill().forEachType(name -> listener.spillingPlain(name, file.last()));
     }
-    store.hot().dropEmptyPages(file.last());
-  }
-
-  private void adoptStatus(SpillFile file, HotJob job, HotJobs.@Nullable Changed written) {
-    JobRef ref = job.ref();
-    if (written != null && written.status() == ref.status()) {
-      evicted(ref);
-    } else {
-      file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
-      cold.putUnflushed(ref);
+    HotJobs.Spilled spilled = store.hot().remove(plan.spill(), listener != null);
+    spilled.finished().forEachOrderedLong(file::finish);
+    for (HotJob job : spilled.changed()) {
+      file.setStatus(job.ref().sequence(), job.ref().statusOrInitial(), job.statusIndex());
+      cold.putUnflushed(job.ref());
+    }
+    if (!spilled.finished().isEmpty() || !spilled.changed().isEmpty()) {
       cold.markDirty(file);
     }
+    spilled.withStatus().forEach(this::evicted);
   }
 
   /**

@@ -232,46 +232,39 @@ final class CheckpointWriter {
   }
 
   private void spill() throws IOException {
-    Spill jobs = plan.spill();
+    Spill spill = plan.spill();
     SpillFile file =
         SpillFile.empty(
-            nextFile++,
-            jobs.getFirst().ref().sequence(),
-            jobs.getLast().ref().sequence(),
-            jobs.bytes(),
-            jobs.kept(),
-            0);
+            nextFile++, spill.firstSequence(), spill.lastSequence(), spill.bytes(), spill.kept(), 0);
     SpillWriter writer = new SpillWriter(store, file.id());
-    int[] lanesByHotLane = new int[jobs.hotLanes()];
-    for (int i = 0; i < jobs.size(); i++) {
-      HotJob job = jobs.get(i);
-      JobRef ref = job.ref();
-      file.add(ref.sequence());
-      spilledIds.add(new IdEntries.Listed(ref.name().queue(), job.id()));
-      if (ref.status() != null) {
-        file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
-      }
-      int hotLane = jobs.hotLaneOf(i);
-      if (lanesByHotLane[hotLane] == 0) {
-        lanesByHotLane[hotLane] = lanes.numberOf(ref.name());
-      }
-      writer.add(
-          Extent.of(job),
-          ref.hash(),
-          lanesByHotLane[hotLane],
-          ref.enqueuedAtMillis(),
-          ref.status() == null);
+    List<HotJob> jobs = spill.jobs();
+    for (HotJob job : jobs) {
+      list(job, file, writer);
     }
     List<Rows.Slot> slots = file.kept() == null ? writer.write(damaged) : writer.leaveInLog();
     for (int i = 0; i < slots.size(); i++) {
-
-      count(slots.get(i), slots.get(i).plain() ? null : jobs.get(i).ref().status());
+      count(slots.get(i), jobs.get(i).ref().status());
     }
     plan.slots()
         .add(file, slots, file.kept() == null ? _ -> file.id() : writer::keptSegmentOf, changes);
     changes.add(index.put(file.toRow()));
     spilled = file;
     spilledSlots = slots;
+  }
+
+  private void list(HotJob job, SpillFile file, SpillWriter writer) throws IOException {
+    JobRef ref = job.ref();
+    file.add(ref.sequence());
+    spilledIds.add(new IdEntries.Listed(ref.name().queue(), job.id()));
+    if (ref.status() != null) {
+      file.setStatus(ref.sequence(), ref.statusOrInitial(), job.statusIndex());
+    }
+    writer.add(
+        Extent.of(job),
+        ref.hash(),
+        lanes.numberOf(ref.name()),
+        ref.enqueuedAtMillis(),
+        ref.status() == null);
   }
 
   private void count(Rows.Slot slot, @Nullable Status status) {

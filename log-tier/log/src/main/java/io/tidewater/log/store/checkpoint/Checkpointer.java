@@ -168,7 +168,7 @@ public final class Checkpointer {
       ColdIds.Step ids,
       DueCounts.Step due) {
     HotJob staysHot =
-        store.hot().firstFrom(spill.isEmpty() ? 0 : spill.getLast().ref().sequence() + 1);
+        store.hot().firstFrom(spill.isEmpty() ? 0 : spill.lastSequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;
     Checkpoint place =
         installing != null

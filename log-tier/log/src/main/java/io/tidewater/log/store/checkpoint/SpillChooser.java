@@ -1,11 +1,9 @@
 package io.tidewater.log.store.checkpoint;
 
-import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.hot.Spill;
 import io.tidewater.log.store.index.Rows;
-import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.kept.KeptSegments;
 import java.util.TreeSet;
 
@@ -21,6 +19,10 @@ final class SpillChooser {
    */
   private static final int SMALL_JOBS_PER_FILE_MIN = 16_384;
 
+  /** A job with a status takes ten times as long to leave memory. */
+  private static final int STATUSES_PER_FILE_MIN = 4_096;
+
+  private static final int STATUSES_PER_FILE_MAX = 16_384;
   private static final int BACKLOG_PARTS = 64;
 
   private final ShardStore store;
@@ -65,7 +67,7 @@ final class SpillChooser {
   }
 
   boolean fits(Spill spill) {
-    boolean freesLog = spill.getLast().addedIndex() <= throughIndex;
+    boolean freesLog = spill.lastAddedIndex() <= throughIndex;
     return spill.kept() != null || store.storage().space().canSpill(spill.bytes(), freesLog);
   }
 
@@ -83,14 +85,14 @@ final class SpillChooser {
     if (!isCrowded()) {
       return JOBS_PER_FILE_MAX;
     }
-    int jobs =
-        Math.clamp(
-            store.cold().total().jobs() / BACKLOG_PARTS,
-            SMALL_JOBS_PER_FILE_MIN,
-            JOBS_PER_FILE_MAX);
+    int jobs = shareOfBacklog(SMALL_JOBS_PER_FILE_MIN, JOBS_PER_FILE_MAX);
     return store.cold().filesByFirst().isEmpty()
         ? 1 + store.storage().platform().random().nextInt(jobs)
         : jobs;
+  }
+
+  private int shareOfBacklog(int least, int most) {
+    return Math.clamp(store.cold().total().jobs() / BACKLOG_PARTS, least, most);
   }
 
   private Spill oldest(int jobsMax, boolean emptying) {
@@ -100,16 +102,14 @@ final class SpillChooser {
     Spill spill =
         store
             .hot()
-            .choose((chosen, sequence, addedIndex, walPosition, length) -> {
-              boolean aged = all || addedIndex <= throughIndex || sequence < belowSequence;
-              boolean fits =
-                  chosen.isEmpty()
-                      || (chosen.bytes() + length <= store.storage().fileBytesMax()
-                          && chosen.size() < jobsMax
-                          && chosen.errorBytes() < store.errorBytesPerWrite()
-                          && sequence - chosen.pages().getFirst().first() < SpillFile.SPAN_MAX);
-              return aged && fits && placement.admits(WalSegments.segmentOf(walPosition));
-            });
+            .choose(
+                all ? Spill.Aged.ALL : new Spill.Aged(throughIndex, belowSequence),
+                new Spill.Limits(
+                    store.storage().fileBytesMax(),
+                    jobsMax,
+                    shareOfBacklog(STATUSES_PER_FILE_MIN, STATUSES_PER_FILE_MAX),
+                    store.errorBytesPerWrite(),
+                    placement::admits));
     placement.applyTo(spill);
     return spill;
   }
@@ -126,9 +126,6 @@ final class SpillChooser {
     }
 
     boolean admits(long segment) {
-      if (segment == lastSegment) {
-        return true;
-      }
       boolean keeps = store.writesNewestFormat() && node.wouldKeep(segment, mayTakeMore);
       boolean alike =
           kept.isEmpty() ? !keeps : keeps && node.groupOf(segment) == node.groupOf(lastSegment);

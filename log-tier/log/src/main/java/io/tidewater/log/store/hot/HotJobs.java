@@ -8,6 +8,7 @@ import static io.tidewater.log.store.hot.HotPage.LENGTH;
 import static io.tidewater.log.store.hot.HotPage.SEQUENCE;
 import static io.tidewater.log.store.hot.HotPage.WAL_POSITION;
 
+import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,14 +54,13 @@ public final class HotJobs {
     boolean goesOn(HotPage page, int row);
   }
 
-  /** Says whether the next oldest job joins a spill. */
-  public interface Chooser {
-    boolean takes(Spill chosen, long sequence, long addedIndex, long walPosition, int length);
-  }
-
-  public interface PlaceVisitor {
-    boolean goesOn(long walPosition, int length);
-  }
+  /**
+   * What a spill's file does not say about its jobs.
+   *
+   * @param changed those with a newer status than it has
+   * @param withStatus those that still have the status that it has, if they were asked for
+   */
+  public record Spilled(LongArrayList finished, List<HotJob> changed, List<JobRef> withStatus) {}
 
   private final HotLanes lanes = new HotLanes();
 
@@ -109,6 +110,7 @@ public final class HotJobs {
     count(page, row, before, -1);
     Changed after = new Changed(status, Math.max(index, before == null ? 0 : before.index()));
     statuses.put(sequence, after);
+    page.markStatus(row);
     count(page, row, after, 1);
   }
 
@@ -130,15 +132,41 @@ public final class HotJobs {
     return true;
   }
 
-  /** Like {@link #remove}, for one of a spill's many jobs. {@link #dropEmptyPages} follows them. */
-  public void removeSpilled(HotPage page, int row) {
-    if (byHash != null) {
-      byHash.removeLater(idKeyAt(page, row), page.get(row, SEQUENCE));
+  /** Removes the jobs that have become cold. */
+  public Spilled remove(Spill spill, boolean listsStatuses) {
+    Spilled spilled = new Spilled(new LongArrayList(), new ArrayList<>(), new ArrayList<>());
+    for (Spill.Part part : spill.parts()) {
+      removeRows(part.page(), part.lengths(), spill, spilled, listsStatuses);
     }
-    clear(page, row);
+    dropEmptyPages(spill.lastSequence());
+    return spilled;
   }
 
-  public void dropEmptyPages(long throughSequence) {
+  @SuppressWarnings("ReferenceEquality") // Each change is a new object.
+  private void removeRows(
+      HotPage page, int[] lengths, Spill spill, Spilled spilled, boolean listsStatuses) {
+    for (int row = 0; row < lengths.length; row++) {
+      if (lengths[row] == 0) {
+        continue;
+      }
+      long sequence = page.get(row, SEQUENCE);
+      if (page.get(row, LENGTH) == 0) {
+        spilled.finished().addLong(sequence);
+        continue;
+      }
+      if (page.hasStatus(row) && statuses.get(sequence) != spill.statusOf(sequence)) {
+        spilled.changed().add(get(sequence));
+      } else if (page.hasStatus(row) && listsStatuses) {
+        spilled.withStatus().add(ref(page, row));
+      }
+      if (byHash != null) {
+        byHash.removeLater(idKeyAt(page, row), sequence);
+      }
+      clear(page, row);
+    }
+  }
+
+  private void dropEmptyPages(long throughSequence) {
     pages
         .subList(0, pageOf(throughSequence) + 1)
         .removeIf(page -> page.live() == 0 && page.isFull());
@@ -149,7 +177,7 @@ public final class HotJobs {
   }
 
   private void clear(HotPage page, int row) {
-    count(page, row, statuses.remove(page.get(row, SEQUENCE)), -1);
+    count(page, row, page.hasStatus(row) ? statuses.remove(page.get(row, SEQUENCE)) : null, -1);
     page.remove(row);
   }
 
@@ -171,11 +199,12 @@ public final class HotJobs {
   }
 
   private JobRef ref(HotPage page, int row) {
+    Changed changed = page.hasStatus(row) ? statuses.get(page.get(row, SEQUENCE)) : null;
     return page.ref(
-        row, nameAt(page, row), (int) page.get(row, LENGTH), statusOf(page.get(row, SEQUENCE)));
+        row, nameAt(page, row), (int) page.get(row, LENGTH), changed == null ? null : changed.status());
   }
 
-  public TypeName nameAt(HotPage page, int row) {
+  private TypeName nameAt(HotPage page, int row) {
     return lanes.nameOf((int) page.get(row, LANE));
   }
 
@@ -192,27 +221,23 @@ public final class HotJobs {
         page, row, nameAt(page, row), (int) page.get(row, LENGTH), statuses.get(sequence));
   }
 
-  /** The oldest jobs, for as long as the chooser takes them. */
-  public Spill choose(Chooser chooser) {
-    Spill[] spill = {Spill.NONE};
-    visitRowsFrom(
-        0,
-        (page, row) -> {
-          long sequence = page.get(row, SEQUENCE);
-          boolean taken =
-              chooser.takes(
-                  spill[0],
-                  sequence,
-                  page.get(row, ADDED_INDEX),
-                  page.get(row, WAL_POSITION),
-                  (int) page.get(row, LENGTH));
-          if (taken) {
-            spill[0] = spill[0].isEmpty() ? new Spill(lanes.copyNames()) : spill[0];
-            spill[0].add(page, row, statuses.get(sequence));
-          }
-          return taken;
-        });
-    return spill[0];
+  /** The oldest jobs, for as long as they are aged and within the limits. */
+  public Spill choose(Spill.Aged aged, Spill.Limits limits) {
+    boolean[] any = {false};
+    visitRowsFrom(0, (page, row) -> {
+      any[0] = aged.includes(page, row);
+      return false;
+    });
+    if (!any[0]) {
+      return Spill.NONE;
+    }
+    Spill spill = new Spill(lanes.copyNames());
+    for (HotPage page : pages) {
+      if (!spill.addFrom(page, aged, limits, statuses)) {
+        break;
+      }
+    }
+    return spill;
   }
 
   public @Nullable HotJob firstFrom(long from) {
@@ -226,13 +251,24 @@ public final class HotJobs {
     visitRowsFrom(from, (page, row) -> visitor.test(page.get(row, SEQUENCE)));
   }
 
-  /** Visits where the oldest jobs lie, passing over those that came from a peer. */
-  public void forEachInLog(PlaceVisitor visitor) {
-    visitRowsFrom(
-        0,
-        (page, row) ->
-            page.get(row, WAL_POSITION) < 0
-                || visitor.goesOn(page.get(row, WAL_POSITION), (int) page.get(row, LENGTH)));
+  /** The oldest segment of the log that has a hot job, or {@link Long#MAX_VALUE}. */
+  public long firstSegment() {
+    long[] first = {Long.MAX_VALUE};
+    visitRowsFrom(0, (page, row) -> {
+      long position = page.get(row, WAL_POSITION);
+      first[0] = position < 0 ? first[0] : WalSegments.segmentOf(position);
+      return position < 0;
+    });
+    return first[0];
+  }
+
+  /** Adds the jobs of each of a run of the log's segments to its cell in the two arrays. */
+  public void countBySegment(long firstSegment, long[] bytes, long[] jobs) {
+    for (HotPage page : pages) {
+      if (!page.countBySegment(firstSegment, bytes, jobs)) {
+        break;
+      }
+    }
   }
 
   private void visitRowsFrom(long from, RowVisitor visitor) {

@@ -2,6 +2,7 @@ package io.tidewater.log.store.hot;
 
 import static io.tidewater.platform.Invariant.check;
 
+import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.TypeName;
@@ -12,22 +13,25 @@ import org.jspecify.annotations.Nullable;
  * A run of hot jobs in order of sequence number, as rows of numbers that the collector need not
  * trace.
  */
-public final class HotPage {
+final class HotPage {
   /** The row, a typical ID, and the leader's entries for the job. */
   static final int BYTES_PER_ROW = 160;
 
-  public static final int SEQUENCE = 0;
+  static final int SEQUENCE = 0;
   static final int HASH = 1;
   static final int WAL_POSITION = 2;
   static final int ADDED_INDEX = 3;
   static final int ENQUEUED_AT = 4;
-  public static final int LANE = 5;
+  static final int LANE = 5;
 
-  /** Zero once the job has left. */
-  public static final int LENGTH = 6;
+  /** In the lower half of its cell, which is zero once the job has left. */
+  static final int LENGTH = 6;
 
   private static final int ID_END = 7;
   private static final int COLUMNS = 8;
+
+  /** A bit of {@link #LENGTH}'s cell, which saves most jobs a look in the table of statuses. */
+  private static final long HAS_STATUS = 1L << Integer.SIZE;
 
   private final long first;
   private int rows;
@@ -44,7 +48,7 @@ public final class HotPage {
     ids = new byte[capacity * 36];
   }
 
-  public long first() {
+  long first() {
     return first;
   }
 
@@ -75,12 +79,20 @@ public final class HotPage {
     return rows++;
   }
 
+  void markStatus(int row) {
+    set(row, LENGTH, get(row, LENGTH) | HAS_STATUS);
+  }
+
+  boolean hasStatus(int row) {
+    return (get(row, LENGTH) & HAS_STATUS) != 0;
+  }
+
   void remove(int row) {
     set(row, LENGTH, 0);
     live--;
   }
 
-  public long get(int row, int column) {
+  long get(int row, int column) {
     return cells[row * COLUMNS + column];
   }
 
@@ -91,6 +103,23 @@ public final class HotPage {
   JobRef ref(int row, TypeName name, int length, @Nullable Status status) {
     return new JobRef(
         get(row, SEQUENCE), get(row, HASH), name, length, get(row, ENQUEUED_AT), status, 0, 0);
+  }
+
+  /** Returns false once it meets a later segment. A job that came from a peer is in none. */
+  boolean countBySegment(long firstSegment, long[] bytes, long[] jobs) {
+    for (int row = 0; row < rows; row++) {
+      int length = (int) get(row, LENGTH);
+      long position = get(row, WAL_POSITION);
+      long place = WalSegments.segmentOf(position) - firstSegment;
+      if (length != 0 && position >= 0 && place >= 0) {
+        if (place >= bytes.length) {
+          return false;
+        }
+        bytes[(int) place] += length;
+        jobs[(int) place]++;
+      }
+    }
+    return true;
   }
 
   byte[] id(int row) {

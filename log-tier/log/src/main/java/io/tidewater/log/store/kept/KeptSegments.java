@@ -133,16 +133,7 @@ public final class KeptSegments {
     long first = group * segmentsPerGroup;
     long[] bytes = new long[segmentsPerGroup];
     long[] jobs = new long[segmentsPerGroup];
-    for (HotJobs hot : hotJobs) {
-      hot.forEachInLog((walPosition, length) -> {
-        long place = WalSegments.segmentOf(walPosition) - first;
-        if (place >= 0 && place < segmentsPerGroup) {
-          bytes[(int) place] += length;
-          jobs[(int) place]++;
-        }
-        return place < segmentsPerGroup;
-      });
-    }
+    hotJobs.forEach(hot -> hot.countBySegment(first, bytes, jobs));
     long liveBytes = 0;
     long liveJobs = 0;
     long keptBytes = 0;
@@ -240,14 +231,7 @@ public final class KeptSegments {
   }
 
   private long firstHotSegment() {
-    long[] first = {Long.MAX_VALUE};
-    for (HotJobs hot : hotJobs) {
-      hot.forEachInLog((walPosition, _) -> {
-        first[0] = Math.min(first[0], WalSegments.segmentOf(walPosition));
-        return false;
-      });
-    }
-    return first[0];
+    return hotJobs.stream().mapToLong(HotJobs::firstSegment).min().orElse(Long.MAX_VALUE);
   }
 
   /** A file of this shard that is to be copied out of its segments. */
