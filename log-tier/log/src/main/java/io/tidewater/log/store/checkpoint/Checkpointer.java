@@ -43,6 +43,7 @@ public final class Checkpointer {
   private final ReadGate deletions;
   private final Trimmer trimmer;
   private final SpillChooser chooser;
+  private final CheckpointPace pace;
   private long releasedIndex;
   private @Nullable Checkpoint toInstall;
   private boolean running;
@@ -60,6 +61,7 @@ public final class Checkpointer {
     deletions = new ReadGate(platform.background());
     trimmer = new Trimmer(store);
     chooser = new SpillChooser(store);
+    pace = store.storage().pace();
     releasedIndex = store.checkpoint().index();
     store.storage().kept().watch(store.hot());
   }
@@ -108,6 +110,13 @@ public final class Checkpointer {
     if (running || afterStop != null || now < notBeforeMillis) {
       return;
     }
+    if (!pace.isResting() || chooser.isPressed() || toInstall != null) {
+      startIfDue(now);
+    }
+  }
+
+  private void startIfDue(long now) {
+    long startNanos = platform.clock().monotonicNanos();
     Space space = store.storage().space();
     Spill spill = chooser.choose(toInstall != null);
     long spillBytes = spill.bytesToCopy();
@@ -150,6 +159,7 @@ public final class Checkpointer {
         || !due.isEmpty()) {
       store.setWritingBytes(spillBytes + rewriteBytes);
       start(spill, rewrite, slots, ids, due);
+      pace.workedSince(startNanos);
     }
   }
 
@@ -260,7 +270,9 @@ public final class Checkpointer {
    */
   private void adopt(
       CheckpointAdoption adoption, CheckpointWriter written, @Nullable Checkpoint installing) {
+    long startNanos = platform.clock().monotonicNanos();
     adoption.adopt(written);
+    pace.workedSince(startNanos);
     store.storage().kept().endCheckpoint(store.shard());
     trimmer.start();
     long droppedBytes = written.dropped().stream().mapToLong(file -> file.sizeBytes()).sum();

@@ -42,6 +42,13 @@ final class SpillChooser {
     belowSequence = store.nextSequence();
   }
 
+  /** Whether enqueues will soon have to wait for a spill. */
+  boolean isPressed() {
+    return store.storage().wal().isFillingUp()
+        || store.storage().space().isShort()
+        || belowSequence > store.durable().coldBelow();
+  }
+
   /** How far the log waits to be freed. */
   long throughIndex() {
     return throughIndex;
