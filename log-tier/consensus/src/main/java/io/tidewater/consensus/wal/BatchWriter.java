@@ -4,6 +4,7 @@ import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.HugePages;
 import io.tidewater.platform.WriteMark;
+import io.tidewater.protocol.Clock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -16,7 +17,11 @@ final class BatchWriter {
   /** A batch in this last part of a new file fills it out, which saves that a sync of its own. */
   private static final int LAST_PART = 32;
 
+  /** {@code copyNanos} is what the write took before its sync. */
+  record Written(long end, long copyNanos) {}
+
   private final Disk disk;
+  private final Clock clock;
   private final WriteMark mark;
   private final int segmentBytes;
   private final long incarnation;
@@ -25,19 +30,21 @@ final class BatchWriter {
   private long end;
 
   /**
-   * Files must leave the log in order. The sync can wait until another does, and a backlog's new file
-   * has brought one by then.
+   * Files must leave the log in order. The sync can wait until another does, and a backlog's new
+   * file has brought one by then.
    */
   private boolean deletionIsUnsynced;
 
   /** It tells of a part of the log that is lost, and must not do so again after a power cut. */
   private boolean markIsAhead;
 
-  BatchWriter(Disk disk, int segmentBytes, long incarnation, long end) throws IOException {
+  BatchWriter(Disk disk, Clock clock, int segmentBytes, long incarnation, long end)
+      throws IOException {
     mark = new WriteMark(disk.open(SegmentFile.FOLDER + WriteMark.SUFFIX));
     markIsAhead = mark.read() > end;
     this.end = end;
     this.disk = disk;
+    this.clock = clock;
     this.segmentBytes = segmentBytes;
     this.incarnation = incarnation;
     if (segmentBytes > Batcher.BATCH_BYTES_MAX) {
@@ -45,8 +52,8 @@ final class BatchWriter {
     }
   }
 
-  /** Returns where the batch ends. It may be tried again only after a {@link DiskFullException}. */
-  long write(
+  /** It may be tried again only after a {@link DiskFullException}. */
+  Written write(
       Batch batch, Segment segment, long previousEnd, List<Ring.Retired> retired, boolean uncached)
       throws IOException {
     for (Ring.Retired old : retired) {
@@ -70,7 +77,9 @@ final class BatchWriter {
       fillOut(file);
     }
     BatchHeader header = encode(batch, segment.salt(), previousEnd);
+    long startNanos = clock.monotonicNanos();
     file.write(offset, buffer, uncached);
+    long copyNanos = clock.monotonicNanos() - startNanos;
     file.sync();
     if (created) {
       syncFolder();
@@ -83,7 +92,7 @@ final class BatchWriter {
       mark.sync();
       markIsAhead = false;
     }
-    return end;
+    return new Written(end, copyNanos);
   }
 
   SegmentFile delete(SegmentFile file) throws IOException {

@@ -54,7 +54,9 @@ public final class Wal {
     ring.adopt(recovery.segments(), recovery.unusedFiles());
     stores = recovery.stores();
     long incarnation = platform.random().nextLong();
-    writer = new BatchWriter(platform.disk(), ring.segmentBytes(), incarnation, recovery.end());
+    writer =
+        new BatchWriter(
+            platform.disk(), platform.clock(), ring.segmentBytes(), incarnation, recovery.end());
     durableEnd = recovery.end();
     writtenEnd = durableEnd;
     batcher = new Batcher(ring, stores, time, platform.random(), durableEnd);
@@ -220,9 +222,9 @@ public final class Wal {
     List<Ring.Retired> retired = ring.takeRetired();
     long previousEnd = writtenEnd;
     int removalCount = batcher.pendingRemovals();
+    boolean grows = !ring.isWhole(target.file());
     boolean uncached =
-        cacheUse.bypasses(
-            batch.recordBytes(), !ring.isWhole(target.file()), ring.readBytes(), time.millis());
+        cacheUse.bypasses(batch.recordBytes(), grows, ring.readBytes(), time.millis());
     busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
     bytesUnderWay += batch.recordBytes();
     writtenEnd = batch.end();
@@ -231,9 +233,12 @@ public final class Wal {
         .run(
             Pool.WAL,
             () -> writer.write(batch, target, previousEnd, retired, uncached),
-            end -> {
+            written -> {
+              if (grows && !uncached) {
+                cacheUse.grew(BatchHeader.padded(batch.recordBytes()), written.copyNanos());
+              }
               batcher.removalsWritten(removalCount);
-              durableEnd = end;
+              durableEnd = written.end();
               batch.succeeded(writesUnderWay > 1);
               finished(batch.recordBytes(), false);
             },

@@ -27,9 +27,17 @@ final class CacheUseTest {
   }
 
   @Test
-  void aLargeWriteThatGrowsItsFilePassesTheCacheBy() {
+  void aLargeWriteThatGrowsItsFilePassesTheCacheByWhileNewPagesAreSlow() {
+    use.grew(4 << 20, 1_000_000);
+    assertThat(use.bypasses(1 << 20, true, 0, 0)).isFalse();
+
+    use.grew(4 << 20, 14_000_000);
     assertThat(use.bypasses(1 << 20, true, 0, 0)).isTrue();
     assertThat(use.bypasses(1 << 20, false, 0, 0)).isFalse();
     assertThat(use.bypasses(8 << 10, true, 0, 0)).isFalse();
+
+    assertThat(use.bypasses(1 << 20, true, 0, 500)).isTrue();
+    assertThat(use.bypasses(1 << 20, true, 0, 1_000)).isTrue();
+    assertThat(use.bypasses(1 << 20, true, 0, 1_500)).as("it tries again").isFalse();
   }
 }

@@ -37,8 +37,27 @@ public record Storage(
     KeptSegments kept,
     CheckpointPace pace,
     BooleanSupplier mayWriteNewest) {
-  public Storage(Platform platform, WalReader wal, int fileBytesMax, Space space, FilterBudget filterBudget, NameBudget names, PacedWriter writer, KeptSegments kept, BooleanSupplier mayWriteNewest) {
-    this(platform, wal, fileBytesMax, space, filterBudget, names, writer, kept, new CheckpointPace(platform.clock()), mayWriteNewest);
+  public Storage(
+      Platform platform,
+      WalReader wal,
+      int fileBytesMax,
+      Space space,
+      FilterBudget filterBudget,
+      NameBudget names,
+      PacedWriter writer,
+      KeptSegments kept,
+      BooleanSupplier mayWriteNewest) {
+    this(
+        platform,
+        wal,
+        fileBytesMax,
+        space,
+        filterBudget,
+        names,
+        writer,
+        kept,
+        new CheckpointPace(platform.clock()),
+        mayWriteNewest);
   }
 
   /** Reads every shard on disk, and deletes the spill files that a crash left unlisted. Blocks. */

@@ -36,11 +36,7 @@ final class CheckpointAdoption {
         .forEach(file -> looseWritten.addAll(store.loose().between(file.first(), file.last())));
     if (!plan.spill().isEmpty() && plan.links() == null) {
       looseWritten.addAll(
-          store
-              .loose()
-              .between(
-                  plan.spill().firstSequence(),
-                  plan.spill().lastSequence()));
+          store.loose().between(plan.spill().firstSequence(), plan.spill().lastSequence()));
     }
   }
 

@@ -3,8 +3,8 @@ package io.tidewater.log.store.checkpoint;
 import io.tidewater.protocol.Clock;
 
 /**
- * Spreads out a node's checkpoints. Each takes a moment of the log's thread to begin and to end, and
- * the log asks every shard to spill at once, so together they would hold up enqueues.
+ * Spreads out a node's checkpoints. Each takes a moment of the log's thread to begin and to end,
+ * and the log asks every shard to spill at once, so together they would hold up enqueues.
  */
 public final class CheckpointPace {
   /** They get one part in so many of the thread. */

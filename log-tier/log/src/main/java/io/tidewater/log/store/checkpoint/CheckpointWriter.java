@@ -235,7 +235,12 @@ final class CheckpointWriter {
     Spill spill = plan.spill();
     SpillFile file =
         SpillFile.empty(
-            nextFile++, spill.firstSequence(), spill.lastSequence(), spill.bytes(), spill.kept(), 0);
+            nextFile++,
+            spill.firstSequence(),
+            spill.lastSequence(),
+            spill.bytes(),
+            spill.kept(),
+            0);
     SpillWriter writer = new SpillWriter(store, file.id());
     List<HotJob> jobs = spill.jobs();
     for (HotJob job : jobs) {

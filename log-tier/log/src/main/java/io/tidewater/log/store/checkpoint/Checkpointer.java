@@ -177,8 +177,7 @@ public final class Checkpointer {
       SlotTables.Step slots,
       ColdIds.Step ids,
       DueCounts.Step due) {
-    HotJob staysHot =
-        store.hot().firstFrom(spill.isEmpty() ? 0 : spill.lastSequence() + 1);
+    HotJob staysHot = store.hot().firstFrom(spill.isEmpty() ? 0 : spill.lastSequence() + 1);
     Checkpoint installing = staysHot == null ? toInstall : null;
     Checkpoint place =
         installing != null

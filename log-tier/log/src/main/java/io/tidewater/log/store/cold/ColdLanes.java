@@ -207,7 +207,8 @@ public final class ColdLanes {
 
   /** Any thread may keep the list. */
   public List<Rows.Lane> cached() {
-    listed = listed != null ? listed : byNumber.values().stream().map(cached -> cached.lane).toList();
+    listed =
+        listed != null ? listed : byNumber.values().stream().map(cached -> cached.lane).toList();
     return listed;
   }
 

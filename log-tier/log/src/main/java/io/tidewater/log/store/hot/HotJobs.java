@@ -201,7 +201,10 @@ public final class HotJobs {
   private JobRef ref(HotPage page, int row) {
     Changed changed = page.hasStatus(row) ? statuses.get(page.get(row, SEQUENCE)) : null;
     return page.ref(
-        row, nameAt(page, row), (int) page.get(row, LENGTH), changed == null ? null : changed.status());
+        row,
+        nameAt(page, row),
+        (int) page.get(row, LENGTH),
+        changed == null ? null : changed.status());
   }
 
   private TypeName nameAt(HotPage page, int row) {
@@ -224,10 +227,12 @@ public final class HotJobs {
   /** The oldest jobs, for as long as they are aged and within the limits. */
   public Spill choose(Spill.Aged aged, Spill.Limits limits) {
     boolean[] any = {false};
-    visitRowsFrom(0, (page, row) -> {
-      any[0] = aged.includes(page, row);
-      return false;
-    });
+    visitRowsFrom(
+        0,
+        (page, row) -> {
+          any[0] = aged.includes(page, row);
+          return false;
+        });
     if (!any[0]) {
       return Spill.NONE;
     }
@@ -254,11 +259,13 @@ public final class HotJobs {
   /** The oldest segment of the log that has a hot job, or {@link Long#MAX_VALUE}. */
   public long firstSegment() {
     long[] first = {Long.MAX_VALUE};
-    visitRowsFrom(0, (page, row) -> {
-      long position = page.get(row, WAL_POSITION);
-      first[0] = position < 0 ? first[0] : WalSegments.segmentOf(position);
-      return position < 0;
-    });
+    visitRowsFrom(
+        0,
+        (page, row) -> {
+          long position = page.get(row, WAL_POSITION);
+          first[0] = position < 0 ? first[0] : WalSegments.segmentOf(position);
+          return position < 0;
+        });
     return first[0];
   }
 

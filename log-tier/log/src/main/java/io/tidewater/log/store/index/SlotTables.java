@@ -4,6 +4,7 @@ import io.tidewater.platform.Index;
 import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -140,13 +141,17 @@ public final class SlotTables {
 
   /** Where these jobs lie, without their statuses, in no order. The numbers ascend. */
   public List<Rows.Stored> locate(long[] sequences) throws IOException {
+    if (sequences.length == 0) {
+      return List.of();
+    }
     List<SlotTable> now = tables;
     LongArrayList ranks = new LongArrayList();
     visitBrief(
         now, sequences, (row, at, table) -> ranks.addLong((long) table << 32 | row.rankAt(at)));
 
     List<Rows.Stored> found = new ArrayList<>(ranks.size());
-    long[] inOrder = ranks.longStream().sorted().toArray();
+    long[] inOrder = ranks.toLongArray();
+    Arrays.sort(inOrder);
     for (int next = 0; next < inOrder.length; ) {
       long rowKey = inOrder[next] / SlotTable.SLOTS_PER_ROW;
       SlotRow row =
@@ -179,14 +184,26 @@ public final class SlotTables {
       }
 
       SlotRow row = new SlotRow(read(table, table.briefRows(), number), true);
-      long lastInRow = table.briefRows().lastKeyOf(number);
-      for (; next < sequences.length && sequences[next] <= lastInRow; next++) {
-        int at = row.indexFrom(sequences[next]);
-        if (row.sequenceAt(at) == sequences[next]) {
-          visitor.visit(row, at, which);
-        }
+      next = visitRow(row, which, sequences, next, visitor);
+    }
+  }
+
+  /** Returns the place of the first number that lies past the row. */
+  private static int visitRow(
+      SlotRow row, int table, long[] sequences, int first, BriefVisitor visitor) {
+    long lastInRow = row.sequenceAt(row.size() - 1);
+    int next = first;
+    for (int at = row.indexFrom(sequences[first]);
+        next < sequences.length && sequences[next] <= lastInRow;
+        next++) {
+      while (row.sequenceAt(at) < sequences[next]) {
+        at++;
+      }
+      if (row.sequenceAt(at) == sequences[next]) {
+        visitor.visit(row, at, table);
       }
     }
+    return next;
   }
 
   /**

@@ -203,9 +203,7 @@ public final class SharedScan {
           long startNanos = nowNanos();
           List<Extent> extents = slots.locate(live).stream().map(Extent::of).toList();
           List<Extent> sample = CachedSpills.sampleOf(extents);
-          if (!reader.areCached(sample)) {
-            reader.fetch(extents);
-          }
+          reader.fetch(extents);
           return new Passed(
               sample, extents.stream().mapToLong(Extent::length).sum(), nowNanos() - startNanos);
         },
