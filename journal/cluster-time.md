@@ -28,4 +28,14 @@ So nodes at rest compare clocks twice a minute, and once a second while in doubt
 - **Two nodes that start cold and disagree** cannot know who is right. Each stores a time that has passed, once a minute, and they take the earlier clock that is not before it.
   That is wrong only for a clock that is behind by less than the outage's length and a minute, and then jobs are late until a third node answers.
 
+## Leases that were short
+
+A run on separate machines read leases up to 105 ms short. That was the check's error: it compared a look-up's time with its own clock, and the nodes were 53 to 119 ms behind it. A dispatcher times a lease by its monotonic clock, and nobody else judges it meanwhile.
+
+But a lease that outlives its dispatcher is judged by the shard's leader, against an end that another node, or the same one before a step, wrote by its own clock. Each may be 250 ms off cluster time, and in `StaleTest` a step of 200 ms made a renewal `stale` 100 ms before its lease's end.
+Ends are now recorded 500 ms later, and shown without that. Having each new leader start every lease afresh would need no clock at all, but it would have to visit them all, and elections could keep a dead worker's lease for ever.
+The price is that such a job runs again half a second later.
+
+## The check
+
 The simulator's new fault puts one clock an hour off, often through a restart, and allows half a second. The planted bug `machine-clock-trusted` shows that it bites.

@@ -23,7 +23,6 @@ SQS is exempt. Its receive count and its redrive policy are defined by receives,
 
 ## What it cannot see
 
-- A process that runs several polls at once looks like several workers. A job that is the only one open in its poll is charged.
 - A worker that takes jobs from two dispatchers is emptied only of one's jobs. A job that is its only one from the other is charged.
 
 `WorkerCrashTest` has one culprit among twenty jobs with no retries, for subscriptions and polls, with and without the loss of the
@@ -44,4 +43,21 @@ The simulated test had one poll a worker, which is why it passed.
 Polls already carried a `WorkerTag` whose ID is the same in every poll of one named worker. Leases are now counted, shared losses judged and wards opened by that ID, as they are by connection for subscriptions.
 The same run then left only the poisoned job dead. Only giving suspects to a poller with nothing running would not do: a busy one is never empty, and they would wait for ever.
 
-A poller with no name is still judged by the batch, since several processes on one host would pass for one. So are the Java client's leases by hand.
+## Pollers without a name
+
+Those, and the Java client's leases by hand, were still judged by the batch. In `WorkerCrashTest` that made dead letters of 7 of 19 good jobs. A Java client already names its process, so it now counts as a named poller.
+An unnamed HTTP poller has only its address, which may be one process or a whole fleet behind a proxy.
+
+| Option | Against it |
+|---|---|
+| Treat the address as a name | Some job is always open there, so no expiry would be charged. Each job that hangs would then have the fleet emptied for it, for longer each time |
+| Tell processes apart by their connections | A process has a pool of them, and a proxy mixes them |
+| Put off the verdict until the other leases have ended | A retry would wait for the longest lease at the address |
+| **Count only leases that have been out for a second as company, and never empty the address** | A culprit beside long jobs is charged only from its ninth crash |
+
+Suspects still get a poll each at first, since two deploys can make suspects of all a fleet's long jobs. From the fourth loss an address runs one at a time, which separates the culprit from the rest.
+A job that is killed in the last second of its lease, by one that has just started, is still charged.
+
+## When the dispatcher is lost too
+
+Such a lease used to cost an attempt, unless it was the last. It now counts as a shared loss, so it is charged only once the job has been sent to run alone.

@@ -82,7 +82,7 @@ final class Leases {
     lease.timed = lease.deadline - now <= RECORD_AFTER;
     (lease.timed ? byDeadline : young).add(lease);
     taker.busy++;
-    taker.countLeases(1);
+    taker.countLease(lease, 1);
     type.leases++;
 
     type.running++;
@@ -184,8 +184,8 @@ final class Leases {
     }
     lease.taker.busy--;
     agenda.refresh(lease.taker);
-    lease.taker.countLeases(-1);
-    taker.countLeases(1);
+    lease.taker.countLease(lease, -1);
+    taker.countLease(lease, 1);
     lease.taker = taker;
     taker.busy++;
     return true;
@@ -347,7 +347,7 @@ final class Leases {
   private void stop(Lease lease, boolean completed, long now) {
     (lease.timed ? byDeadline : young).remove(lease);
     lease.running = false;
-    lease.taker.countLeases(-1);
+    lease.taker.countLease(lease, -1);
     JobType type = lease.type;
     type.running--;
     type.activeAt = now;

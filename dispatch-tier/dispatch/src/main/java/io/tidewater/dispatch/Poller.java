@@ -5,14 +5,30 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * An HTTP worker that has given its name. It runs the jobs of many polls at once, and a gateway's
- * connection carries the polls of many workers, so only the name tells which jobs crash together.
+ * A process that polls. It runs the jobs of many polls at once, and a gateway's connection carries
+ * the polls of many workers, so only its name tells which jobs crash together. The unnamed ones at
+ * an address count as one, though they may be a whole fleet behind a proxy.
  */
 final class Poller {
+  /** Among unnamed pollers some short job is always open, which says nothing of a crash. */
+  private static final long SILENCE = Nanos.SECOND;
+
+  private final boolean named;
   private final Set<Taker> polls = new LinkedHashSet<>();
-  private int leases;
+
+  /** In order of their start. */
+  private final Set<Lease> leases = new LinkedHashSet<>();
+
   private long lostBatchAt = Nanos.NEVER;
   private boolean setAside;
+
+  Poller(boolean named) {
+    this.named = named;
+  }
+
+  boolean isNamed() {
+    return named;
+  }
 
   void waits(Taker poll) {
     polls.add(poll);
@@ -26,24 +42,36 @@ final class Poller {
     return List.copyOf(polls);
   }
 
-  void countLeases(int change) {
-    leases += change;
+  void count(Lease lease, int change) {
+    if (change > 0) {
+      leases.add(lease);
+    } else {
+      leases.remove(lease);
+    }
   }
 
-  boolean runsNothing() {
-    return leases == 0;
+  /** Unnamed pollers are never emptied, as that could stop a fleet. They take one at a time. */
+  boolean isReadyForSuspect() {
+    return !named || leases.isEmpty();
   }
 
   boolean isAway() {
-    return leases == 0 && polls.isEmpty();
+    return leases.isEmpty() && polls.isEmpty();
   }
 
   /** Notes that a lease is expiring, and tells whether others were lost with it. */
   boolean losesInCompany(Lease lease, long now) {
-    if (leases > 1) {
-      lostBatchAt = now;
+    long startedBy = now - (named ? 0 : Math.min(SILENCE, lease.lengthMillis * Nanos.MILLI / 4));
+    Lease oldestOther = leases.stream().filter(any -> any != lease).findFirst().orElse(null);
+    if (oldestOther != null && oldestOther.startedAt <= startedBy) {
+      lostBatchAt = Math.max(lostBatchAt, startedBy);
+      return true;
     }
     return lostBatchAt >= lease.startedAt;
+  }
+
+  boolean takesJobs() {
+    return !(setAside && named);
   }
 
   boolean isSetAside() {

@@ -21,6 +21,9 @@ final class Quarantine {
   /** One worker in this many may be set aside, so that the rest of the queue keeps moving. */
   private static final int WORKERS_PER_WARD = 4;
 
+  /** A whole fleet's jobs may be lost a few times, and must not queue up at its one address. */
+  private static final int LOSSES_TO_TAKE_TURNS = 4;
+
   /** A poller that has been away for longer than this is gone. */
   private static final long BETWEEN_POLLS = Nanos.SECOND;
 
@@ -77,8 +80,6 @@ final class Quarantine {
   static boolean isSharedLoss(Lease lease, long now) {
     Taker taker = lease.taker;
     if (taker.pool.key.polled()) {
-      // One connection may carry the polls of many workers, so only a batch or a name shows whose a
-      // job is.
       taker.lostBatch |= taker.busy > 1;
       boolean inCompany = taker.poller != null && taker.poller.losesInCompany(lease, now);
       return (taker.lostBatch || inCompany) && !taker.visibilityTimeouts;
@@ -125,7 +126,7 @@ final class Quarantine {
     pollerWards.removeIf(ward -> {
       ward.seenAt = ward.poller.isAway() ? ward.seenAt : now;
       Claim following = following(ward.lease, ward.turnEndsAt, now);
-      if (following != null && ward.poller.runsNothing()) {
+      if (following != null && ward.poller.isReadyForSuspect()) {
         ward.claim = following;
         ward.lease = null;
         ward.seenAt = now;
@@ -167,9 +168,11 @@ final class Quarantine {
 
   private void fillPolls(Claim claim, long now) {
     for (BufferedJob job = next(claim, now); job != null; job = next(claim, now)) {
+      boolean mayShareAddress = job.relayed.sharedLosses() < LOSSES_TO_TAKE_TURNS;
       Taker poll =
           claim.pool.takers.stream()
-              .filter(any -> any.busy == 0 && any.poller == null)
+              .filter(any -> any.busy == 0)
+              .filter(any -> any.poller == null || (mayShareAddress && !any.poller.isNamed()))
               .findFirst()
               .orElse(null);
       if (poll == null) {
@@ -200,7 +203,7 @@ final class Quarantine {
   }
 
   private void startIfEmpty(PollerWard ward, long now) {
-    if (ward.lease != null || (!ward.poller.runsNothing() && now < ward.until)) {
+    if (ward.lease != null || (!ward.poller.isReadyForSuspect() && now < ward.until)) {
       return;
     }
     Taker poll =

@@ -26,7 +26,7 @@ final class Taker {
   /** Null for one that is not listed. */
   @Nullable WorkerTag tag;
 
-  /** Null but for a poll of an HTTP worker that has a name. */
+  /** Null but for a poll that has a tag. */
   @Nullable Poller poller;
 
   int slots;
@@ -71,17 +71,17 @@ final class Taker {
     return BYTES + (tag == null ? 0 : tag.bytes());
   }
 
-  void countLeases(int change) {
+  void countLease(Lease lease, int change) {
     worker.leases += change;
     if (poller != null) {
-      poller.countLeases(change);
+      poller.count(lease, change);
     }
   }
 
   /** Tells the pool of a change in its free slots. It loses no place in line. */
   void refresh() {
     int free =
-        ended || !worker.takesJobs() || (poller != null && poller.isSetAside())
+        ended || !worker.takesJobs() || (poller != null && !poller.takesJobs())
             ? 0
             : Math.max(0, (worker.health.isFaulty() ? 1 : slots) - busy);
     if (free > 0 && offeredSlots == 0) {

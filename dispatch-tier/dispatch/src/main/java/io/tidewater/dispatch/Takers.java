@@ -96,7 +96,7 @@ final class Takers {
     }
     var taker = new Taker(worker, id, pool, takersMade++, now);
     taker.tag = tag;
-    if (key.polled() && tag != null && !tag.name().isEmpty() && !tag.address().isEmpty()) {
+    if (key.polled() && tag != null) {
       taker.poller = pollerOf(tag);
       taker.poller.waits(taker);
     }
@@ -135,7 +135,7 @@ final class Takers {
       pollers.values().removeIf(poller -> poller.isAway() && !poller.isSetAside());
       prunePollersAt = 2 * pollers.size();
     }
-    return pollers.computeIfAbsent(tag.id(), _ -> new Poller());
+    return pollers.computeIfAbsent(tag.id(), _ -> new Poller(!tag.name().isEmpty()));
   }
 
   void end(Taker taker, long now) {

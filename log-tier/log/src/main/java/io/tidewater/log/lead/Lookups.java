@@ -205,6 +205,6 @@ final class Lookups {
                 Map.of(),
                 new byte[0]);
     String error = loaded != null ? status.error() : DAMAGED;
-    return new JobView(job.key(), shown, state, status.attempts(), status.atMillis(), error);
+    return new JobView(job.key(), shown, state, status.attempts(), status.shownAtMillis(), error);
   }
 }

@@ -103,7 +103,7 @@ public final class Settlement {
 
   /**
    * Ends a recorded lease that ran out with no dispatcher watching it. Nobody knows what else its
-   * worker ran, so it is charged, but its last attempt only once it has had a run alone.
+   * worker ran, so it is charged only if it was sent to run alone.
    */
   public void expire(JobRef job) {
     Status status = job.statusOrInitial();
@@ -114,8 +114,8 @@ public final class Settlement {
     boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
     if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
       handBack(job, status.attempts(), 0, EXPIRED, 0);
-    } else if (isLast && status.losses() < Relayed.LOSSES_TO_RUN_ALONE && hasFormat3()) {
-      spare(job, status.attempts(), Relayed.LOSSES_TO_RUN_ALONE);
+    } else if (status.losses() < Relayed.LOSSES_TO_RUN_ALONE && hasFormat3()) {
+      spare(job, status.attempts(), isLast ? Relayed.LOSSES_TO_RUN_ALONE : status.losses() + 1);
     } else {
       fail(job, status.attempts(), 0, EXPIRED, Outcome.BY_POLICY, false);
     }
@@ -236,6 +236,7 @@ public final class Settlement {
     long millis = Math.min(extension.millis(), Limits.DELAY_MILLIS_MAX);
     return leader.clock.wallMillis()
         + 1
+        + Status.LEASE_GRACE_MILLIS
         + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
   }
 
@@ -323,7 +324,7 @@ public final class Settlement {
       case Outcome.Action action when outdated -> {
         if (action == Outcome.Action.EXPIRE
             && recorded
-            && status.atMillis() > now + EXPIRY_SLACK_MILLIS) {
+            && status.shownAtMillis() > now + EXPIRY_SLACK_MILLIS) {
           return false;
         }
         leader.counters.of(job.name()).completed += action == Outcome.Action.COMPLETE ? 1 : 0;
@@ -361,7 +362,7 @@ public final class Settlement {
       }
       case EXPIRE -> {
         // The recorded end binds, even if the dispatcher's clock is ahead.
-        if (recorded && status.atMillis() > now + EXPIRY_SLACK_MILLIS) {
+        if (recorded && status.shownAtMillis() > now + EXPIRY_SLACK_MILLIS) {
           return false;
         }
         if (LeaseToken.isVisibilityTimeout(lease.leaseId())) {

@@ -75,6 +75,20 @@ class StaleTest {
   }
 
   @Test
+  void aLeaseIsWholeThoughItsNextJudgesClockIsAhead() {
+    cluster.hosts.forEach(host -> host.jumpWallClock(-100));
+    LeaseToken lease = leaseOne(5_000);
+    long sentMillis = cluster.world.nowMillis();
+    assertThat(cluster.tellDispatcher(Outcome.of(lease, EXTEND))).isEqualTo(OK);
+
+    cluster.hosts.forEach(host -> host.jumpWallClock(200));
+    cluster.host(lease.dispatcher()).crash();
+    cluster.world.runFor(sentMillis + 4_900 - cluster.world.nowMillis());
+
+    assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(OK);
+  }
+
+  @Test
   void anUnrecordedLeaseIsStaleOnceItsDispatcherIsWrittenOff() {
     LeaseToken lease = leaseOne(60_000);
     cluster.host(lease.dispatcher()).crash();

@@ -1,5 +1,7 @@
 package io.tidewater.server.node;
 
+import java.util.Collections;
+import io.tidewater.protocol.JobView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Delivery;
@@ -33,9 +35,9 @@ class WorkerCrashTest {
   private final List<Integer> poisonAttempts = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
-  void onlyTheJobThatCrashesAloneBecomesADeadLetter(boolean polls, boolean failovers) {
-    enqueueTwenty(List.of());
+  @CsvSource({"false,false,0", "true,false,0", "false,true,0", "true,true,0", "false,true,1"})
+  void onlyTheJobThatCrashesAloneBecomesADeadLetter(boolean polls, boolean failovers, int retries) {
+    enqueueTwenty(Collections.nCopies(retries, 0L));
     for (int life = 0; life < 60; life++) {
       int crashes = poisonAttempts.size();
       work(polls, false);
@@ -52,39 +54,65 @@ class WorkerCrashTest {
 
     assertThat(completedAtAttempt).hasSize(19).doesNotContainKey(POISON);
     assertThat(completedAtAttempt.values()).containsOnly(1);
-    assertThat(poisonAttempts).hasSize(failovers ? 2 : 3).containsOnly(1);
+    assertThat(poisonAttempts)
+        .isEqualTo(retries > 0 ? List.of(1, 1, 1, 2) : Collections.nCopies(failovers ? 2 : 3, 1));
     assertThat(cluster.enqueue(POISON).name()).as("a dead job's ID is free").isEqualTo("SAVED");
   }
 
   /** Such a worker polls whenever a slot is free, so its jobs of many polls run together. */
-  @Test
-  void aNamedPollerLosesOnlyTheJobThatCrashesIt() {
+  @ParameterizedTest(name = "named {0}, at {1}")
+  @CsvSource({"process, host, 3", "process, '', 3", "'', host, 5"})
+  void aPollerLosesOnlyTheJobThatCrashesIt(String name, String address, int crashesMax) {
     enqueueTwenty(List.of());
-    IntStream.range(0, 60).forEach(this::pollForEachSlot);
+    for (int life = 0; life < 60; life++) {
+      String named = name.isEmpty() ? "" : name + life;
+      pollForEachSlot(WorkerTag.ofPoller(SmallCluster.QUEUE, named, address, 1));
+    }
 
     assertThat(completedAtAttempt).hasSize(19).doesNotContainKey(POISON);
     assertThat(completedAtAttempt.values()).containsOnly(1);
-    assertThat(poisonAttempts).hasSizeBetween(2, 3).containsOnly(1);
+    assertThat(poisonAttempts).hasSizeBetween(2, crashesMax).containsOnly(1);
+  }
+
+  @Test
+  void unnamedPollersAtOneAddressAreNotStoppedForJobsThatHang() {
+    enqueueTwenty(List.of(0L));
+    List<Message> replies = new ArrayList<>();
+    Connection link = cluster.host(dispatcher()).connect(replies::add);
+    WorkerTag tag = WorkerTag.ofPoller(SmallCluster.QUEUE, "", "proxy", 1);
+    long requests = 0;
+    for (int round = 0; round < 400; round++) {
+      cluster.enqueue("more-" + round);
+      for (int slot = 0; slot < 4; slot++) {
+        link.send(poll(++requests, tag));
+      }
+      List<Message> earlier = List.copyOf(replies);
+      replies.clear();
+      cluster.world.runFor(150);
+      // Two hang side by side. The others are reported a round later, so some are always open.
+      for (Delivery job : deliveriesIn(earlier)) {
+        if (!List.of(POISON, "job-4").contains(job.job().id())) {
+          complete(link, job);
+        }
+      }
+      assertThat(completedAtAttempt.size()).isGreaterThanOrEqualTo(round - 2);
+    }
+
+    assertThat(cluster.lookUp(POISON).getFirst().state()).isEqualTo(JobView.State.DEAD);
+  }
+
+  private static WorkerRequest.Poll poll(long id, WorkerTag tag) {
+    return new WorkerRequest.Poll(
+        id, SmallCluster.QUEUE, List.of(), 1, 100, LEASE_MILLIS, false, 0, tag);
   }
 
   /** One life of a process, in which each round's jobs come in polls of one. */
-  private void pollForEachSlot(int life) {
+  private void pollForEachSlot(WorkerTag tag) {
     List<Message> replies = new ArrayList<>();
     Connection link = cluster.host(dispatcher()).connect(replies::add);
-    WorkerTag tag = WorkerTag.ofPoller(SmallCluster.QUEUE, "process " + life, "host", 1);
     for (int round = 0; round < 5; round++) {
       for (int slot = 1; slot <= 8; slot++) {
-        link.send(
-            new WorkerRequest.Poll(
-                100L * round + slot,
-                SmallCluster.QUEUE,
-                List.of(),
-                1,
-                100,
-                LEASE_MILLIS,
-                false,
-                0,
-                tag));
+        link.send(poll(100L * round + slot, tag));
       }
       cluster.world.runFor(200);
       if (!survives(link, replies)) {
@@ -96,10 +124,7 @@ class WorkerCrashTest {
 
   /** Completes what has been delivered, unless that includes the poison. */
   private boolean survives(Connection link, List<Message> replies) {
-    List<Delivery> jobs = new ArrayList<>();
-    for (Message reply : replies) {
-      jobs.addAll(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of());
-    }
+    List<Delivery> jobs = deliveriesIn(replies);
     replies.clear();
     for (Delivery job : jobs) {
       if (job.job().id().equals(POISON)) {
@@ -108,13 +133,22 @@ class WorkerCrashTest {
         return false;
       }
     }
-    for (Delivery job : jobs) {
-      completedAtAttempt.put(job.job().id(), job.lease().attempt());
-      link.send(
-          new WorkerRequest.Report(
-              9_999, List.of(Outcome.of(job.lease(), Outcome.Action.COMPLETE))));
-    }
+    jobs.forEach(job -> complete(link, job));
     return true;
+  }
+
+  private static List<Delivery> deliveriesIn(List<Message> replies) {
+    List<Delivery> jobs = new ArrayList<>();
+    for (Message reply : replies) {
+      jobs.addAll(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of());
+    }
+    return jobs;
+  }
+
+  private void complete(Connection link, Delivery job) {
+    completedAtAttempt.put(job.job().id(), job.lease().attempt());
+    link.send(
+        new WorkerRequest.Report(9_999, List.of(Outcome.of(job.lease(), Outcome.Action.COMPLETE))));
   }
 
   @Test

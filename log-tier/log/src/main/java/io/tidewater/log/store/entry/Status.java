@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that can change about a job. A job that was never delayed, failed or long leased has none.
  *
- * @param atMillis when it is due, its lease ends, it died, or its ID is forgotten
+ * @param atMillis when it is due, its lease is over by any clock, it died, or its ID is forgotten
  * @param leaseId the lease that is open or that reported the last failure; else 0
  * @param sharedLosses how often its lease was lost along with others, which costs no attempt, since
  *     a worker last reported on it; null for never
@@ -45,6 +45,12 @@ public record Status(
    * @param rerunAtMillis 0, or the recorded lease runs an older version, and this one is due then
    */
   public record Version(long sequence, long rerunAtMillis) {}
+
+  /**
+   * Added to a lease's recorded end. The node that comes to judge it may be ahead of the one that
+   * recorded it, by as much as each may differ from cluster time.
+   */
+  public static final long LEASE_GRACE_MILLIS = 500;
 
   public Status(State state, int attempts, long atMillis, long leaseId, String error) {
     this(state, attempts, atMillis, leaseId, error, null, null, null, null);
@@ -170,6 +176,11 @@ public record Status(
   }
 
   /** It shows a job that is delayed or dispatched as waiting. */
+  /** For users, to whom a lease ends when they asked it to. */
+  public long shownAtMillis() {
+    return state == State.LEASED ? atMillis - LEASE_GRACE_MILLIS : atMillis;
+  }
+
   public JobView viewOf(JobKey key, Job job) {
     return new JobView(key, job, JobView.State.valueOf(state.name()), attempts, atMillis, error);
   }
