@@ -53,9 +53,9 @@ An unnamed HTTP poller has only its address, which may be one process or a whole
 | Treat the address as a name | Some job is always open there, so no expiry would be charged. Each job that hangs would then have the fleet emptied for it, for longer each time |
 | Tell processes apart by their connections | A process has a pool of them, and a proxy mixes them |
 | Put off the verdict until the other leases have ended | A retry would wait for the longest lease at the address |
-| **Count only leases that have been out for a second as company, and never empty the address** | A culprit beside long jobs is charged only from its ninth crash |
+| **Count only leases that have been out for a second as company, and never empty the address** | A culprit beside long jobs is charged only from its fifth crash |
 
-Suspects still get a poll each at first, since two deploys can make suspects of all a fleet's long jobs. From the fourth loss an address runs one at a time, which separates the culprit from the rest.
+Suspects still get a poll each at first, since two deploys can make suspects of all a fleet's long jobs. From the fourth loss an address runs one at a time, which separates the culprit from the rest, and other open leases no longer excuse it.
 A job that is killed in the last second of its lease, by one that has just started, is still charged.
 
 ## When the dispatcher is lost too

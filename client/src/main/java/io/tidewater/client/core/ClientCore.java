@@ -233,6 +233,11 @@ public final class ClientCore {
   private void unclaimed(Reply reply) {
     if (reply instanceof WorkerReply.Deliveries deliveries) {
       polls.giveBack(deliveries.jobs());
+    } else if (reply instanceof WorkerReply.Recheck recheck) {
+      Peer restarted = cluster.peer(recheck.node());
+      if (restarted != null && restarted.isConnected()) {
+        restarted.probeIfQuiet();
+      }
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tidewater.dispatch;
 
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.message.DispatchMessage.Need;
+import io.tidewater.protocol.message.DispatchMessage.Restarted;
 import io.tidewater.protocol.message.DispatchMessage.Shortage;
 import io.tidewater.protocol.message.DispatchMessage.Transfer;
 import io.tidewater.protocol.message.DispatchMessage.Transfers;
@@ -43,6 +44,9 @@ final class Balancer {
   /** Slots that were short this recently are not spare, though they may be free. */
   private static final long SATED_AFTER = Nanos.SECOND;
 
+  /** By now the kernel's probes have shown every worker that its old connection is dead. */
+  private static final long RESTART_NOTICED = 10 * Nanos.SECOND;
+
   /** A peer's call for polls, kept until it is told again. */
   private record Want(int node, long until) {}
 
@@ -76,11 +80,32 @@ final class Balancer {
       timesTold++;
       misses.keySet().removeIf(queue -> now - queue.hungryAt > SATED_AFTER);
       for (JobQueue queue : catalog.queues()) {
+        if (now < RESTART_NOTICED && !queue.restartTold && !queue.types.isEmpty()) {
+          tellOfRestart(queue);
+        }
         // In a narrow queue every worker already comes to the first.
         if (queue.peers.wide() || queue.peers.first() != self) {
           tell(queue, now);
         }
       }
+    }
+  }
+
+  private void tellOfRestart(JobQueue queue) {
+    queue.restartTold = true;
+    queue.peers.firstTwo().stream()
+        .filter(node -> node != self)
+        .forEach(node -> network.send(node, new Restarted(queue.name)));
+  }
+
+  void receive(int from, Restarted restarted) {
+    JobQueue queue = catalog.find(restarted.queue());
+    if (queue != null) {
+      queue.pools.values().stream()
+          .flatMap(pool -> pool.takers.stream())
+          .map(taker -> taker.worker)
+          .distinct()
+          .forEach(worker -> worker.link.send(new WorkerReply.Recheck(0, from)));
     }
   }
 

@@ -88,6 +88,7 @@ public final class Dispatcher implements Component {
     switch (message) {
       case DispatchMessage.Strikes strikes -> gossip.receive(strikes, now());
       case DispatchMessage.Backoff backoff -> gossip.receive(from, backoff, now());
+      case DispatchMessage.Restarted restarted -> balancer.receive(from, restarted);
       case DispatchMessage.Shortage shortage -> balancer.receive(from, shortage, now());
       case DispatchMessage.Transfers transfers -> balancer.receive(from, transfers, now());
     }

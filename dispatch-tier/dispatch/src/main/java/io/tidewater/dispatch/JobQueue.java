@@ -24,6 +24,9 @@ final class JobQueue {
   /** When it last asked its peers for workers. */
   long hungryAt = Nanos.NEVER;
 
+  /** Whether its peers have been told that this dispatcher has restarted. */
+  boolean restartTold;
+
   int openPulls;
 
   /** Its peers when {@link Gossip} last looked. */

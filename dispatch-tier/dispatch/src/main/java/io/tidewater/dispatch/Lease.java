@@ -17,6 +17,7 @@ final class Lease extends HeldJob {
 
   final long startedAt;
   final long lengthMillis;
+  final int sharedLosses;
   Taker taker;
   long deadline;
   boolean running = true;
@@ -50,6 +51,7 @@ final class Lease extends HeldJob {
     this.taker = taker;
     sentTo = taker.id;
     this.lengthMillis = lengthMillis;
+    sharedLosses = job.relayed.sharedLosses();
     this.startedAt = now;
     this.deadline = now + lengthMillis * Nanos.MILLI;
   }

@@ -65,7 +65,8 @@ final class Poller {
     Lease oldestOther = leases.stream().filter(any -> any != lease).findFirst().orElse(null);
     if (oldestOther != null && oldestOther.startedAt <= startedBy) {
       lostBatchAt = Math.max(lostBatchAt, startedBy);
-      return true;
+      // Otherwise one long job at the address would let a job that merely hangs run on and on.
+      return named || lease.sharedLosses < Quarantine.LOSSES_TO_TAKE_TURNS;
     }
     return lostBatchAt >= lease.startedAt;
   }

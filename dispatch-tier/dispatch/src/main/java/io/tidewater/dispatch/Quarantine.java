@@ -22,7 +22,7 @@ final class Quarantine {
   private static final int WORKERS_PER_WARD = 4;
 
   /** A whole fleet's jobs may be lost a few times, and must not queue up at its one address. */
-  private static final int LOSSES_TO_TAKE_TURNS = 4;
+  static final int LOSSES_TO_TAKE_TURNS = 4;
 
   /** A poller that has been away for longer than this is gone. */
   private static final long BETWEEN_POLLS = Nanos.SECOND;

@@ -94,7 +94,7 @@ final class FakeWorker {
       case Refusal.Redirect redirect -> ask(redirect.leader());
       case Refusal.Rejected rejected when rejected.code().equals("dispatch_memory_full") ->
           rig.after(5 * Nanos.SECOND, () -> ask(anyNode()));
-      case WorkerReply.Settled _ -> {}
+      case WorkerReply.Settled _, WorkerReply.Recheck _ -> {}
       default -> throw new AssertionError("the worker was sent " + message);
     }
   }

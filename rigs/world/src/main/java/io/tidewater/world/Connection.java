@@ -28,6 +28,7 @@ public final class Connection implements Link {
   private long stalledUntilNanos;
   private boolean open = true;
   private boolean ended;
+  private boolean breaksUnnoticed;
 
   Connection(
       World world, int clientId, Consumer<Runnable> onClient, Listener client, Host<?> server) {
@@ -42,6 +43,9 @@ public final class Connection implements Link {
 
   @Override
   public void send(Message message) {
+    if (!open && breaksUnnoticed) {
+      world.afterMillis(1, this::end);
+    }
     toServer.send(message);
   }
 
@@ -69,9 +73,16 @@ public final class Connection implements Link {
     severAfter(0);
   }
 
+  /** Once it has broken, only a write shows that, as when the server has lost power. */
+  public void breakUnnoticed() {
+    breaksUnnoticed = true;
+  }
+
   void severAfter(long silenceNanos) {
     open = false;
-    world.afterNanos(silenceNanos, this::end);
+    if (!breaksUnnoticed) {
+      world.afterNanos(silenceNanos, this::end);
+    }
   }
 
   private void end() {

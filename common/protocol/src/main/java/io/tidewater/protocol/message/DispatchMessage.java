@@ -39,6 +39,10 @@ public sealed interface DispatchMessage extends Message {
   record Backoff(String queue, int pool, double share, boolean overloaded)
       implements DispatchMessage {}
 
+  /** The sender has jobs, and has only just started. This one is sent once. */
+  @Tag(186)
+  record Restarted(String queue) implements DispatchMessage {}
+
   /** How many overdue jobs in a row these types have had; 0 for one that is on time again. */
   @Tag(184)
   record Strikes(String queue, Map<String, Integer> byType) implements DispatchMessage {}

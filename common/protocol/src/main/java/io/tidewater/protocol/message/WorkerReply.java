@@ -32,6 +32,13 @@ public sealed interface WorkerReply extends Reply {
   @Tag(42)
   record Move(long requestId, int node) implements WorkerReply {}
 
+  /**
+   * Answers no request. Another of the queue's dispatchers has restarted, so an idle connection to
+   * it may be dead without the worker knowing.
+   */
+  @Tag(43)
+  record Recheck(long requestId, int node) implements WorkerReply {}
+
   @Tag(48)
   record Listed(long requestId, List<WorkerView> workers) implements WorkerReply {}
 }

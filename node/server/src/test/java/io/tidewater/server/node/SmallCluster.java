@@ -76,10 +76,13 @@ final class SmallCluster {
   }
 
   EnqueueResult.Status enqueue(String id, String type, int payloadBytes) {
+    return enqueue(new NewJob(id, QUEUE, type, 0, 0, Map.of(), new byte[payloadBytes]));
+  }
+
+  EnqueueResult.Status enqueue(NewJob job) {
     long[] serials = {++lastSerial};
-    var job = new NewJob(id, QUEUE, type, 0, 0, Map.of(), new byte[payloadBytes]);
     return askShard(
-            JobKey.hashOf(id),
+            JobKey.hashOf(job.id()),
             shard -> new ShardRequest.Enqueue(1, shard, 77, lastSerial, serials, List.of(job)),
             ShardReply.Enqueued.class)
         .results()

@@ -1,10 +1,9 @@
 package io.tidewater.server.node;
 
-import java.util.Collections;
-import io.tidewater.protocol.JobView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
@@ -17,6 +16,7 @@ import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Connection;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
