@@ -175,12 +175,12 @@ public record Status(
     return new Status(state, view.attempts(), view.atMillis(), 0, view.lastError());
   }
 
-  /** It shows a job that is delayed or dispatched as waiting. */
   /** For users, to whom a lease ends when they asked it to. */
   public long shownAtMillis() {
     return state == State.LEASED ? atMillis - LEASE_GRACE_MILLIS : atMillis;
   }
 
+  /** It shows a job that is delayed or dispatched as waiting. */
   public JobView viewOf(JobKey key, Job job) {
     return new JobView(key, job, JobView.State.valueOf(state.name()), attempts, atMillis, error);
   }
