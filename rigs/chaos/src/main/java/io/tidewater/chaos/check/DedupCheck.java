@@ -120,7 +120,7 @@ record DedupCheck(History history, Verdict verdict) {
   }
 
   private static Step create(Job job, long start, long end) {
-    return new Step(Effect.CREATE, job.key, start, Math.min(end, job.firstSeen));
+    return new Step(Effect.CREATE, job.key, start, Math.min(end, job.firstSeen()));
   }
 
   /**

@@ -157,7 +157,7 @@ final class History {
               id(send.id()).jobs.add(first);
               return first;
             });
-    job.firstSeen = Math.min(job.firstSeen, time);
+    job.seenAt(time);
     return Optional.of(job);
   }
 }

@@ -61,11 +61,19 @@ final class Job {
   final List<DeadLetter> deaths = new ArrayList<>();
   final List<SeenLeased> seenLeased = new ArrayList<>();
   final List<Deletion> deletions = new ArrayList<>();
-  long firstSeen = NEVER;
+  private long firstSeen = NEVER;
 
   Job(String key, Send send) {
     this.key = key;
     this.send = send;
+  }
+
+  void seenAt(long time) {
+    firstSeen = Math.min(firstSeen, time);
+  }
+
+  long firstSeen() {
+    return firstSeen;
   }
 
   Stream<Report> said(Action... actions) {

@@ -30,7 +30,7 @@ final class Pauses {
         row(
             "none",
             List.of(),
-            job -> faults.isCalm(job.send.start(), job.firstSeen),
+            job -> faults.isCalm(job.send.start(), job.firstSeen()),
             1_000,
             1_000));
     long stalls = 0;
@@ -45,7 +45,7 @@ final class Pauses {
               fault.kind(),
               fault.nodes(),
               job ->
-                  job.firstSeen >= fault.start()
+                  job.firstSeen() >= fault.start()
                       && job.send.start() >= fault.start() - Faults.SECOND
                       && job.send.start() <= fault.end() + Faults.SECOND,
               graceful ? 100 : 1_000,
