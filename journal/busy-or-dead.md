@@ -48,7 +48,7 @@ past the one busy dispatcher. The evidence about throughput has to come from rea
 
 ## Past capacity, on real processes
 
-This target is missed. Three nodes on separate machines each shared one core with two busy loops, and had 60 producers and 600 workers with small jobs. They kept up with 10,000 jobs a second.
+This was missed at first, and [past-capacity.md](past-capacity.md) has the cure. Three nodes on separate machines each shared one core with two busy loops, and had 60 producers and 600 workers with small jobs. They kept up with 10,000 jobs a second.
 Offered 18,000 for a minute, they went on saving about 17,000, while completions fell to 2,000 or 3,000. No leader or dispatcher changed. Enqueues get cheaper as they bunch up and deliveries do not,
 and a sender with under 64 KB unanswered is outside the window that slows senders, so a crowd of them is never slowed. The backlog then spilled, and drained at 2,000 to 4,000 a second while the busy loops ran.
 

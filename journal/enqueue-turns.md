@@ -44,5 +44,5 @@ One short run of `bench depth` with 20 ms, on a busy machine, drained 70,000 a s
 
 ## What is left
 
-With five million 40-byte jobs flat out on five cores, the others' p99 from send to start is 147 ms, where the aim was 100. And a crowd of light senders is never slowed, as each keeps its 64 KB:
-at twice its capacity such a cluster goes on saving jobs while few complete ([busy-or-dead.md](busy-or-dead.md)).
+With five million 40-byte jobs flat out on five cores, the others' p99 from send to start is 147 ms, where the aim was 100. A crowd of light senders is not slowed by the window, as each keeps its 64 KB.
+That took a limit of another kind, and fair queueing in place of turns ([past-capacity.md](past-capacity.md)).

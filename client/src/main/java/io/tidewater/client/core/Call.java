@@ -22,6 +22,7 @@ abstract class Call {
   final Kind kind;
   private @Nullable Channel channel;
   private long id;
+  private long openedAtMillis;
 
   Call(Kind kind) {
     this.kind = kind;
@@ -52,9 +53,14 @@ abstract class Call {
     return id;
   }
 
-  final void sentOn(Channel carrier, long requestId) {
+  final void sentOn(Channel carrier, long requestId, long nowMillis) {
     channel = carrier;
     id = requestId;
+    openedAtMillis = nowMillis;
+  }
+
+  final long openedAtMillis() {
+    return openedAtMillis;
   }
 
   /** Sends more about this call on the same connection. */

@@ -32,7 +32,7 @@ final class Channel implements Dialer.Listener {
 
   void start(Call call) {
     long requestId = cluster.nextRequestId();
-    call.sentOn(this, requestId);
+    call.sentOn(this, requestId, cluster.scheduler.now());
     calls.put(requestId, call);
     servesCallers |= !call.isIncidental();
     cluster.channels.busy(this);
@@ -70,6 +70,11 @@ final class Channel implements Dialer.Listener {
 
   boolean awaitsPromptAnswer() {
     return promptCalls > 0;
+  }
+
+  /** How long its oldest call had been open at that time. */
+  long longestWaitMillisAt(long millis) {
+    return isIdle() ? 0 : millis - calls.values().iterator().next().openedAtMillis();
   }
 
   boolean hasStream() {

@@ -35,6 +35,8 @@ abstract class Courier<T extends Errand> implements Part {
   /** With this many out, a batch that is not full waits for company. */
   private static final int WINDOW_BATCHES = 16;
 
+  private static final long HELD_MILLIS = 250;
+
   final Cluster cluster;
   final Ledger<T> ledger;
   private final Leaders leaders;
@@ -220,7 +222,13 @@ abstract class Courier<T extends Errand> implements Part {
       return inFlight.isEmpty()
           || (!leaders.isInDoubt(shard)
               && inFlightBytes < WINDOW_BYTES
-              && (inFlight.size() < WINDOW_BATCHES || queuedBytes >= BATCH_BYTES / 4));
+              && (inFlight.size() < smallBatchesMax() || queuedBytes >= BATCH_BYTES / 4));
+    }
+
+    /** A node that holds batches back gains nothing by more of them, and each costs it work. */
+    private int smallBatchesMax() {
+      boolean held = cluster.scheduler.now() - inFlight.get(0).sentAtMillis > HELD_MILLIS;
+      return held ? 2 : WINDOW_BATCHES;
     }
 
     private boolean hasQueued() {

@@ -25,6 +25,7 @@ final class Peer {
   }
 
   private static final long QUIET_MILLIS = 100;
+  private static final long SLACK_MILLIS_MAX = 1_000;
   private static final long PROBE_PATIENCE_MILLIS = 200;
 
   /**
@@ -190,9 +191,18 @@ final class Peer {
   }
 
   void probeIfQuiet() {
-    if (scheduler.now() - quietSinceMillis >= QUIET_MILLIS) {
+    if (scheduler.now() - quietSinceMillis >= QUIET_MILLIS + slackMillis()) {
       probe();
     }
+  }
+
+  /**
+   * A node that is heard from while enqueues wait is holding them back, and each probe adds to its
+   * load. So they grow rarer, which adds a little to a wait that is long already.
+   */
+  private long slackMillis() {
+    long heldMillis = subscribed ? 0 : bulk.longestWaitMillisAt(quietSinceMillis);
+    return Math.max(0, Math.min(heldMillis / 2 - PROBE_PATIENCE_MILLIS, SLACK_MILLIS_MAX));
   }
 
   /** Has the jobs that a lost call may have been sent released, once the node is reached again. */
@@ -342,15 +352,15 @@ final class Peer {
     probeIfQuiet();
     long now = scheduler.now();
     if (probe == null) {
-      watch.ringBy(
-          Math.max(Math.max(quietSinceMillis + QUIET_MILLIS, probeNotBeforeMillis), now + 1));
+      long dueMillis = quietSinceMillis + QUIET_MILLIS + slackMillis();
+      watch.ringBy(Math.max(Math.max(dueMillis, probeNotBeforeMillis), now + 1));
       return;
     }
     boolean isNewcomer = subscribed && !everHeard && !bulk.awaitsPromptAnswer();
     long patience =
         isNewcomer
             ? NEWCOMER_PATIENCE_MILLIS
-            : PROBE_PATIENCE_MILLIS + 2 * Math.max(roundTripMillisMin, 0);
+            : PROBE_PATIENCE_MILLIS + 2 * Math.max(roundTripMillisMin, 0) + slackMillis();
     long silentAtMillis = Math.max(probe.sentAtMillis, quietSinceMillis) + patience;
     if (now < silentAtMillis) {
       watch.ringBy(Math.min(silentAtMillis, now + QUIET_MILLIS));

@@ -22,7 +22,7 @@ final class Suspicion {
   private static final long SILENCE_MILLIS_MAX = 5_000;
 
   /** A busy node answers sooner as a rule, and a second connection would only add to its work. */
-  private static final long PROXY_AFTER_MILLIS = 2_000;
+  private static final long PROXY_AFTER_MILLIS = 1_600;
 
   private final Peer suspect;
   private final Cluster cluster;
@@ -92,7 +92,11 @@ final class Suspicion {
       check = new Check(witness);
       witness.start(check);
     }
-    nextRound.ringWithin(pauseMillis);
+    long untilProxyMillis = sinceMillis + PROXY_AFTER_MILLIS - cluster.scheduler.now();
+    nextRound.ringWithin(
+        untilProxyMillis > PAUSE_MILLIS_MIN
+            ? Math.min(pauseMillis, untilProxyMillis)
+            : pauseMillis);
     pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX);
   }
 

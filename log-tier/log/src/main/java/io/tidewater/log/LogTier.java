@@ -308,6 +308,10 @@ public final class LogTier implements Component {
     return activity;
   }
 
+  public long unfinishedLed() {
+    return replicas.values().stream().mapToLong(Replica::unfinishedLed).sum();
+  }
+
   public Activity takeActivity() {
     Activity taken = activity;
     activity = new Activity();

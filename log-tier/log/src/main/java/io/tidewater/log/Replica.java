@@ -275,6 +275,10 @@ final class Replica implements StateMachine {
         trouble);
   }
 
+  long unfinishedLed() {
+    return leadsOpenShard() ? store.unfinishedCount() : 0;
+  }
+
   Optional<ShardLeader> openLeader() {
     return Optional.ofNullable(leader).filter(ShardLeader::isOpen);
   }

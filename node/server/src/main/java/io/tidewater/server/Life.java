@@ -183,7 +183,7 @@ final class Life implements AutoCloseable {
         loop.stop();
       }
       chores.tick();
-      clients.governDrain(node.drainMeter(), node::unfinishedLed);
+      clients.govern(node);
       if (!isAtRest()) {
         lagProbe.send();
       }

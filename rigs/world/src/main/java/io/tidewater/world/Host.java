@@ -133,6 +133,11 @@ public final class Host<P extends Program> {
     eventCostNanos = micros * 1_000;
   }
 
+  /** For the program to say that its work takes this much longer, while events have a cost. */
+  public void spendMicros(long micros) {
+    life().processor.spend(micros * 1_000);
+  }
+
   public void jumpWallClock(long millis) {
     world.trace("n" + id + " clock jumps " + millis + " ms");
     wallOffsetMillis += millis;

@@ -19,6 +19,7 @@ final class Processor {
   private final ArrayDeque<Runnable> others = new ArrayDeque<>();
   private final ArrayDeque<Runnable> round = new ArrayDeque<>();
   private boolean inRound;
+  private long owedNanos;
 
   Processor(World world, LongSupplier costNanos, Consumer<Runnable> program, Runnable flush) {
     this.world = world;
@@ -33,6 +34,10 @@ final class Processor {
 
   long lagNanos() {
     return ofClients.isEmpty() ? 0 : world.nowNanos() - ofClients.element().sinceNanos();
+  }
+
+  void spend(long nanos) {
+    owedNanos += costNanos.getAsLong() == 0 ? 0 : nanos;
   }
 
   void submit(Runnable event, boolean isFromClient) {
@@ -69,8 +74,18 @@ final class Processor {
       flush.run();
       startRound();
     } else {
-      world.afterNanos(costNanos.getAsLong(), this::runNext);
+      world.afterNanos(costNanos.getAsLong(), this::payAndRunNext);
       program.accept(event);
+    }
+  }
+
+  private void payAndRunNext() {
+    long nanos = owedNanos;
+    owedNanos = 0;
+    if (nanos == 0) {
+      runNext();
+    } else {
+      world.afterNanos(nanos, this::runNext);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tidewater.server.net;
 import io.tidewater.platform.Component;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.relay.DrainMeter;
+import io.tidewater.server.node.Node;
 import io.tidewater.server.runtime.DrainGovernor;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.security.Guard;
@@ -12,7 +13,6 @@ import io.tidewater.transport.Transport;
 import io.tidewater.transport.TransportException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's clients and what they share. */
@@ -74,10 +74,13 @@ public final class Clients {
     return logDesk.turns.serve();
   }
 
-  /** Call it at each tick. {@code unfinished} counts the jobs of the shards that are led here. */
-  public void governDrain(DrainMeter meter, LongSupplier unfinished) {
+  /** Balances the node's intake and its drain. Call it at each tick. */
+  public void govern(Node node) {
+    long unfinished = node.unfinishedLed();
+    logDesk.turns.tick(node.isShortOfCpu(), unfinished);
     if (++ticks % DrainGovernor.TICKS_PER_REVIEW == 0) {
       EnqueueTurns.Saved saved = logDesk.turns.takeSaved();
+      DrainMeter meter = node.drainMeter();
       meter.limit(
           governor.review(
               new DrainGovernor.Reading(
@@ -85,7 +88,7 @@ public final class Clients {
                   saved.jobs(),
                   saved.queuedNanos(),
                   meter.pulledJobs(),
-                  unfinished.getAsLong())));
+                  unfinished)));
       boolean crowded = saved.senders() >= CROWD_SENDERS_MIN && saved.jobs() >= CROWD_JOBS_MIN;
       logDesk.strand.loop().pace().setCrowded(crowded);
       logDesk.turns.setDrainAhead(governor.hasSurplus());

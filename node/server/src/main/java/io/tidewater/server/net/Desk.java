@@ -38,7 +38,7 @@ final class Desk {
   }
 
   boolean isAtRest() {
-    return watched.isEmpty();
+    return watched.isEmpty() && !turns.isAnyWaiting();
   }
 
   void watch(ClientLink link) {

@@ -2,31 +2,36 @@ package io.tidewater.server.net;
 
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets senders' enqueues into the log tier in turns, within an {@link EnqueueWindow}. Each sender
- * may also have a little unanswered outside it, so a flood delays only itself. For the log's
- * thread.
+ * Lets senders' enqueues into the log tier by start-time fair queueing: of those that wait, the one
+ * that has had the fewest bytes goes next. Every job needs {@link IntakeCredit}. A sender has room
+ * of its own for a few unanswered bytes, and shares an {@link EnqueueWindow} for the rest. For the
+ * log's thread.
  */
-final class EnqueueTurns {
-  private static final long LIGHT_BYTES_MAX = 64 << 10;
+public final class EnqueueTurns {
+  private static final long OWN_BYTES = 64 << 10;
   private static final long HEAVY_FOR_NANOS = 10_000_000_000L;
-  private static final long TURN_BYTES = 256 << 10;
 
   /** With more than this waiting for its turn, a sender's socket is not read. */
   private static final long WAITING_BYTES_MAX = 512 << 10;
 
+  private static final Comparator<Sender> BY_TURN =
+      Comparator.<Sender>comparingLong(sender -> sender.turn).thenComparingLong(each -> each.id);
+
   private static final class Ticket {
     final ShardRequest.Enqueue request;
     final long bytes;
-    boolean inWindow;
     final long arrivedAtNanos;
+    long windowBytes;
     long startedAtNanos;
 
     Ticket(ShardRequest.Enqueue request, long bytes, long nowNanos) {
@@ -44,40 +49,56 @@ final class EnqueueTurns {
 
   private final LongSupplier nanoTime;
   private final EnqueueWindow window;
-  private final SequencedSet<Sender> line = new LinkedHashSet<>();
-  private final ArrayDeque<Sender> relieved = new ArrayDeque<>();
+  private final IntakeCredit credit;
+
+  /** The waiting senders whose next request fits in their own room. */
+  private final NavigableSet<Sender> light = new TreeSet<>(BY_TURN);
+
+  private final NavigableSet<Sender> heavy = new TreeSet<>(BY_TURN);
+
+  /** Virtual time, in bytes. A sender that has been quiet begins here. */
+  private long presentTurn;
+
+  private long lastSenderId;
   private long period = 1;
   private int senders;
   private long savedJobs;
   private long queuedNanos;
 
-  EnqueueTurns(LongSupplier nanoTime) {
+  public EnqueueTurns(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
     window = new EnqueueWindow(nanoTime.getAsLong());
+    credit = new IntakeCredit(nanoTime.getAsLong());
   }
 
-  /** Starts what the window has room for, and returns whether there was any. */
-  boolean serve() {
+  /** Starts what there is room for, and returns whether there was any. */
+  public boolean serve() {
     boolean any = false;
-    while (!relieved.isEmpty()) {
-      any |= relieved.remove().startLight();
-    }
-    while (!line.isEmpty() && window.hasRoom()) {
+    for (Sender sender = next(); sender != null; sender = next()) {
       any = true;
-      Sender sender = line.getFirst();
-      if (sender.turnBytes < TURN_BYTES) {
-        sender.turnBytes += sender.startNext(true);
-      } else {
-        // A request that overran its turn is paid for in the next ones.
-        sender.turnBytes -= TURN_BYTES;
-        line.addLast(sender);
-      }
-      if (sender.waiting.isEmpty()) {
-        sender.turnBytes = 0;
-        line.remove(sender);
-      }
+      sender.startNext();
     }
     return any;
+  }
+
+  private @Nullable Sender next() {
+    if (!credit.hasRoom()) {
+      return null;
+    }
+    Sender first = light.isEmpty() ? null : light.first();
+    if (heavy.isEmpty() || !window.hasRoom()) {
+      return first;
+    }
+    return first != null && BY_TURN.compare(first, heavy.first()) < 0 ? first : heavy.first();
+  }
+
+  /** Call it at each tick. {@code unfinished} counts the jobs of the shards that are led here. */
+  public void tick(boolean isShortOfCpu, long unfinished) {
+    credit.review(isShortOfCpu, unfinished, nanoTime.getAsLong());
+  }
+
+  boolean isAnyWaiting() {
+    return !light.isEmpty() || !heavy.isEmpty();
   }
 
   void setDrainAhead(boolean ahead) {
@@ -94,68 +115,67 @@ final class EnqueueTurns {
   }
 
   /** One connection's enqueues, which start in the order of their arrival. */
-  final class Sender {
+  public final class Sender {
+    private final long id = ++lastSenderId;
     private final Consumer<ShardRequest.Enqueue> start;
     private final Runnable moved;
     private final ArrayDeque<Ticket> waiting = new ArrayDeque<>(0);
     private final Long2ObjectHashMap<Ticket> started = new Long2ObjectHashMap<>();
+    private @Nullable NavigableSet<Sender> line;
+    private long turn;
     private long startedBytes;
     private long waitingBytes;
-    private long turnBytes;
     private long heardInPeriod;
     private long heavyUntilNanos = nanoTime.getAsLong();
 
-    Sender(Consumer<ShardRequest.Enqueue> start, Runnable moved) {
+    /** {@code moved} follows each request that leaves the line. */
+    public Sender(Consumer<ShardRequest.Enqueue> start, Runnable moved) {
       this.start = start;
       this.moved = moved;
     }
 
-    void add(ShardRequest.Enqueue request, long bytes) {
+    public void add(ShardRequest.Enqueue request, long bytes) {
       long now = nanoTime.getAsLong();
       senders += heardInPeriod == period ? 0 : 1;
       heardInPeriod = period;
-      Ticket ticket = new Ticket(request, bytes, now);
-      if (waitingBytes == 0 && isLight(ticket)) {
-        if (now - heavyUntilNanos >= 0) {
-          window.servedLightSender(now);
-        }
-        start(ticket, now);
-        return;
-      }
-      heavyUntilNanos = now + HEAVY_FOR_NANOS;
-      if (waitingBytes == 0) {
-        line.add(this);
-      }
-      waiting.add(ticket);
+      waiting.add(new Ticket(request, bytes, now));
       waitingBytes += bytes;
-    }
-
-    private boolean isLight(Ticket ticket) {
-      return startedBytes + ticket.bytes <= LIGHT_BYTES_MAX;
+      if (startedBytes + waitingBytes > OWN_BYTES) {
+        heavyUntilNanos = now + HEAVY_FOR_NANOS;
+      } else if (now - heavyUntilNanos >= 0) {
+        window.servedLightSender(now);
+      }
+      if (line == null) {
+        turn = Math.max(turn, presentTurn);
+        // With nobody ahead of it, the usual request need not pass through a line.
+        if (fitsOwnRoom() && credit.hasRoom() && next() == null) {
+          startNext();
+        } else {
+          joinLine();
+        }
+      }
     }
 
     /** Only the time of a request that went through the log says how long that takes. */
-    void answered(long requestId, boolean throughLog) {
+    public void answered(long requestId, boolean throughLog) {
       Ticket ticket = started.remove(requestId);
       if (ticket == null) {
         return;
       }
+      int jobs = ticket.request.jobs().size();
+      credit.answered(jobs);
+      window.release(ticket.windowBytes);
       startedBytes -= ticket.bytes;
-      long windowBytes = ticket.inWindow ? ticket.bytes : 0;
-      window.release(windowBytes);
-      if (waitingBytes > 0) {
-        relieved.add(this);
+      if (line != null) {
+        joinLine();
       }
       if (throughLog) {
         long now = nanoTime.getAsLong();
         long tookNanos = now - ticket.startedAtNanos;
-        int jobs = ticket.request.jobs().size();
+        long heldBytes = heavy.isEmpty() || !credit.hasRoom() ? 0 : ticket.windowBytes;
         savedJobs += jobs;
         queuedNanos += jobs * (ticket.startedAtNanos - ticket.arrivedAtNanos);
-        queuedNanos +=
-            jobs
-                * window.learn(
-                    ticket.request.shard(), tookNanos, line.isEmpty() ? 0 : windowBytes, now);
+        queuedNanos += jobs * window.learn(ticket.request.shard(), tookNanos, heldBytes, now);
       }
     }
 
@@ -170,43 +190,49 @@ final class EnqueueTurns {
     /** Gives up the requests that have not started, and returns them. */
     List<ShardRequest.Enqueue> leave() {
       List<ShardRequest.Enqueue> dropped = waiting.stream().map(each -> each.request).toList();
-      if (!dropped.isEmpty()) {
-        line.remove(this);
-      }
+      leaveLine();
       waiting.clear();
       waitingBytes = 0;
       return dropped;
     }
 
-    /** A crowd of ordinary senders that a stall has put in line must not share one small window. */
-    private boolean startLight() {
-      boolean any = false;
-      while (!waiting.isEmpty() && isLight(waiting.element())) {
-        startNext(false);
-        any = true;
-      }
-      if (any && waiting.isEmpty()) {
-        line.remove(this);
-      }
-      return any;
+    private boolean fitsOwnRoom() {
+      return startedBytes + waiting.element().bytes <= OWN_BYTES;
     }
 
-    /** Returns the bytes that it has started. */
-    private long startNext(boolean inWindow) {
+    private void joinLine() {
+      leaveLine();
+      line = fitsOwnRoom() ? light : heavy;
+      line.add(this);
+    }
+
+    private void leaveLine() {
+      if (line != null) {
+        line.remove(this);
+        line = null;
+      }
+    }
+
+    private void startNext() {
+      leaveLine();
+      boolean isLight = fitsOwnRoom();
       Ticket ticket = waiting.remove();
       waitingBytes -= ticket.bytes;
-      ticket.inWindow = inWindow;
-      window.take(inWindow ? ticket.bytes : 0);
-      start(ticket, nanoTime.getAsLong());
-      moved.run();
-      return ticket.bytes;
-    }
-
-    private void start(Ticket ticket, long nowNanos) {
-      ticket.startedAtNanos = nowNanos;
       startedBytes += ticket.bytes;
+      ticket.windowBytes = isLight ? 0 : ticket.bytes;
+      ticket.startedAtNanos = nanoTime.getAsLong();
+      window.take(ticket.windowBytes);
+      credit.take(ticket.request.jobs().size());
+      // Time stands still while a sender is passed over for want of room in the window.
+      presentTurn =
+          Math.max(presentTurn, heavy.isEmpty() ? turn : Math.min(turn, heavy.first().turn));
+      turn += ticket.bytes;
+      if (!waiting.isEmpty()) {
+        joinLine();
+      }
       started.put(ticket.request.requestId(), ticket);
       start.accept(ticket.request);
+      moved.run();
     }
   }
 }

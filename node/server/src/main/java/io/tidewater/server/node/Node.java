@@ -69,6 +69,7 @@ public final class Node implements Side {
   private final Witness witness;
   private final Router router;
   private final RoutedCalls routedCalls;
+  private final CpuShortage shortage;
   private final GracefulStop stop;
 
   /** Recovers from the disk, and so blocks. */
@@ -105,6 +106,7 @@ public final class Node implements Side {
     witness = new Witness(platform, control::topology);
     router = new Router(platform, control::topology, witness);
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
+    shortage = new CpuShortage(platform, control::topology, dispatcher::holdsJobs);
     stop =
         new GracefulStop(
             platform.clock(), consensus, () -> hasOtherDispatcher() && !dispatcher.retireIfIdle());
@@ -176,6 +178,12 @@ public final class Node implements Side {
   /** A sample of how long a client's message waits for this node's threads. For the log's side. */
   public void lagged(long nanos) {
     log.activity().lag().add(nanos);
+    shortage.lagged(nanos);
+  }
+
+  /** Whether more enqueues here would cost deliveries. For the log's side. */
+  public boolean isShortOfCpu() {
+    return shortage.isFelt();
   }
 
   /** Caught up and serving. */
@@ -199,10 +207,7 @@ public final class Node implements Side {
 
   /** The unfinished jobs of the shards that this node leads. */
   public long unfinishedLed() {
-    return log.replicas().stream()
-        .filter(NodeStats.Replica::leading)
-        .mapToLong(NodeStats.Replica::unfinished)
-        .sum();
+    return log.unfinishedLed();
   }
 
   public long dispatchBytes() {
@@ -253,7 +258,11 @@ public final class Node implements Side {
   private final class LogSide implements Side {
     @Override
     public boolean isAtRest() {
-      return !stop.hasBegun() && consensus.isAtRest() && relays.isAtRest() && witness.isAtRest();
+      return !stop.hasBegun()
+          && consensus.isAtRest()
+          && relays.isAtRest()
+          && witness.isAtRest()
+          && shortage.isAtRest();
     }
 
     @Override
@@ -275,6 +284,7 @@ public final class Node implements Side {
         case RouteMessage.Holding each -> router.receive(each);
         case RouteMessage.Ping _ -> network.send(from, new RouteMessage.Pong());
         case RouteMessage.Pong _ -> witness.answered(from);
+        case RouteMessage.ShortOfCpu _ -> shortage.peerIsShort();
         default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
       }
     }
@@ -324,6 +334,7 @@ public final class Node implements Side {
       relays.tick();
       witness.tick();
       router.tick();
+      shortage.tick();
     }
 
     @Override

@@ -71,6 +71,15 @@ public sealed interface RouteMessage extends Message {
     }
   }
 
+  /** The sender hands out jobs, and lacks the CPU for that. It repeats this while it lasts. */
+  @Tag(110)
+  record ShortOfCpu() implements RouteMessage {
+    @Override
+    public Traffic traffic() {
+      return Traffic.URGENT;
+    }
+  }
+
   @Tag(29)
   record Pong() implements RouteMessage {
     @Override

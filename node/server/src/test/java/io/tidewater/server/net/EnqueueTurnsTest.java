@@ -77,7 +77,7 @@ class EnqueueTurnsTest {
       turns.serve();
     }
 
-    assertThat(quiet.slowestNanos / MILLI).isLessThan(3 * commitMillis + 60);
+    assertThat(quiet.slowestNanos / MILLI).isLessThan(3 * commitMillis + 40);
     long fairBytes = 60_000 * BYTES_A_MILLI / floodCount;
     assertThat(floods)
         .allSatisfy(flood -> assertThat(flood.savedBytes).isGreaterThan(fairBytes * 8 / 10));

@@ -2,53 +2,93 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Nodes whose every event takes time, so that a reaction to slowness can feed itself. */
+/** Nodes whose work takes time, under many producers that each send little. */
 class PastCapacityTest {
   private static final int EVENT_MICROS = 500;
+  private static final int PRODUCERS = 60;
   private static final int WORKERS = 400;
-  private static final int RATE_STEP = 50;
+  private static final double RATE_STEP = 1.1;
 
-  @ParameterizedTest(name = "{0} nodes")
-  @ValueSource(ints = {3, 12})
-  void twiceTheCapacityIsServedAtCapacityAndTheLimitsHoldAgainSoonAfter(int nodes) {
-    World world = new World(nodes);
-    List<Host<HostedNode>> hosts = LargeCluster.form(world, nodes, 400 << 20);
-    var traffic = new Traffic(world, 100, List.of("1"), 20, 4, 10, WORKERS);
-    traffic.setRate(100);
-    world.runFor(3_000);
-    hosts.forEach(host -> host.setEventCostMicros(EVENT_MICROS));
-    int capacity = 0;
-    while (keepsUp(world, traffic, capacity + RATE_STEP)) {
-      capacity += RATE_STEP;
-    }
+  @ParameterizedTest(name = "{0} nodes, seed {1}")
+  @CsvSource({"3, 1, 60", "3, 2, 60", "3, 3, 60", "12, 4, 20"})
+  void twiceTheCapacityIsServedAtCapacityAndTheLimitsHoldAgainSoonAfter(
+      int nodes, long seed, int seconds) {
+    World world = new World(seed);
+    Traffic traffic = start(world, nodes);
+    int inLimits = highestRate(world, traffic, 100, 100);
+    int capacity = highestRate(world, traffic, inLimits, 1_000);
 
     traffic.setRate(2 * capacity);
+    traffic.resendsAfterTimeouts = true;
     int completedBefore = traffic.completed;
     int dialsBefore = traffic.dials;
-    world.runFor(20_000);
-    assertThat(traffic.completed - completedBefore).isGreaterThan(20 * capacity * 9 / 10);
-    // The next dispatcher, three helpers and a try through one of them.
-    assertThat(traffic.dials - dialsBefore).isLessThan(5 * WORKERS);
+    world.runFor(seconds * 1_000L);
+    assertThat(traffic.completed - completedBefore - traffic.reruns)
+        .isGreaterThan(seconds * capacity * 9 / 10);
+    assertThat(traffic.dials - dialsBefore).isLessThan(3 * WORKERS);
 
-    traffic.setRate(capacity / 2);
-    world.await("the backlog clears", () -> traffic.unstarted.size() < 10, 60_000);
+    traffic.setRate(inLimits / 2);
+    world.await("the backlog clears", () -> traffic.unstarted.size() < 10, 120_000);
     world.runFor(5_000);
-    assertThat(keepsUp(world, traffic, capacity / 2)).isTrue();
+    assertThat(waitMillisAt(world, traffic, inLimits / 2)).isLessThan(100);
     assertThat(Traffic.percentile(traffic.enqueueMillis, 0.99)).isLessThan(25);
   }
 
-  private static boolean keepsUp(World world, Traffic traffic, int rate) {
+  @Test
+  void workersThatAreAllStuckSlowNoEnqueue() {
+    World world = new World(1);
+    Traffic traffic = start(world, 3);
+    int inLimits = highestRate(world, traffic, 100, 100);
+    waitMillisAt(world, traffic, inLimits);
+    long usualMillis = Traffic.percentile(traffic.enqueueMillis, 0.99);
+
+    traffic.stallFor(60_000);
+    traffic.enqueueMillis.clear();
+    world.runFor(20_000);
+    assertThat(traffic.enqueueMillis).hasSizeGreaterThan(20 * inLimits * 99 / 100);
+    assertThat(Traffic.percentile(traffic.enqueueMillis, 0.99)).isLessThanOrEqualTo(usualMillis);
+  }
+
+  private static Traffic start(World world, int nodes) {
+    List<Host<CostlyNode>> hosts =
+        IntStream.rangeClosed(1, nodes)
+            .mapToObj(id ->
+                world.addHost(
+                    id, machine -> new CostlyNode(machine, Objects.requireNonNull(world.host(id)))))
+            .toList();
+    LargeCluster.found(world, hosts, program -> program.node);
+    var traffic = new Traffic(world, 100, List.of("1"), 20, 4, PRODUCERS, WORKERS);
+    traffic.setRate(100);
+    world.runFor(3_000);
+    hosts.forEach(host -> host.setEventCostMicros(EVENT_MICROS));
+    return traffic;
+  }
+
+  /** Raises the rate in steps until the p99 wait reaches the limit, and lets the backlog clear. */
+  private static int highestRate(World world, Traffic traffic, int from, long waitMillisMax) {
+    int rate = from;
+    while (waitMillisAt(world, traffic, (int) (rate * RATE_STEP)) < waitMillisMax) {
+      rate = (int) (rate * RATE_STEP);
+    }
+    traffic.setRate(100);
+    world.await("the backlog clears", () -> traffic.unstarted.size() < 10, 60_000);
+    return rate;
+  }
+
+  private static long waitMillisAt(World world, Traffic traffic, int rate) {
     traffic.setRate(rate);
     traffic.waitMillis.clear();
     traffic.enqueueMillis.clear();
-    world.runFor(2_000);
-    return Traffic.percentile(traffic.waitMillis, 0.99) < 100;
+    world.runFor(4_000);
+    return Traffic.percentile(traffic.waitMillis, 0.99);
   }
 }

@@ -30,6 +30,8 @@ final class Traffic {
   final List<Host<?>> clients = new ArrayList<>();
   int dials;
   int completed;
+  int reruns;
+  boolean resendsAfterTimeouts;
   final List<Long> startMillis = new ArrayList<>();
   int runningPeak;
   long runMillis;
@@ -139,6 +141,10 @@ final class Traffic {
     void enqueue() {
       String id = world.nowMillis() + "/" + ++sent;
       unstarted.put(id, world.nowMillis());
+      send(id);
+    }
+
+    private void send(String id) {
       core.enqueue(
           new NewJob(id, "default", "type" + sent % types, 0, 0, Map.of(), new byte[500]), this);
     }
@@ -154,13 +160,16 @@ final class Traffic {
 
     @Override
     public void failed(String id, Failure failure) {
-      throw new AssertionError(id, failure);
+      if (!resendsAfterTimeouts) {
+        throw new AssertionError(id, failure);
+      }
+      send(id);
     }
 
     @Override
     public void start(Lease lease) {
       String id = lease.delivery().job().id();
-      unstarted.remove(id);
+      reruns += unstarted.remove(id) == null ? 1 : 0;
       waitMillis.add(ageOf(id));
       startMillis.add(world.nowMillis());
       runningPeak = Math.max(runningPeak, ++running);

@@ -24,8 +24,8 @@ class UnreachableNodeTest {
     world.runFor(1_000);
 
     traffic.clients.forEach(client -> world.network().cut(client.id(), hidden));
-    // An idle worker takes a second to notice, and then the node may only be busy for 2.4 s.
-    world.runFor(4_000);
+    // An idle worker takes a second to notice, and then the node may only be busy for 1.8 s.
+    world.runFor(3_000);
     traffic.enqueueMillis.clear();
     traffic.waitMillis.clear();
     world.runFor(2_000);

@@ -1,0 +1,44 @@
+# Taking in only what can be delivered
+
+## The problem
+
+At twice its capacity a cluster went on saving jobs while it completed a fifth to a third of what it had before ([busy-or-dead.md](busy-or-dead.md)). `scripts/past-capacity` shows it on one machine: three nodes share one core,
+under 60 producers and 600 workers with small jobs. They kept up with 18,000 jobs a second. Offered 24,000, they saved about 12,000 and completed about 4,000, and half a minute after the overload the backlog was still growing.
+
+Producers and workers are both closed loops through the same threads, so they share a busy node in proportion to what each may have outstanding. The workers have their 2,400 slots. Each of 180 producers' connections had 64 KB outside
+the window, some 20,000 jobs in all. As rounds grow longer, a slot turns over less often and a producer's batch only grows.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A rate of intake, cut while this node's workers lag | Built earlier, and failed ([patch](busy-or-dead-intake-limit.patch)). It held senders at rates that a starved node could carry. It also looked only at its own node, while two thirds of a dispatcher's enqueue work comes from the other leaders |
+| Count light senders in the window of bytes | Not built. Its least is one request a node, and three requests of 512 jobs every 50 ms are already more than these nodes can deliver. After a stall it also makes hundreds of ordinary producers share a small window ([enqueue-turns.md](enqueue-turns.md)) |
+| A fixed share of the thread's time | Not built. An enqueue's cost is spread over replication, spills and other nodes, and the right share depends on the job's size |
+| Ask the dispatcher whether workers are the bottleneck | Not built. To a lagging dispatcher every slot looks full, as the outcomes are in its own queue |
+| **While CPU is short, a job that finishes earns the credit for the next** | Chosen |
+
+No rate is guessed: completions clock the intake, as acknowledgements do in TCP. A node that keeps up holds nobody, however much it lags, because its jobs finish as fast as they come.
+Growth of the backlog gets what CPU is left. Its rate halves while the shortage lasts and doubles when it ends, until the limit is lifted. So a slow downstream never slows an enqueue while CPU is free.
+
+A shortage is a queue that stands: every sample of a worker's path for 300 ms took over 20 ms. The average would count pauses and noisy neighbours. A dispatcher in a shortage tells the nodes that it shares shards with.
+
+Senders now wait in one order, by start-time fair queueing, so one that sends little goes next even while all others are held. That replaced both ways around the line.
+
+## Wrong guesses
+
+All figures here are from `PastCapacityTest`'s model of three nodes, whose capacity is 596 jobs a second, offered 1,200. With no limit it completes 66 to 390, and leaders lose their shards.
+
+| Step | Completed, jobs/s |
+|---|---|
+| One job in for each that finishes | 444 |
+| Only 0.8 while jobs have piled up since the shortage began | 497 |
+| And held producers probe less often | 592 |
+| And "piled up" means 100 ms of work, not 250 | 625 |
+
+- One for one keeps whatever queue had built up before the shortage was noticed, and its delay with it. Only what came in during this shortage is paid back, or an old backlog of delayed jobs would throttle a node for ever.
+- A held producer probed each node after every 100 ms of quiet, and then asked a witness. That was a quarter of the model's events. It now waits longer by half of the time that the node has been heard to hold it, less 200 ms, and by a second at most.
+  A node that dies while it answers promptly is found as soon as before.
+- A held producer also sent 16 small batches to each shard, and receiving them took the CPU that had been freed. It now sends two once the oldest has waited 250 ms. In one seed that raised the first 20 s from 484 jobs a second to 671.
+- The model had not shown the collapse because a batch of any size cost it one event. It now charges for each job, and has the server's real line of senders.
+- On one core the JIT compiler is a large part of the load for a minute: the same nodes managed 8,000 jobs a second after 30 s and 30,000 after 70. The script therefore warms them up on the whole machine.
