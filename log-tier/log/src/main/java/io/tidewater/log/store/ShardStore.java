@@ -256,8 +256,7 @@ public final class ShardStore {
       if (file == null) {
         return;
       }
-      file.setStatus(changed.sequence(), status, logIndex);
-      cold.markDirty(file);
+      cold.setStatus(file, changed.sequence(), status, logIndex);
       before = cold.putUnflushed(changed);
     }
     if (listener != null) {
@@ -272,8 +271,7 @@ public final class ShardStore {
       if (file == null) {
         return;
       }
-      file.finish(sequence);
-      cold.markDirty(file);
+      cold.finish(file, sequence);
       before = cold.removeUnflushed(sequence);
     }
     loose.remove(sequence);
@@ -348,20 +346,11 @@ public final class ShardStore {
   }
 
   public long unfinishedCount() {
-    return hot.lanes().total().unfinished()
-        + cold.filesByFirst().values().stream()
-            .mapToLong(file ->
-                file.live().getLongCardinality()
-                    - file.dead().getLongCardinality()
-                    - file.remembered().getLongCardinality())
-            .sum();
+    return hot.lanes().total().unfinished() + cold.unfinishedCount();
   }
 
   public long deadCount() {
-    return hot.lanes().total().dead()
-        + cold.filesByFirst().values().stream()
-            .mapToLong(file -> file.dead().getLongCardinality())
-            .sum();
+    return hot.lanes().total().dead() + cold.deadCount();
   }
 
   public boolean hasRemembered() {

@@ -88,13 +88,10 @@ final class CheckpointAdoption {
       plan.spill().forEachType(name -> listener.spillingPlain(name, file.last()));
     }
     HotJobs.Spilled spilled = store.hot().remove(plan.spill(), listener != null);
-    spilled.finished().forEachOrderedLong(file::finish);
+    spilled.finished().forEachOrderedLong(sequence -> cold.finish(file, sequence));
     for (HotJob job : spilled.changed()) {
-      file.setStatus(job.ref().sequence(), job.ref().statusOrInitial(), job.statusIndex());
+      cold.setStatus(file, job.ref().sequence(), job.ref().statusOrInitial(), job.statusIndex());
       cold.putUnflushed(job.ref());
-    }
-    if (!spilled.finished().isEmpty() || !spilled.changed().isEmpty()) {
-      cold.markDirty(file);
     }
     spilled.withStatus().forEach(this::evicted);
   }

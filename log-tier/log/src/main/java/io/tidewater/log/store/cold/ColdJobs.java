@@ -40,6 +40,8 @@ public final class ColdJobs {
 
   private long fileBytes;
   private long fileSum;
+  private long unfinishedCount;
+  private long deadCount;
   private long copiedLiveBytes;
   private long unflushedErrorBytes;
 
@@ -132,6 +134,7 @@ public final class ColdJobs {
     ordered.add(at, file);
     filesByFirst.put(file.first(), file);
     fileSum += file.id();
+    countJobs(file, 1);
     fileBytes += file.sizeBytes();
     copiedLiveBytes += file.kept() == null ? file.liveBytes() : 0;
   }
@@ -144,8 +147,46 @@ public final class ColdJobs {
     filesByFirst.remove(file.first());
     dirty.remove(file);
     fileSum -= file.id();
+    countJobs(file, -1);
     fileBytes -= file.sizeBytes();
     copiedLiveBytes -= file.kept() == null ? file.liveBytes() : 0;
+  }
+
+  public void finish(SpillFile file, long sequence) {
+    countJob(file, sequence, -1);
+    file.finish(sequence);
+    markDirty(file);
+  }
+
+  public void setStatus(SpillFile file, long sequence, Status status, long logIndex) {
+    countJob(file, sequence, -1);
+    file.setStatus(sequence, status, logIndex);
+    countJob(file, sequence, 1);
+    markDirty(file);
+  }
+
+  private void countJob(SpillFile file, long sequence, int sign) {
+    if (file.dead().contains(file.bit(sequence))) {
+      deadCount += sign;
+    } else if (!file.remembered().contains(file.bit(sequence))) {
+      unfinishedCount += sign;
+    }
+  }
+
+  private void countJobs(SpillFile file, int sign) {
+    long dead = file.dead().getLongCardinality();
+    deadCount += sign * dead;
+    unfinishedCount +=
+        sign * (file.live().getLongCardinality() - dead - file.remembered().getLongCardinality());
+  }
+
+  /** As of now, unlike {@link #total}. */
+  public long unfinishedCount() {
+    return unfinishedCount;
+  }
+
+  public long deadCount() {
+    return deadCount;
   }
 
   public boolean has(SpillFile file) {
