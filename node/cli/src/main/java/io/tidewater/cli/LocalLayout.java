@@ -127,6 +127,10 @@ final class LocalLayout {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
         memory.jvmFlags(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), settings.nodes)));
+    if (settings.nodes > Math.max(SEEDS_MAX, Runtime.getRuntime().availableProcessors())) {
+      // Each would optimise the same code, which takes more than its part of a core for minutes.
+      command.add("-XX:TieredStopAtLevel=1");
+    }
     command.addAll(settings.jvmFlags);
     command.addAll(
         List.of("-cp", classPath(entry -> !entry.matches(RIGS)), Main.class.getName(), "server"));
