@@ -67,23 +67,39 @@ final class LeaderPlan {
             .mapToDouble(member -> loadOf(member.id()))
             .min()
             .orElse(0);
-    for (int node : List.copyOf(movable.keySet())) {
-      for (Shard shard : List.copyOf(movable.getOrDefault(node, List.of()))) {
-        double bar = loadOf(node) - Placement.shareOf(shard) - Placement.ROUNDING;
-        List<Handover> chain = new ArrayList<>();
-        if (lightest < bar && extend(chain, shard, bar, new HashSet<>(List.of(node)))) {
-          chain.forEach(this::carryOut);
-          break;
+    // Each handover holds up its shard's enqueues, so short chains are looked for first.
+    Set<Integer> lightened = new HashSet<>();
+    List<Integer> heaviestFirst =
+        movable.keySet().stream()
+            .sorted(Comparator.comparingDouble(this::loadOf).reversed())
+            .toList();
+    for (int length = 1; length <= CHAIN_MAX; length *= 2) {
+      for (int node : heaviestFirst) {
+        if (!lightened.contains(node) && lighten(node, lightest, length)) {
+          lightened.add(node);
         }
       }
     }
+  }
+
+  private boolean lighten(int node, double lightest, int lengthMax) {
+    for (Shard shard : movable.getOrDefault(node, List.of())) {
+      double bar = loadOf(node) - Placement.shareOf(shard) - Placement.ROUNDING;
+      List<Handover> chain = new ArrayList<>();
+      if (lightest < bar && extend(chain, lengthMax, shard, bar, new HashSet<>(List.of(node)))) {
+        chain.forEach(this::carryOut);
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
    * Finds a node below the bar to take the shard, or to take an equal one from a node that does.
    * The sum of the squared loads then falls, so balancing ends.
    */
-  private boolean extend(List<Handover> chain, Shard shard, double bar, Set<Integer> visited) {
+  private boolean extend(
+      List<Handover> chain, int lengthMax, Shard shard, double bar, Set<Integer> visited) {
     List<Integer> takers =
         shard.target().stream()
             .filter(node -> canLead(node) && !visited.contains(node))
@@ -98,7 +114,7 @@ final class LeaderPlan {
       for (Shard next : movable.getOrDefault(node, List.of())) {
         boolean equal =
             Math.abs(Placement.shareOf(next) - Placement.shareOf(shard)) < Placement.ROUNDING;
-        if (equal && chain.size() < CHAIN_MAX && extend(chain, next, bar, visited)) {
+        if (equal && chain.size() < lengthMax && extend(chain, lengthMax, next, bar, visited)) {
           return true;
         }
       }

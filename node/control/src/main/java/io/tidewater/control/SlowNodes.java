@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * twice as long after each trial that it fails.
  *
  * <p>A node that has taken on another's work may be slow for that alone, and relieving it would
- * pass on still more. If it does worse than the other did, the other gets the work back.
+ * pass on still more. If it does worse than the other did, the other gets the work back. That shows
+ * the cluster to have no room, so for a while only a node that does worse still is relieved.
  */
 final class SlowNodes {
   /** Below these a node harms no one, however quick the others are. */
@@ -61,6 +62,8 @@ final class SlowNodes {
   private final Set<Integer> slow = new TreeSet<>();
   private final long restMillis;
   private long updatedAtMillis;
+  private long swampedMicros;
+  private long noRoomUntilMillis = Long.MIN_VALUE;
 
   /** Nodes that the map shows as slow start their rest afresh. */
   SlowNodes(ClusterMap map, Pacing pacing, long nowMillis) {
@@ -114,9 +117,12 @@ final class SlowNodes {
         } else if (giver != null) {
           if (harmMicros > historyOf(giver).harmMicros) {
             giveBack(giver, nowMillis);
+            swampedMicros = harmMicros;
+            noRoomUntilMillis = nowMillis + restMillis;
             history.behindMillis = 0;
           }
         } else if (nowMillis >= history.keepsWorkUntilMillis
+            && (nowMillis >= noRoomUntilMillis || harmMicros > swampedMicros)
             && slow.size() < Math.max(1, atWork / RELIEVED_SHARE_MAX)) {
           history.harmMicros = harmMicros;
           history.sharesBefore = new TreeMap<>();

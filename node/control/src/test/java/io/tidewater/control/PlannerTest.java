@@ -319,6 +319,20 @@ class PlannerTest {
   }
 
   @Test
+  void aNodeThatIsWellAgainTakesItsShareOfShardsAndNoOthersChangeHands() {
+    PlannedCluster cluster = PlannedCluster.founded(30, 3);
+    for (int node = 1; node <= 30; node++) {
+      cluster.slow.add(node);
+      cluster.settle();
+      List<Shard> relieved = cluster.map.shards();
+      cluster.slow.clear();
+      cluster.settle();
+      assertThat(cluster.map.shards()).filteredOn(shard -> !relieved.contains(shard)).hasSize(EACH);
+      assertEven(cluster.leaderLoads(), 0.01);
+    }
+  }
+
+  @Test
   void theFirstNodeOfABatchGetsNoShardBeforeTheOthersCanJoin() {
     PlannedCluster cluster = PlannedCluster.founded(3, 3);
     cluster.add(4, 4);

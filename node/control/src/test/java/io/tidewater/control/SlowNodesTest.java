@@ -85,7 +85,10 @@ class SlowNodesTest {
     assertThat(after(1)).isEmpty();
     List.of(2, 3).forEach(node -> report(node, 1, 4));
     report(1, 30, 40);
-    assertThat(after(25)).isEmpty();
+    report(4, 30, 40);
+    assertThat(after(15)).as("there is no room for the work of others either").isEmpty();
+    report(5, 300, 400);
+    assertThat(after(4)).containsExactly(5);
   }
 
   @Test
