@@ -6,12 +6,12 @@ import static io.tidewater.chaos.history.Promise.CRASH_ISOLATION;
 import io.tidewater.chaos.check.Job.Run;
 import io.tidewater.chaos.history.Event.Action;
 import io.tidewater.chaos.history.Event.DeadLetter;
-import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
-import java.util.List;
+import io.tidewater.chaos.history.Kind;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Checks, while calm, what the end of each lease cost its job, and that suspects run alone. */
 record Charges(History history, Verdict verdict, Faults faults) {
@@ -42,7 +42,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
         if (losses >= LOSSES_TO_RUN_ALONE) {
           verdict.expect(
               CRASH_ISOLATION,
-              others(run).stream().noneMatch(other -> ranTogether(run, other)),
+              ofSameProcess(run).noneMatch(other -> ranTogether(run, other)),
               "a job that had twice been lost in company did not run alone",
               id);
         }
@@ -83,12 +83,11 @@ record Charges(History history, Verdict verdict, Faults faults) {
     if (run.confirmed(Action.FAIL).findAny().isPresent() || run.delivery().via() == Via.SQS) {
       return Set.of(1);
     }
-    Delivery held = run.delivery();
-    // A fault may have swallowed the reply to one of the same worker's earlier polls.
-    boolean unseenCompany =
-        held.worker() != Delivery.UNNAMED
-            && !faults.isCalm(held.start() - 1_000 * held.leaseMillis(), held.start());
-    return unseenCompany || others(run).stream().anyMatch(other -> mayShareLoss(run, other))
+    // A fault may have swallowed the reply to an earlier poll from the same place.
+    long start = run.delivery().start();
+    boolean unseenCompany = !faults.isCalm(start - 1_000 * Kind.LEASE_MILLIS, start);
+    return unseenCompany
+            || history.company.near(run).stream().anyMatch(other -> mayShareLoss(run, other))
         ? Set.of(0, 1)
         : Set.of(1);
   }
@@ -96,17 +95,25 @@ record Charges(History history, Verdict verdict, Faults faults) {
   /** Whether both may have been open when the first of the two expired. */
   private boolean mayShareLoss(Run run, Run other) {
     long expiry = Math.min(faults.deadline(run, false), faults.deadline(other, false));
-    return other.delivery().start() <= run.endsBy() + NOTICED_WITHIN
-        && run.delivery().start() <= other.endsBy() + NOTICED_WITHIN
-        && other
+    long endedBy =
+        other
             .confirmed(Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE)
-            .noneMatch(report -> report.end() < expiry);
+            .mapToLong(Report::end)
+            .reduce(other.endsBy() + NOTICED_WITHIN, Math::min);
+    // At an address, only a lease that has been out for a while is company.
+    long silence =
+        Company.isSameProcess(run, other)
+            ? 0
+            : Math.min(Faults.SECOND, 1_000 * run.delivery().leaseMillis() / 4);
+    return other.delivery().start() <= run.endsBy() + NOTICED_WITHIN
+        && endedBy >= Math.max(expiry, run.delivery().start())
+        && endedBy >= other.delivery().start() + silence;
   }
 
   private boolean wasLostInCompany(Run run) {
     return run.reports().isEmpty()
         && run.delivery().via() != Via.SQS
-        && others(run).stream()
+        && ofSameProcess(run)
             .anyMatch(other ->
                 other.reports().isEmpty()
                     && ranTogether(run, other)
@@ -125,9 +132,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
         .reduce(faults.deadline(run, false), Math::min);
   }
 
-  private List<Run> others(Run run) {
-    return history.companyOf(run.delivery()).stream()
-        .filter(other -> other.delivery().delivery() != run.delivery().delivery())
-        .toList();
+  private Stream<Run> ofSameProcess(Run run) {
+    return history.company.near(run).stream().filter(other -> Company.isSameProcess(run, other));
   }
 }

@@ -46,15 +46,6 @@ final class History {
     }
   }
 
-  /** A named worker, or else one reply. */
-  private record Company(int worker, long start, long end) {
-    static Company of(Delivery delivery) {
-      return delivery.worker() == Delivery.UNNAMED
-          ? new Company(Delivery.UNNAMED, delivery.start(), delivery.end())
-          : new Company(delivery.worker(), 0, 0);
-    }
-  }
-
   /** Both lists are in order of time. */
   record Edited(List<Send> sends, List<Job.Run> runs) {}
 
@@ -70,7 +61,7 @@ final class History {
   final List<Copy> copies = new ArrayList<>();
   final Faults faults;
   final Clocks clocks;
-  private final Map<Company, List<Job.Run>> companies = new HashMap<>();
+  final Company company = new Company();
   private final Map<Class<?>, List<Event>> byClass = new HashMap<>();
 
   History(List<Event> events, long skewMicros) {
@@ -100,7 +91,8 @@ final class History {
       } else {
         seen(delivery.job(), delivery.end()).ifPresent(job -> job.runs.add(run));
       }
-      companies.computeIfAbsent(Company.of(delivery), company -> new ArrayList<>()).add(run);
+      Optional.ofNullable(sends.get(delivery.job().send()))
+          .ifPresent(send -> company.add(send.queue(), run));
     }
     for (Report report : all(Report.class)) {
       Objects.requireNonNull(runs.get(report.delivery()), "a report's delivery")
@@ -131,11 +123,6 @@ final class History {
 
   <T extends Event> List<T> all(Class<T> type) {
     return byClass.getOrDefault(type, List.of()).stream().map(type::cast).toList();
-  }
-
-  /** The leases that are known to have gone to the same process. This one is among them. */
-  List<Job.Run> companyOf(Delivery delivery) {
-    return Objects.requireNonNull(companies.get(Company.of(delivery)));
   }
 
   Id id(String id) {

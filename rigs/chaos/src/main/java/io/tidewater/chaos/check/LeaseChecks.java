@@ -117,9 +117,7 @@ record LeaseChecks(History history, Verdict verdict, Faults faults) {
     }
   }
 
-  /**
-   * Neither an SQS receive nor a lease that is lost with its dispatcher is a job's last attempt.
-   */
+  /** An SQS receive is never a job's last attempt. In a fault, its reply may have been lost. */
   private boolean mayPassLast(Job job, int attempt, long seenAt) {
     List<Run> before =
         job.runs.stream().filter(run -> run.delivery().attempt() == attempt - 1).toList();

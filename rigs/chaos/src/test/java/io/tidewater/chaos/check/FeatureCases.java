@@ -158,6 +158,28 @@ final class FeatureCases {
               s.finish(job, 4, 14_000);
             }),
         new Case(
+            CRASH_ISOLATION,
+            "a Java process's leases by hand are charged",
+            s -> {
+              s.via = Via.JAVA;
+              Copy first = s.saved("a", 0);
+              Copy second = s.saved("b", 0);
+              s.lease(first, 1, 10);
+              s.lease(second, 1, 500);
+              s.finish(first, s.pick(1, 2), 9_000);
+              s.finish(second, 1, 9_100);
+            }),
+        new Case(
+            ATTEMPTS,
+            "a short job at the same address spares one that hangs",
+            s -> {
+              Copy job = s.saved("a", 0);
+              s.lease(job, 1, 10);
+              long other = s.lease(s.saved("b", 0), 1, s.pick(6_000, 7_900));
+              s.report(other, Action.COMPLETE, 8_100, Status.OK);
+              s.finish(job, 1, 9_000);
+            }),
+        new Case(
             ATTEMPTS,
             "a hand-back through SQS kills a job",
             s -> {
