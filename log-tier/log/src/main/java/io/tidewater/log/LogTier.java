@@ -11,6 +11,7 @@ import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
+import io.tidewater.log.store.files.CheckpointPace;
 import io.tidewater.log.store.files.PacedWriter;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.index.NameBudget;
@@ -84,7 +85,6 @@ public final class LogTier implements Component {
       Ballast ballast,
       long quotaBytes,
       long memoryBytes,
-      boolean keepSegments,
       Function<ShardLeader, ShardLeader.Listener> relays)
       throws IOException {
     this.platform = platform;
@@ -92,8 +92,7 @@ public final class LogTier implements Component {
     sizes = Sizes.of(quotaBytes, memoryBytes);
     salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
     quota = new Quota(platform, sizes, this::usage, consensus, ballast, salvage);
-    kept =
-        new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes(), keepSegments);
+    kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
     storage =
         new Storage(
             platform,
@@ -104,6 +103,7 @@ public final class LogTier implements Component {
             new NameBudget(memoryBytes / 3),
             new PacedWriter(platform.disk(), consensus.walReader(), sizes.fileBytes()),
             kept,
+            new CheckpointPace(platform.clock()),
             () -> policies.topology().map().hasFormat(3));
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
     unopened = storage.recover();

@@ -36,7 +36,7 @@ final class LogNode implements Program {
     Platform platform = ballast.platform();
     Salvage.makeRoomToStart(ballast);
     consensus = new Consensus(platform, LogTier.walBytesFor(quotaBytes));
-    log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, true, this::attach);
+    log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, this::attach);
   }
 
   private ShardLeader.Listener attach(ShardLeader attached) {

@@ -37,9 +37,7 @@ final class RelayNode implements Program {
     Platform platform = ballast.platform();
     consensus = new Consensus(platform, LogTier.walBytesFor(QUOTA_BYTES));
     relays = new RelayTier(platform, LANE_BYTES);
-    log =
-        new LogTier(
-            platform, consensus, ballast, QUOTA_BYTES, LOG_MEMORY_BYTES, true, relays::attach);
+    log = new LogTier(platform, consensus, ballast, QUOTA_BYTES, LOG_MEMORY_BYTES, relays::attach);
     log.topologyChanged(topology);
     relays.topologyChanged(topology);
     for (ClusterMap.Shard shard : topology.map().shards()) {

@@ -121,8 +121,7 @@ final class Life implements AutoCloseable {
         quotaBytesOf(config, disk),
         memory.logBytes(),
         memory.dispatchBytes(),
-        Pacing.DEFAULT,
-        /* keepSegments= */ true);
+        Pacing.DEFAULT);
   }
 
   static long quotaBytesOf(ServerConfig config, DataDirectory disk) throws IOException {

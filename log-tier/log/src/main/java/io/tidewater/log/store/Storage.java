@@ -1,7 +1,7 @@
 package io.tidewater.log.store;
 
 import io.tidewater.consensus.WalReader;
-import io.tidewater.log.store.checkpoint.CheckpointPace;
+import io.tidewater.log.store.files.CheckpointPace;
 import io.tidewater.log.store.files.PacedWriter;
 import io.tidewater.log.store.files.Space;
 import io.tidewater.log.store.ids.FilterBudget;
@@ -37,28 +37,6 @@ public record Storage(
     KeptSegments kept,
     CheckpointPace pace,
     BooleanSupplier mayWriteNewest) {
-  public Storage(
-      Platform platform,
-      WalReader wal,
-      int fileBytesMax,
-      Space space,
-      FilterBudget filterBudget,
-      NameBudget names,
-      PacedWriter writer,
-      KeptSegments kept,
-      BooleanSupplier mayWriteNewest) {
-    this(
-        platform,
-        wal,
-        fileBytesMax,
-        space,
-        filterBudget,
-        names,
-        writer,
-        kept,
-        new CheckpointPace(platform.clock()),
-        mayWriteNewest);
-  }
 
   /** Reads every shard on disk, and deletes the spill files that a crash left unlisted. Blocks. */
   public Map<Integer, ShardStore> recover() throws IOException {

@@ -89,7 +89,6 @@ public final class Node implements Side {
             ballast,
             settings.diskQuotaBytes(),
             settings.logMemoryBytes(),
-            settings.keepSegments(),
             relays::attach);
     dispatcher = new DispatchSide(platform, settings);
     var member =

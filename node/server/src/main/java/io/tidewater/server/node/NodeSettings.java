@@ -21,8 +21,7 @@ public record NodeSettings(
     long diskQuotaBytes,
     long logMemoryBytes,
     long dispatchMemoryBytes,
-    Pacing pacing,
-    boolean keepSegments) {
+    Pacing pacing) {
   public NodeSettings {
     if (id < 0) {
       throw new IllegalArgumentException("a node's ID must be positive, got " + id);
@@ -53,7 +52,6 @@ public record NodeSettings(
         diskQuotaBytes,
         logMemoryBytes,
         dispatchMemoryBytes,
-        Pacing.DEFAULT,
-        /* keepSegments= */ true);
+        Pacing.DEFAULT);
   }
 }

@@ -44,8 +44,7 @@ public record HostedNode(Node node) implements Program {
             quotaBytes,
             4 << 20,
             8 << 20,
-            shardForEachNode,
-            /* keepSegments= */ true);
+            shardForEachNode);
     AddressBook book = Node.identify(machine.disk(), settings, machine.random());
     Network network =
         new Network() {

@@ -104,14 +104,17 @@ public final class Cluster {
             scenario.quotaBytes(),
             scenario.logMemoryBytes(),
             scenario.dispatchMemoryBytes(),
-            scenario.pacing(),
-            /* keepSegments= */ id != 2);
+            scenario.pacing());
     settings.put(id, own);
     Host<WatchedNode> host =
         world.addHost(
             id, platform -> born(id, new WatchedNode(platform, own, audits, this::checkNode)));
     host.drive().setLatencyMicros(scenario.diskMicros());
     host.drive().setCapacityBytes(scenario.fileSystemBytes());
+    if (id == 2) {
+      // So one replica copies the backlog that the others keep.
+      host.drive().refuseLinks();
+    }
     host.mayStopOn(failure -> mayStop(host, failure));
     host.onStop(reason -> stopped(host, reason));
     nodes.add(host);

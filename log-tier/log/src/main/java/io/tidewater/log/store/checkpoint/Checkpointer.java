@@ -5,6 +5,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.cold.DueCounts;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.files.CheckpointPace;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.files.Space;
 import io.tidewater.log.store.hot.HotJobs.HotJob;

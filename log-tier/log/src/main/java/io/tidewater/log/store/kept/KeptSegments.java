@@ -74,17 +74,11 @@ public final class KeptSegments {
   private final TreeMap<Long, Segment> segments = new TreeMap<>();
   private final SegmentDeleter deleter;
   private final TreeMap<Long, Boolean> denseByGroup = new TreeMap<>();
-  private final boolean enabled;
   private volatile boolean canLink = true;
   private long heldBytes;
 
-  /**
-   * A group is nearly one spill file for each of three shards. Unless {@code enabled}, it only
-   * serves and releases the segments that it has.
-   */
-  public KeptSegments(
-      Platform platform, WalSegments wal, Space space, int fileBytesMax, boolean enabled) {
-    this.enabled = enabled;
+  /** A group is nearly one spill file for each of three shards. */
+  public KeptSegments(Platform platform, WalSegments wal, Space space, int fileBytesMax) {
     this.platform = platform;
     this.wal = wal;
     this.space = space;
@@ -112,8 +106,7 @@ public final class KeptSegments {
       // In a restored directory, the log's file of this number is another.
       return canLink && wal.isGivenAway(segment);
     }
-    return enabled
-        && canLink
+    return canLink
         && mayTakeMore
         && !deleter.has(segment)
         && wal.canGiveAway(segment)

@@ -1,4 +1,4 @@
-package io.tidewater.log.store.checkpoint;
+package io.tidewater.log.store.files;
 
 import io.tidewater.protocol.Clock;
 
@@ -21,12 +21,12 @@ public final class CheckpointPace {
     restUntilNanos = clock.monotonicNanos();
   }
 
-  boolean isResting() {
+  public boolean isResting() {
     return clock.monotonicNanos() - restUntilNanos < 0;
   }
 
   /** Counts the work that began then, and has just ended. */
-  void workedSince(long startNanos) {
+  public void workedSince(long startNanos) {
     long now = clock.monotonicNanos();
     long owedNanos = Math.max(0, restUntilNanos - now) + (PARTS - 1) * (now - startNanos);
     restUntilNanos = now + Math.min(owedNanos, REST_NANOS_MAX);
