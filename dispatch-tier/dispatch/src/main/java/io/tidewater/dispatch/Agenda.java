@@ -18,16 +18,14 @@ final class Agenda {
 
   /** The type may have a job to start. */
   void offer(JobType type) {
-    if (!type.offered) {
-      type.offered = true;
+    if (type.enterAgenda()) {
       types.add(type);
     }
   }
 
   /** The pool may have a slot to fill. */
   void wake(Pool pool) {
-    if (!pool.woken && pool.controller.hasWaiters()) {
-      pool.woken = true;
+    if (pool.controller.hasWaiters() && pool.enterAgenda()) {
       pools.add(pool);
     }
   }

@@ -58,6 +58,10 @@ final class Backlog {
     return openPulls == 0 && pullable.isEmpty() && fetching.isEmpty();
   }
 
+  void hold() {
+    held = true;
+  }
+
   boolean hasOpenPulls() {
     return openPulls > 0;
   }

@@ -92,7 +92,7 @@ final class Balancer {
   }
 
   private void tellOfRestart(JobQueue queue) {
-    queue.restartTold = true;
+    queue.markRestartTold();
     queue.peers.firstTwo().stream()
         .filter(node -> node != self)
         .forEach(node -> network.send(node, new Restarted(queue.name)));
@@ -142,7 +142,7 @@ final class Balancer {
     int shards = shardsOf(queue);
     for (JobType type : queue.types.values()) {
       if (isHungry(type, now)) {
-        queue.hungryAt = now;
+        queue.askedForWorkers(now);
         if (!type.hasTakers()) {
           stranded.add(type.name);
         } else if (!type.claims.stream().allMatch(claim -> claim.pool.controller.isHoldingBack())) {

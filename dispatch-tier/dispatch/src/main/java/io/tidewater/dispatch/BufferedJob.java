@@ -35,4 +35,24 @@ final class BufferedJob extends HeldJob {
   boolean isRetry() {
     return relayed.attempts() > 0;
   }
+
+  void linkBetween(@Nullable BufferedJob before, @Nullable BufferedJob after) {
+    join(before, this);
+    join(this, after);
+  }
+
+  void unlink() {
+    join(older, newer);
+    older = null;
+    newer = null;
+  }
+
+  private static void join(@Nullable BufferedJob first, @Nullable BufferedJob second) {
+    if (first != null) {
+      first.newer = second;
+    }
+    if (second != null) {
+      second.older = first;
+    }
+  }
 }

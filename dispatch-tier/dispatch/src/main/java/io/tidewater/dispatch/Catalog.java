@@ -131,8 +131,7 @@ final class Catalog {
   @Nullable JobQueue queue(String name) {
     JobQueue queue = queues.get(name);
     if (queue == null && memory.tryRecord(Use.WORKERS, JobQueue.BYTES)) {
-      queue = new JobQueue(name);
-      queue.peers = peersOf(name);
+      queue = new JobQueue(name, peersOf(name));
       queues.put(name, queue);
     }
     return queue;
@@ -143,14 +142,14 @@ final class Catalog {
     JobQueue queue = queues.get(name.queue());
     queue = queue != null ? queue : queueWithoutWorkers(name.queue());
     if (queue == null) {
-      session.missedTypes = true;
+      session.missTypes();
       return null;
     }
     queue.fedBy.set(session.index);
     JobType type = queue.types.get(name.type());
     int bytes = TYPE_BYTES + 2 * name.type().length() + session.index / 64 * 16;
     if (type != null && bytes <= type.recordBytes) {
-      type.namedAgain = true;
+      type.markNamedAgain();
       return type;
     }
     boolean fits = makeRoom(queue, name.type(), bytes, victims, now);
@@ -165,7 +164,7 @@ final class Catalog {
       return null;
     }
     type = type == null ? add(queue, name.type()) : type;
-    type.recordBytes = bytes;
+    type.paidFor(bytes);
     return type;
   }
 
@@ -203,9 +202,11 @@ final class Catalog {
 
   /** Jobs of a type that has no record wait at this session's shard. */
   private void missed(JobQueue queue, String type, Session session) {
-    session.missedTypes = true;
+    session.missTypes();
     if (!policyOf(queue.name, type).paused()) {
-      queue.missedStranded |= queue.peers.wide() && !queue.isHandled(type);
+      if (!queue.isHandled(type)) {
+        queue.missType();
+      }
       for (Pool pool : queue.pools.values()) {
         if (pool.handles(type)) {
           listings.want(queue, pool, session);
@@ -216,9 +217,9 @@ final class Catalog {
 
   /** The session's relay has not named all of its waiting types. */
   void relist(Session session) {
-    session.missedTypes = true;
+    session.missTypes();
     for (JobQueue queue : queues.values()) {
-      queue.missedStranded |= queue.peers.wide();
+      queue.missType();
       queue.pools.values().forEach(pool -> listings.want(queue, pool, session));
     }
   }
@@ -244,8 +245,8 @@ final class Catalog {
     int bytes = TYPE_BYTES + 2 * name.length();
     if (type == null && !memory.isShortOfRecords() && memory.tryRecord(Use.TYPES, bytes)) {
       type = add(queue, name);
-      type.recordBytes = bytes;
-      type.activeAt = now;
+      type.paidFor(bytes);
+      type.markActive(now);
     }
     return type;
   }
@@ -282,11 +283,7 @@ final class Catalog {
     limiter.topologyChanged(next);
     for (JobQueue queue : queues.values()) {
       Peers before = queue.peers;
-      queue.peers = Peers.of(next, queue.name);
-      if (!before.equals(queue.peers)) {
-        queue.fedBy.clear();
-        queue.missedStranded |= queue.peers.wide();
-      }
+      queue.changePeers(Peers.of(next, queue.name));
       if (samePolicies && before.wide() == queue.peers.wide()) {
         continue;
       }
@@ -294,7 +291,7 @@ final class Catalog {
       for (JobType type : queue.types.values()) {
         PolicyInForce policy = policyOf(queue.name, type.name);
         if (policy.limit() != null || !policy.equals(type.policy)) {
-          type.policy = policy;
+          type.changePolicy(policy);
           limiter.bind(type.throttle, queue.name, type.name);
           changed.accept(type, now);
         }
@@ -307,8 +304,7 @@ final class Catalog {
     strandedAskedAt = asksForStranded ? now : strandedAskedAt;
     workerlessQueues = 0;
     for (JobQueue queue : List.copyOf(queues.values())) {
-      if (asksForStranded && queue.missedStranded) {
-        queue.missedStranded = false;
+      if (asksForStranded && queue.takeMissedTypes()) {
         lookAgain(queue, null);
       }
       for (Pool pool : List.copyOf(queue.pools.values())) {
@@ -364,7 +360,7 @@ final class Catalog {
 
   private void evict(JobType type, long now) {
     if (!type.isIdle(now)) {
-      type.leaving = true;
+      type.setLeaving(true);
       changed.accept(type, now);
       BitSet waitsAt = type.backlog.forgetAll();
       waitsAt.andNot(sessions.lapsed());

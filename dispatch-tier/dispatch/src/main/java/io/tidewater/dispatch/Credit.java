@@ -25,8 +25,8 @@ final class Credit {
     for (Session session : sessions) {
       // More than the last second or so brought would only lie unused.
       double byTraffic = Math.min(0.5 * total / inflow, 2) * session.inflowBytes;
-      session.creditBytesWanted = baseBytes(sessions.size()) + (long) byTraffic;
-      session.inflowBytes -= (session.inflowBytes + 3) / 4;
+      session.wantCredit(baseBytes(sessions.size()) + (long) byTraffic);
+      session.decayInflow();
     }
   }
 
@@ -54,13 +54,13 @@ final class Credit {
   long topUp(Session session) {
     long bytes = grantable(session);
     memory.take(Use.CREDIT, bytes);
-    session.creditBytes += bytes;
+    session.countCredit(bytes);
     return bytes;
   }
 
   void revoke(Session session) {
     memory.free(Use.CREDIT, session.creditBytes);
-    session.creditBytes = 0;
+    session.countCredit(-session.creditBytes);
   }
 
   private long grantable(Session session) {

@@ -49,10 +49,10 @@ final class FaultyWorkers {
       return;
     }
     if (!wasFaulty) {
-      worker.warnAt = now + WARN_AFTER;
+      worker.warnFrom(now + WARN_AFTER);
     } else if (worker.health.isFaulty() && now >= Math.max(worker.warnAt, warnedAt + WARN_AFTER)) {
       warnedAt = now;
-      worker.warnAt = Long.MAX_VALUE;
+      worker.warnFrom(Long.MAX_VALUE);
       LOG.warn(
           "Worker {} at {} fails or stalls on jobs of {}/{} that others complete, so it gets one at a time until it completes one",
           lease.taker.tag == null ? "" : Text.printable(lease.taker.tag.name()),
@@ -60,18 +60,18 @@ final class FaultyWorkers {
           lease.type.queue.name,
           lease.type.name);
     }
-    worker.resting = worker.health.isResting(now);
+    worker.updateRest(now);
     resting.add(worker);
     worker.takers.values().forEach(agenda::refresh);
   }
 
   void tick(long now) {
     resting.removeIf(worker -> {
-      worker.resting = worker.health.isResting(now);
-      if (!worker.resting) {
+      boolean rested = !worker.updateRest(now);
+      if (rested) {
         worker.takers.values().forEach(agenda::refresh);
       }
-      return !worker.resting;
+      return rested;
     });
   }
 }

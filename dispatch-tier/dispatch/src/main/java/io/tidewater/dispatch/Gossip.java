@@ -123,13 +123,12 @@ final class Gossip {
   /** Only two speak, of which one may be the newcomer. All have seen the same mix. */
   private void briefNewcomers(JobQueue queue, long now) {
     boolean speaks = queue.peers.wide() && queue.peers.firstTwo().contains(self);
-    if (speaks && !queue.peers.equals(queue.briefed)) {
+    if (queue.takePeersChange() && speaks) {
       for (JobType type : queue.types.values()) {
         for (Claim claim : type.claims) {
           claim.pool.controller.tellAgain(claim.flow, now);
         }
       }
     }
-    queue.briefed = queue.peers;
   }
 }

@@ -109,7 +109,7 @@ final class Intake {
 
   /** Returns what is buffered, and takes no more in this round. */
   private void recall(Session session) {
-    session.recalled = true;
+    session.recall();
     bufferedOf(session).forEach(prefetcher::giveBack);
     lapse(session);
   }
@@ -181,7 +181,7 @@ final class Intake {
     if (bytes > session.creditBytes) {
       return false;
     }
-    session.creditBytes -= bytes;
+    session.countCredit(-bytes);
     memory.free(Use.CREDIT, bytes);
     memory.take(Use.BUFFER, bytes);
     JobType type = catalog.type(session, nameOf(relayed), Victims.ANY, now);
@@ -220,7 +220,7 @@ final class Intake {
   private JobType closePull(Session session, Pull pull) {
     JobType type = Objects.requireNonNull(catalog.find(pull.name()));
     session.openPulls.remove(pull.name());
-    type.queue.openPulls--;
+    type.queue.countOpenPulls(-1);
     type.backlog.close(pull);
     memory.free(Use.BUFFER, pull.bytesMax());
     return type;
@@ -236,7 +236,7 @@ final class Intake {
       long dueAt,
       long now) {
     long sequence = relayed.key().sequence();
-    session.inflowBytes += bytes;
+    session.noteInflow(bytes);
 
     if (session.jobs.containsKey(sequence)) {
       memory.free(Use.BUFFER, bytes);
@@ -253,7 +253,7 @@ final class Intake {
     type.add(job);
     type.queue.noteJob(bytes);
     expiries.buffered(job);
-    type.activeAt = now;
+    type.markActive(now);
     agenda.offer(type);
     return job;
   }
@@ -289,7 +289,7 @@ final class Intake {
         type.claims.forEach(claim -> claim.pool.controller.inherited(claim.flow, now));
       }
       type.backlog.waitsAt(session, waiting.oldestDueAtMillis());
-      type.activeAt = now;
+      type.markActive(now);
       prefetcher.consider(type, now);
     }
   }

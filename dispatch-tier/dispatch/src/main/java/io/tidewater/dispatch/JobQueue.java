@@ -17,9 +17,9 @@ final class JobQueue {
   final BitSet fedBy = new BitSet(0);
 
   /** Whether a type that could have called workers from another dispatcher has no record. */
-  boolean missedStranded;
+  private boolean missedStranded;
 
-  Peers peers = Peers.UNKNOWN;
+  Peers peers;
 
   /** When it last asked its peers for workers. */
   long hungryAt = Nanos.NEVER;
@@ -29,8 +29,7 @@ final class JobQueue {
 
   int openPulls;
 
-  /** Its peers when {@link Gossip} last looked. */
-  Peers briefed = Peers.UNKNOWN;
+  private Peers briefed = Peers.UNKNOWN;
 
   long starts;
   long startsPerSecond;
@@ -40,8 +39,52 @@ final class JobQueue {
 
   private int usualJobBytes = 8 << 10;
 
-  JobQueue(String name) {
+  JobQueue(String name, Peers peers) {
     this.name = name;
+    this.peers = peers;
+  }
+
+  void changePeers(Peers next) {
+    if (!peers.equals(next)) {
+      peers = next;
+      fedBy.clear();
+      missType();
+    }
+  }
+
+  /** Whether its peers have changed since the last call. */
+  boolean takePeersChange() {
+    boolean changed = !peers.equals(briefed);
+    briefed = peers;
+    return changed;
+  }
+
+  /** A type that no worker here handles may have jobs waiting, and has no record. */
+  void missType() {
+    missedStranded |= peers.wide();
+  }
+
+  /** Whether it has missed a type since the last call. */
+  boolean takeMissedTypes() {
+    boolean missed = missedStranded;
+    missedStranded = false;
+    return missed;
+  }
+
+  void askedForWorkers(long now) {
+    hungryAt = now;
+  }
+
+  void markRestartTold() {
+    restartTold = true;
+  }
+
+  void countOpenPulls(int change) {
+    openPulls += change;
+  }
+
+  void countStart() {
+    starts++;
   }
 
   int usualJobBytes() {

@@ -63,6 +63,67 @@ final class JobType implements Throttle.Owner {
     this.agenda = agenda;
   }
 
+  void changePolicy(PolicyInForce next) {
+    policy = next;
+  }
+
+  void paidFor(int bytes) {
+    recordBytes = bytes;
+  }
+
+  void markActive(long now) {
+    activeAt = now;
+  }
+
+  void markNamedAgain() {
+    namedAgain = true;
+  }
+
+  /** Whether a shard has named it again since the last call. */
+  boolean takeNamedAgain() {
+    boolean was = namedAgain;
+    namedAgain = false;
+    return was;
+  }
+
+  void setLeaving(boolean leaves) {
+    leaving = leaves;
+  }
+
+  /** False if it is on the {@link Agenda} already. */
+  boolean enterAgenda() {
+    boolean was = offered;
+    offered = true;
+    return !was;
+  }
+
+  void leaveAgenda() {
+    offered = false;
+  }
+
+  /** Its pools take turns. */
+  Claim nextClaim() {
+    nextClaim = (nextClaim + 1) % claims.size();
+    return claims.get(nextClaim);
+  }
+
+  void leaseStarted(long now) {
+    leases++;
+    running++;
+    startedAt = now;
+    queue.countStart();
+  }
+
+  void leaseStopped(long now) {
+    running--;
+    activeAt = now;
+  }
+
+  /** The shard has recorded how a stopped lease ended. */
+  void leaseSettled() {
+    leases--;
+  }
+
   /** Whether its jobs are wanted here at all. */
   boolean isServed() {
     return !claims.isEmpty() && !policy.paused() && !leaving;
@@ -182,18 +243,9 @@ final class JobType implements Throttle.Owner {
       before = before.older;
     }
     BufferedJob after = before == null ? oldest : before.newer;
-    job.older = before;
-    job.newer = after;
-    if (before == null) {
-      oldest = job;
-    } else {
-      before.newer = job;
-    }
-    if (after == null) {
-      newest = job;
-    } else {
-      after.older = job;
-    }
+    job.linkBetween(before, after);
+    oldest = before == null ? job : oldest;
+    newest = after == null ? job : newest;
   }
 
   void remove(BufferedJob job) {
@@ -202,18 +254,9 @@ final class JobType implements Throttle.Owner {
       suspects = suspects.isEmpty() ? null : suspects;
       return;
     }
-    if (job.older == null) {
-      oldest = job.newer;
-    } else {
-      job.older.newer = job.newer;
-    }
-    if (job.newer == null) {
-      newest = job.older;
-    } else {
-      job.newer.older = job.older;
-    }
-    job.older = null;
-    job.newer = null;
+    oldest = job.older == null ? job.newer : oldest;
+    newest = job.newer == null ? job.older : newest;
+    job.unlink();
     buffered--;
   }
 }

@@ -55,4 +55,45 @@ final class Lease extends HeldJob {
     this.startedAt = now;
     this.deadline = now + lengthMillis * Nanos.MILLI;
   }
+
+  /** From now on it is ordered by this deadline. */
+  void endAt(long time) {
+    timed = true;
+    deadline = time;
+  }
+
+  void moveTo(Taker other) {
+    taker = other;
+  }
+
+  void stop() {
+    running = false;
+  }
+
+  void markRecorded() {
+    recorded = true;
+  }
+
+  /** Returns whether it still counted. */
+  boolean uncount() {
+    boolean was = counts;
+    counts = false;
+    return was;
+  }
+
+  void awaitExtension(PendingReport report) {
+    extension = report;
+  }
+
+  void awaitEnding(PendingReport report) {
+    ending = report;
+  }
+
+  void forget(PendingReport report) {
+    if (report == ending) {
+      ending = null;
+    } else {
+      extension = null;
+    }
+  }
 }

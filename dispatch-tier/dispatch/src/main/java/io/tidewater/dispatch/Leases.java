@@ -79,17 +79,15 @@ final class Leases {
     memory.move(Use.BUFFER, Use.LEASES, Lease.BYTES);
     job.session.jobs.put(job.key.sequence(), lease);
     byId.put(token.leaseId(), lease);
-    lease.timed = lease.deadline - now <= RECORD_AFTER;
+    if (lease.deadline - now <= RECORD_AFTER) {
+      lease.endAt(lease.deadline);
+    }
     (lease.timed ? byDeadline : young).add(lease);
-    taker.busy++;
+    taker.fillSlot();
     taker.countLease(lease, 1);
-    type.leases++;
-
-    type.running++;
-    type.startedAt = now;
+    type.leaseStarted(now);
     waits.add(clock.wallMillis() - job.relayed.dueAtMillis(), 1);
-    type.queue.starts++;
-    claim.pool.running++;
+    claim.pool.leaseStarted();
     if (!job.isRetry()) {
       type.breaker.firstAttemptStarted(now);
     }
@@ -119,8 +117,8 @@ final class Leases {
       boolean shared = Quarantine.isSharedLoss(lease, now);
       abandon(lease, now);
       PendingReport report = report(lease, Outcome.of(lease.token, Action.EXPIRE));
-      report.sharedLoss = shared;
-      lease.ending = report;
+      report.setSharedLoss(shared);
+      lease.awaitEnding(report);
     }
   }
 
@@ -182,12 +180,12 @@ final class Leases {
     if (lease == null || !lease.running) {
       return false;
     }
-    lease.taker.busy--;
+    lease.taker.freeSlot();
     agenda.refresh(lease.taker);
     lease.taker.countLease(lease, -1);
     taker.countLease(lease, 1);
-    lease.taker = taker;
-    taker.busy++;
+    lease.moveTo(taker);
+    taker.fillSlot();
     return true;
   }
 
@@ -208,11 +206,11 @@ final class Leases {
       }
       remove(lease);
     } else if (verdict.status() == Status.OK) {
-      lease.recorded = true;
+      lease.markRecorded();
     } else if (lease.running && !lease.recorded && epoch != null) {
       // Its epoch may be over, and then its worker will not start it. Only a count can be sure of
       // that, so the slot stays taken until the next.
-      lease.counts = false;
+      lease.uncount();
       lease.type.throttle.lost(epoch);
       apply(lease, Outcome.of(lease.token, Action.RELEASE), now);
     }
@@ -256,7 +254,7 @@ final class Leases {
     }
     stop(lease, outcome.action() == Action.COMPLETE, now);
     uncount(lease, now);
-    lease.taker.busy--;
+    lease.taker.freeSlot();
     agenda.refresh(lease.taker);
     String error = outcome.error();
     int errorBytes = error.length() > ERROR_CHARS_PREPAID ? 2 * error.length() : 0;
@@ -264,8 +262,8 @@ final class Leases {
     String kept = paid ? error : Excerpt.of(error, ERROR_CHARS_PREPAID);
     PendingReport report =
         report(lease, new Outcome(lease.token, outcome.action(), kept, outcome.millis()));
-    report.extraBytes = paid ? errorBytes : 0;
-    lease.ending = report;
+    report.hold(paid ? errorBytes : 0);
+    lease.awaitEnding(report);
     return report;
   }
 
@@ -273,14 +271,13 @@ final class Leases {
     if (report == null || !memory.tryTake(Use.LEASES, PendingReport.REPEAT_BYTES)) {
       return null;
     }
-    report.extraBytes += PendingReport.REPEAT_BYTES;
+    report.hold(PendingReport.REPEAT_BYTES);
     return report;
   }
 
   private PendingReport extend(Lease lease, long deadline) {
     (lease.timed ? byDeadline : young).remove(lease);
-    lease.timed = true;
-    lease.deadline = deadline;
+    lease.endAt(deadline);
     byDeadline.add(lease);
     return record(lease);
   }
@@ -291,10 +288,9 @@ final class Leases {
     PendingReport earlier = lease.extension;
     if (earlier != null) {
       lease.session.reports.remove(earlier.id);
-      report.takeWaitersOf(earlier);
-      report.extraBytes = earlier.extraBytes;
+      report.standInFor(earlier);
     }
-    lease.extension = report;
+    lease.awaitExtension(report);
     return report;
   }
 
@@ -318,7 +314,7 @@ final class Leases {
     if (lease.token.epoch() == null) {
       uncount(lease, now);
     }
-    lease.taker.busy--;
+    lease.taker.freeSlot();
     strays.add(lease.taker, lease.token);
     agenda.refresh(lease.taker);
   }
@@ -346,21 +342,17 @@ final class Leases {
 
   private void stop(Lease lease, boolean completed, long now) {
     (lease.timed ? byDeadline : young).remove(lease);
-    lease.running = false;
+    lease.stop();
     lease.taker.countLease(lease, -1);
-    JobType type = lease.type;
-    type.running--;
-    type.activeAt = now;
+    lease.type.leaseStopped(now);
     Pool pool = lease.claim.pool;
-    pool.running--;
-    pool.usedAt = now;
+    pool.leaseStopped(now);
     pool.controller.finish(lease.run, completed, now);
     agenda.wake(pool);
   }
 
   private static void uncount(Lease lease, long now) {
-    if (lease.counts) {
-      lease.counts = false;
+    if (lease.uncount()) {
       lease.type.throttle.ended(lease.token.epoch(), now);
     }
   }
@@ -373,8 +365,7 @@ final class Leases {
     giveUp(lease.ending);
     lease.session.jobs.remove(lease.key.sequence());
     byId.remove(lease.token.leaseId());
-    lease.type.leases--;
-
+    lease.type.leaseSettled();
     memory.free(Use.LEASES, Lease.BYTES);
   }
 
@@ -387,11 +378,7 @@ final class Leases {
   private void close(PendingReport report, Status status) {
     Lease lease = report.lease;
     lease.session.reports.remove(report.id);
-    if (report == lease.ending) {
-      lease.ending = null;
-    } else {
-      lease.extension = null;
-    }
+    lease.forget(report);
     memory.free(Use.LEASES, report.extraBytes);
     report.answer(status);
   }

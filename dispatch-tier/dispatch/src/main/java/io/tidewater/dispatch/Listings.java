@@ -259,8 +259,8 @@ final class Listings {
     pass.typesAsked = Math.min(named.size(), from + count);
     pass.open = true;
     pass.listing.openPages++;
-    pass.session.openLists++;
-    subject.queue().openPulls++;
+    pass.session.countOpenLists(1);
+    subject.queue().countOpenPulls(1);
     openPages.put(++lastId, pass);
     pass.session.list(
         new ListTypes(
@@ -274,8 +274,8 @@ final class Listings {
   private static boolean close(Pass pass) {
     pass.open = false;
     pass.listing.openPages--;
-    pass.session.openLists--;
-    pass.listing.subject.queue().openPulls--;
+    pass.session.countOpenLists(-1);
+    pass.listing.subject.queue().countOpenPulls(-1);
     return true;
   }
 

@@ -32,27 +32,21 @@ final class Outbox {
     Taker taker = lease.taker;
     Worker worker = taker.worker;
     if (taker.outbox == null) {
-      taker.outbox = new ArrayList<>(4);
       filled.add(taker);
-      taker.jobsInTurn = taker.jobsInTurn < Taker.TURN_JOBS ? taker.jobsInTurn : 0;
     }
-    taker.jobsInTurn++;
-    taker.hasLimitedJob |= job.type.throttle.isLimited();
-    List<Delivery> jobs = taker.outbox;
-    jobs.add(
+    var delivery =
         new Delivery(
-            lease.token, job.relayed.job(), lease.lengthMillis, job.type.policy.maxRunMillis()));
+            lease.token, job.relayed.job(), lease.lengthMillis, job.type.policy.maxRunMillis());
     int bytes = job.weightBytes - Lease.BYTES;
     memory.move(Use.BUFFER, Use.UNSENT, bytes);
-    taker.outboxBytes += bytes;
+    int jobs = taker.addToOutbox(delivery, bytes, job.type.throttle.isLimited());
     if (worker.unsentBytes == 0) {
-      worker.drainedAt = now;
       sending.add(worker);
     }
-    worker.unsentBytes += bytes;
+    worker.queued(bytes, now);
     if (worker.isClogged()) {
       worker.takers.values().forEach(Taker::refresh);
-    } else if (jobs.size() % Taker.TURN_JOBS == 0 && !taker.pool.key.polled()) {
+    } else if (jobs % Taker.TURN_JOBS == 0 && !taker.pool.key.polled()) {
       taker.requeue();
     } else {
       taker.refresh();
@@ -66,9 +60,7 @@ final class Outbox {
       var deliveries = new Deliveries(taker.id, jobs, Slack.millisOf(taker, jobs));
       Worker worker = taker.worker;
       int bytes = taker.outboxBytes;
-      taker.outbox = null;
-      taker.outboxBytes = 0;
-      taker.hasLimitedJob = false;
+      taker.clearOutbox();
       if (taker.pool.key.polled()) {
         answered.accept(taker);
       } else {
@@ -96,8 +88,7 @@ final class Outbox {
   private void gone(Worker worker, int bytes, long sentAt) {
     boolean wasClogged = worker.isClogged();
     memory.free(Use.UNSENT, bytes);
-    worker.unsentBytes -= bytes;
-    worker.drainedAt = Math.max(worker.drainedAt, sentAt);
+    worker.sent(bytes, sentAt);
     if (worker.unsentBytes == 0) {
       sending.remove(worker);
     }

@@ -43,7 +43,17 @@ final class PendingReport {
     waiters = new Waiter(answer, index, waiters);
   }
 
-  void takeWaitersOf(PendingReport earlier) {
+  void hold(int moreBytes) {
+    extraBytes += moreBytes;
+  }
+
+  void setSharedLoss(boolean shared) {
+    sharedLoss = shared;
+  }
+
+  /** Takes over its waiters and its memory. */
+  void standInFor(PendingReport earlier) {
+    extraBytes = earlier.extraBytes;
     waiters = earlier.waiters;
     earlier.waiters = null;
   }

@@ -63,6 +63,35 @@ final class Pool {
     return running + freeSlots;
   }
 
+  /** False if it is on the {@link Agenda} already. */
+  boolean enterAgenda() {
+    boolean was = woken;
+    woken = true;
+    return !was;
+  }
+
+  void leaveAgenda() {
+    woken = false;
+  }
+
+  void countFreeSlots(int change) {
+    freeSlots += change;
+  }
+
+  void leaseStarted() {
+    running++;
+  }
+
+  void leaseStopped(long now) {
+    running--;
+    usedAt = now;
+  }
+
+  void remove(Taker taker, long now) {
+    takers.remove(taker);
+    usedAt = now;
+  }
+
   boolean isUnused() {
     return takers.isEmpty() && running == 0;
   }

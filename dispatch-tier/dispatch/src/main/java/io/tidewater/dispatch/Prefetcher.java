@@ -128,7 +128,7 @@ final class Prefetcher {
         if (type.backlog.held && !isStarved(type, now)) {
           session.hold(type.fullName);
         }
-        type.queue.openPulls++;
+        type.queue.countOpenPulls(1);
       }
       types.removeFirst();
       consider(type, now);
@@ -137,7 +137,7 @@ final class Prefetcher {
   }
 
   private static void hold(Session session, JobType type) {
-    type.backlog.held = true;
+    type.backlog.hold();
     session.hold(type.fullName);
   }
 

@@ -80,18 +80,15 @@ final class Quarantine {
   static boolean isSharedLoss(Lease lease, long now) {
     Taker taker = lease.taker;
     if (taker.pool.key.polled()) {
-      taker.lostBatch |= taker.busy > 1;
+      boolean inBatch = taker.losesInCompany();
       boolean inCompany = taker.poller != null && taker.poller.losesInCompany(lease, now);
-      return (taker.lostBatch || inCompany) && !taker.visibilityTimeouts;
+      return (inBatch || inCompany) && !taker.visibilityTimeouts;
     }
     Worker worker = taker.worker;
     if (!taker.ended && now - lease.startedAt >= lease.type.policy.maxRunMillis() * Nanos.MILLI) {
       return false;
     }
-    if (worker.leases > 1) {
-      worker.lostBatchAt = now;
-    }
-    return worker.lostBatchAt >= lease.startedAt;
+    return worker.losesInCompany(lease, now);
   }
 
   void note(JobType type) {
@@ -178,7 +175,7 @@ final class Quarantine {
       if (poll == null) {
         return;
       }
-      poll.slots = 1;
+      poll.limitTo(1);
       starter.start(job, claim, poll, now);
     }
   }
@@ -213,7 +210,7 @@ final class Quarantine {
             .orElse(null);
     BufferedJob job = poll == null ? null : next(ward.claim, now);
     if (poll != null && job != null) {
-      poll.slots = 1;
+      poll.limitTo(1);
       ward.until = now + holdFor(job);
       ward.turnEndsAt = Math.min(ward.turnEndsAt, now + HOLD);
       ward.lease = starter.start(job, ward.claim, poll, now);
@@ -285,7 +282,7 @@ final class Quarantine {
   }
 
   private void setAside(Worker worker, boolean aside) {
-    worker.setAside = aside;
+    worker.setAside(aside);
     worker.takers.values().forEach(agenda::refresh);
   }
 }

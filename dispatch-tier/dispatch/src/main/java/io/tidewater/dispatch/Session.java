@@ -94,6 +94,50 @@ final class Session {
     speak();
   }
 
+  void leaveRound() {
+    inRound = false;
+  }
+
+  /** The relay has ended the session for good, as of this round. */
+  void close(long lastRound) {
+    round = lastRound;
+    closed = true;
+  }
+
+  /** Counts a feed, and tells whether it is the next one. */
+  boolean takeFeed(long number, long now) {
+    heardAt = now;
+    return number == ++feedNumber;
+  }
+
+  void recall() {
+    recalled = true;
+  }
+
+  void missTypes() {
+    missedTypes = true;
+  }
+
+  void countOpenLists(int change) {
+    openLists += change;
+  }
+
+  void countCredit(long changeBytes) {
+    creditBytes += changeBytes;
+  }
+
+  void wantCredit(long bytes) {
+    creditBytesWanted = bytes;
+  }
+
+  void noteInflow(int bytes) {
+    inflowBytes += bytes;
+  }
+
+  void decayInflow() {
+    inflowBytes -= (inflowBytes + 3) / 4;
+  }
+
   boolean isOutOfTouch(long now) {
     return now - heardAt > OUT_OF_TOUCH;
   }

@@ -87,8 +87,7 @@ final class Sessions {
           // It stays a while, so that a late copy of its opening is known to be old.
           leaveRound(session);
           intake.forgetAll(session, now);
-          session.round = close.round();
-          session.closed = true;
+          session.close(close.round());
         }
       }
     }
@@ -187,8 +186,7 @@ final class Sessions {
       intake.forgetAll(session, now);
     }
     session.startRound(from, open.epoch(), open.round(), now);
-    session.creditBytesWanted =
-        Math.max(session.creditBytesWanted, credit.baseBytes(table.all().size()));
+    session.wantCredit(Math.max(session.creditBytesWanted, credit.baseBytes(table.all().size())));
     List<Held> held = new ArrayList<>(session.jobs.size());
     session.jobs.values().forEach(job -> held.add(new Held(job.key.sequence(), job.type.fullName)));
     network.send(from, new Opened(open.shard(), open.round(), held));
@@ -213,8 +211,7 @@ final class Sessions {
     if (session == null || feed.round() > session.round || !session.inRound) {
       askForRound(from, feed);
     } else if (feed.number() > session.feedNumber) {
-      session.heardAt = now;
-      if (feed.number() != ++session.feedNumber || !intake.apply(session, feed, now)) {
+      if (!session.takeFeed(feed.number(), now) || !intake.apply(session, feed, now)) {
         endRound(session, now);
       } else if (credit.isLow(session)) {
         session.speak();
@@ -236,7 +233,7 @@ final class Sessions {
 
   private void leaveRound(Session session) {
     if (session.inRound) {
-      session.inRound = false;
+      session.leaveRound();
       credit.revoke(session);
       intake.forgetBacklog(session);
     }

@@ -21,7 +21,7 @@ final class Strays {
         && !taker.worker.strays.containsKey(token.leaseId())
         && memory.tryRecord(Use.WORKERS, BYTES)) {
       taker.worker.strays.put(token.leaseId(), taker);
-      taker.busy++;
+      taker.fillSlot();
     }
   }
 
@@ -29,7 +29,7 @@ final class Strays {
     Taker taker = worker.strays.isEmpty() ? null : worker.strays.remove(token.leaseId());
     if (taker != null) {
       memory.free(Use.WORKERS, BYTES);
-      taker.busy--;
+      taker.freeSlot();
       agenda.refresh(taker);
     }
   }

@@ -2,6 +2,8 @@ package io.tidewater.dispatch;
 
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.WorkerTag;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +36,7 @@ final class Taker {
   boolean ended;
   boolean visibilityTimeouts;
 
-  /** Whether a poll has lost a lease while it had others open. */
-  boolean lostBatch;
+  private boolean lostBatch;
 
   /** Whether a poll has been given a job that may take long. */
   boolean hasSlowJob;
@@ -56,7 +57,7 @@ final class Taker {
   /** Whether one of those counts against a limit on concurrency for as long as it is unreported. */
   boolean hasLimitedJob;
 
-  int jobsInTurn;
+  private int jobsInTurn;
   private int offeredSlots;
 
   Taker(Worker worker, long id, Pool pool, long serial, long now) {
@@ -72,10 +73,85 @@ final class Taker {
   }
 
   void countLease(Lease lease, int change) {
-    worker.leases += change;
+    worker.countLeases(change);
     if (poller != null) {
       poller.count(lease, change);
     }
+  }
+
+  void identify(@Nullable WorkerTag newTag, @Nullable Poller owner) {
+    tag = newTag;
+    poller = owner;
+    if (owner != null) {
+      owner.waits(this);
+    }
+  }
+
+  void take(WorkerRequest.Subscribe request) {
+    slots = request.slots();
+    leaseMillis = request.leaseMillis();
+  }
+
+  void take(WorkerRequest.Poll request, long waitEndsAt, long waitEndsAtLatest) {
+    slots = request.max();
+    leaseMillis = request.leaseMillis();
+    visibilityTimeouts = request.visibilityTimeouts();
+    deadline = waitEndsAt;
+    deadlineMax = waitEndsAtLatest;
+  }
+
+  void waitUntil(long time) {
+    deadline = time;
+  }
+
+  /** Gives a poll fewer jobs than it asked for. */
+  void limitTo(int jobs) {
+    slots = jobs;
+  }
+
+  void markSlowJob() {
+    hasSlowJob = true;
+  }
+
+  /** Notes that one of a poll's leases is expiring, and tells whether others were lost with it. */
+  boolean losesInCompany() {
+    lostBatch |= busy > 1;
+    return lostBatch;
+  }
+
+  void fillSlot() {
+    busy++;
+  }
+
+  void freeSlot() {
+    busy--;
+  }
+
+  void end() {
+    if (poller != null) {
+      poller.ended(this);
+    }
+    ended = true;
+    refresh();
+  }
+
+  /** Returns how many jobs it has been given in this flush. */
+  int addToOutbox(Delivery job, int bytes, boolean limited) {
+    if (outbox == null) {
+      outbox = new ArrayList<>(4);
+      jobsInTurn = jobsInTurn < TURN_JOBS ? jobsInTurn : 0;
+    }
+    outbox.add(job);
+    outboxBytes += bytes;
+    hasLimitedJob |= limited;
+    jobsInTurn++;
+    return outbox.size();
+  }
+
+  void clearOutbox() {
+    outbox = null;
+    outboxBytes = 0;
+    hasLimitedJob = false;
   }
 
   /** Tells the pool of a change in its free slots. It loses no place in line. */
@@ -92,7 +168,7 @@ final class Taker {
     if (free > offeredSlots && 4 * free >= 3 * slots && keepsItsTurn()) {
       pool.listFirst(this);
     }
-    pool.freeSlots += free - offeredSlots;
+    pool.countFreeSlots(free - offeredSlots);
     offeredSlots = free;
   }
 
@@ -108,7 +184,7 @@ final class Taker {
   void requeue() {
     if (offeredSlots > 0) {
       pool.unlist(this);
-      pool.freeSlots -= offeredSlots;
+      pool.countFreeSlots(-offeredSlots);
       offeredSlots = 0;
     }
     refresh();

@@ -91,15 +91,11 @@ final class Takers {
     }
     if (worker == null) {
       worker = new Worker(link, takersMade, Math.min(memory.limitBytes() / 16, 4 << 20));
-      worker.heardAt = now;
+      worker.hear(now);
       byLink.put(link, worker);
     }
     var taker = new Taker(worker, id, pool, takersMade++, now);
-    taker.tag = tag;
-    if (key.polled() && tag != null) {
-      taker.poller = pollerOf(tag);
-      taker.poller.waits(taker);
-    }
+    taker.identify(tag, key.polled() && tag != null ? pollerOf(tag) : null);
     worker.takers.put(id, taker);
     pool.takers.add(taker);
     all.add(taker);
@@ -114,7 +110,7 @@ final class Takers {
     while (!polls.isEmpty() && polls.first().deadline <= now) {
       Taker poll = polls.removeFirst();
       if (now < poll.deadlineMax && catalog.expectsJobsSoon(poll.pool.queue)) {
-        poll.deadline = now + 1;
+        poll.waitUntil(now + 1);
         polls.add(poll);
       } else {
         endEmpty(poll, now);
@@ -139,14 +135,9 @@ final class Takers {
   }
 
   void end(Taker taker, long now) {
-    if (taker.poller != null) {
-      taker.poller.ended(taker);
-    }
-    taker.ended = true;
-    taker.refresh();
+    taker.end();
     taker.worker.takers.remove(taker.id);
-    taker.pool.takers.remove(taker);
-    taker.pool.usedAt = now;
+    taker.pool.remove(taker, now);
     polls.remove(taker);
     all.remove(taker);
     strays.forget(taker);

@@ -96,7 +96,7 @@ final class TypeEviction {
   }
 
   private void setLeaving(JobType type, boolean leaves, long now) {
-    type.leaving = leaves;
+    type.setLeaving(leaves);
     changed.accept(type, now);
   }
 
@@ -111,9 +111,7 @@ final class TypeEviction {
       JobType type = ring.getFirst();
       ring.addLast(type);
 
-      if (type.namedAgain) {
-        type.namedAgain = false;
-      } else if (!type.isPinned(now) && isAmong(victims, type, now)) {
+      if (!type.takeNamedAgain() && !type.isPinned(now) && isAmong(victims, type, now)) {
         evict.accept(type, now);
       }
     }

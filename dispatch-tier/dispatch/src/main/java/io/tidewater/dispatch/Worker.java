@@ -31,8 +31,9 @@ final class Worker {
   Standing standing = Standing.HEARD;
   long heardAt;
 
-  // Kept by FaultyWorkers.
-  boolean resting;
+  private boolean resting;
+
+  /** When {@link FaultyWorkers} is to warn of it, if it is still faulty. */
   long warnAt;
 
   /** Whether {@link Quarantine} has it to itself. */
@@ -42,7 +43,7 @@ final class Worker {
   int leases;
 
   /** When it last lost a lease while it had others open. */
-  long lostBatchAt = Nanos.NEVER;
+  private long lostBatchAt = Nanos.NEVER;
 
   long unsentBytes;
 
@@ -55,6 +56,50 @@ final class Worker {
     health = new WorkerHealth(serial);
     this.link = link;
     this.unsentBytesMax = unsentBytesMax;
+  }
+
+  /** Returns whether it had been in doubt. */
+  boolean hear(long now) {
+    boolean was = isDoubtful();
+    heardAt = now;
+    standing = Standing.HEARD;
+    return was;
+  }
+
+  void countLeases(int change) {
+    leases += change;
+  }
+
+  /** Notes that a lease is expiring, and tells whether others were lost with it. */
+  boolean losesInCompany(Lease lease, long now) {
+    if (leases > 1) {
+      lostBatchAt = now;
+    }
+    return lostBatchAt >= lease.startedAt;
+  }
+
+  void setAside(boolean aside) {
+    setAside = aside;
+  }
+
+  /** Follows its health. Returns whether it rests now. */
+  boolean updateRest(long now) {
+    resting = health.isResting(now);
+    return resting;
+  }
+
+  void warnFrom(long time) {
+    warnAt = time;
+  }
+
+  void queued(int bytes, long now) {
+    drainedAt = unsentBytes == 0 ? now : drainedAt;
+    unsentBytes += bytes;
+  }
+
+  void sent(int bytes, long sentAt) {
+    unsentBytes -= bytes;
+    drainedAt = Math.max(drainedAt, sentAt);
   }
 
   boolean isClogged() {

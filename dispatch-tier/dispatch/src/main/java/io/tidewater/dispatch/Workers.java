@@ -60,9 +60,7 @@ final class Workers {
   }
 
   private void heard(Worker worker, long now) {
-    worker.heardAt = now;
-    if (worker.isDoubtful()) {
-      worker.standing = Worker.Standing.HEARD;
+    if (worker.hear(now)) {
       for (Taker taker : worker.takers.values()) {
         taker.requeue();
         agenda.wake(taker.pool);
@@ -113,8 +111,7 @@ final class Workers {
               link, id, request.queue(), new Pool.Key(request.types(), false), request.tag(), now);
     }
     if (taker != null) {
-      taker.slots = request.slots();
-      taker.leaseMillis = request.leaseMillis();
+      taker.take(request);
       for (LeaseToken token : request.busy()) {
         if (!leases.moveTo(taker, token)) {
           strays.add(taker, token);
@@ -140,11 +137,8 @@ final class Workers {
     }
     Taker poll = takers.open(link, id, request.queue(), key, request.tag(), now);
     if (poll != null) {
-      poll.slots = request.max();
-      poll.leaseMillis = request.leaseMillis();
-      poll.visibilityTimeouts = request.visibilityTimeouts();
-      poll.deadline = now + Math.max(POLL_WAIT_MIN, request.waitMillis() * Nanos.MILLI);
-      poll.deadlineMax = now + POLL_WAIT_FOR_PULLS;
+      long wait = Math.max(POLL_WAIT_MIN, request.waitMillis() * Nanos.MILLI);
+      poll.take(request, now + wait, now + POLL_WAIT_FOR_PULLS);
       takers.awaitDeadline(poll);
       agenda.refresh(poll);
     }

@@ -31,7 +31,7 @@ class ArchitectureTest {
 
   /** These do not keep the rule yet. Packages may leave this list, and none may join it. */
   private static final String[] STILL_SHARING_FIELDS = {
-    "io.tidewater.dispatch..", "io.tidewater.log.lead"
+    "io.tidewater.dispatch..",
   };
 
   /** What would make a run differ from one with the same seed. */

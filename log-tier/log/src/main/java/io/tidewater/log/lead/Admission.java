@@ -257,7 +257,7 @@ final class Admission {
     long now = leader.clock.wallMillis();
     proposals.add(Job.of(job, now, Math.max(now, dueAtMillis)));
     forgetStandIns(sameId);
-    leader.counters.of(new TypeName(job.queue(), job.type())).enqueued++;
+    leader.counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
   }
 
   /** They have expired, but would hold the ID again if the clock went back. */

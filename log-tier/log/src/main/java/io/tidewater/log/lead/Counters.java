@@ -25,6 +25,22 @@ final class Counters {
     private Counts(TypeName name) {
       super(name);
     }
+
+    void countEnqueued() {
+      enqueued++;
+    }
+
+    void countCompleted() {
+      completed++;
+    }
+
+    void countFailed() {
+      failed++;
+    }
+
+    void countRemoved() {
+      removed++;
+    }
   }
 
   private final TypeTable<Counts> byType = new TypeTable<>(Counts::new);

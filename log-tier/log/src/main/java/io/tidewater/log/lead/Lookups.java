@@ -64,7 +64,7 @@ final class Lookups {
         jobs -> {
           List<JobRef> found = holderAmong(jobs.stream().filter(JobRef::isUnfinished).toList());
           for (JobRef cancelled : found) {
-            leader.counters.of(cancelled.name()).removed++;
+            leader.counters.of(cancelled.name()).countRemoved();
             leader.proposals.finish(cancelled);
             jobs.stream().filter(JobRef::isStandIn).forEach(leader.proposals::finish);
           }

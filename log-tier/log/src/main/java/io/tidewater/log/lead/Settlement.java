@@ -96,7 +96,7 @@ public final class Settlement {
     if (!proposals.owns(job.hash()) || leader.policies().rememberMillis(job.name()) > 0) {
       return false;
     }
-    leader.counters.of(job.name()).completed++;
+    leader.counters.of(job.name()).countCompleted();
     proposals.finish(job);
     return true;
   }
@@ -289,7 +289,7 @@ public final class Settlement {
             return;
           }
           if (current != null) {
-            leader.counters.of(job.name()).completed++;
+            leader.counters.of(job.name()).countCompleted();
             leader.finish(current, loaded.id());
           }
           proposals.afterCommit(() -> next.done().accept(Outcome.Status.OK));
@@ -327,7 +327,9 @@ public final class Settlement {
             && status.shownAtMillis() > now + EXPIRY_SLACK_MILLIS) {
           return false;
         }
-        leader.counters.of(job.name()).completed += action == Outcome.Action.COMPLETE ? 1 : 0;
+        if (action == Outcome.Action.COMPLETE) {
+          leader.counters.of(job.name()).countCompleted();
+        }
         requeue(job, millis);
       }
       case FAIL, FAIL_PERMANENTLY ->
@@ -401,7 +403,7 @@ public final class Settlement {
     if (!permanent && LeaseToken.isVisibilityTimeout(leaseId)) {
       wait = Math.max(0, wait);
     } else if (permanent || attempt > retryMillis.size()) {
-      leader.counters.of(job.name()).failed++;
+      leader.counters.of(job.name()).countFailed();
       proposals.setStatus(
           job.with(
               job.statusOrInitial()
@@ -426,7 +428,7 @@ public final class Settlement {
   /** Counts the attempt, and lets the job run again after the wait. */
   private void handBack(JobRef job, int attempt, long leaseId, String error, long wait) {
     long now = leader.clock.wallMillis();
-    leader.counters.of(job.name()).failed++;
+    leader.counters.of(job.name()).countFailed();
     // A job whose worker lived to report its failure is no longer suspected of crashing workers.
     int losses = leaseId == 0 ? job.statusOrInitial().losses() : 0;
     long dueAt = wait == 0 ? now : now + wait + 1;

@@ -188,7 +188,7 @@ final class Sweeps {
                       leader.clock.wallMillis(),
                       status.leaseId())));
         } else {
-          leader.counters.of(job.name()).removed++;
+          leader.counters.of(job.name()).countRemoved();
           proposals.finish(job);
         }
       }
