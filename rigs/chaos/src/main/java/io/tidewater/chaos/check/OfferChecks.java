@@ -3,14 +3,12 @@ package io.tidewater.chaos.check;
 import static io.tidewater.chaos.check.Faults.SECOND;
 import static io.tidewater.chaos.history.Promise.DETOUR;
 import static io.tidewater.chaos.history.Promise.PROMPT;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Event.Send;
 import io.tidewater.chaos.history.Kind;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Checks how soon the probe jobs, which never lack a free slot, are saved and offered. */
 record OfferChecks(History history, Verdict verdict, Faults faults) {
@@ -23,6 +21,8 @@ record OfferChecks(History history, Verdict verdict, Faults faults) {
   /** Time to find another way, and for a lease that was lost on the old one to run out. */
   private static final long COMPLETED_WITHIN = SAVED_WITHIN + 1_000 * Kind.LEASE_MILLIS;
 
+  private static final int BACKLOG_JOBS = 100;
+
   OfferChecks(History history, Verdict verdict) {
     this(history, verdict, history.faults);
   }
@@ -31,9 +31,11 @@ record OfferChecks(History history, Verdict verdict, Faults faults) {
     List<Job> probes =
         history.jobs.values().stream()
             .filter(job -> job.send.kind() == Kind.PROBE && job.send.answer().isAccepted())
-            .sorted(Comparator.comparingLong(job -> job.send.end()))
             .toList();
-    checkPrompt(probes);
+    probes.stream()
+        .collect(groupingBy(job -> job.send.queue()))
+        .values()
+        .forEach(this::checkPrompt);
     for (Fault fault : faults.all) {
       if (List.of(Fault.UNREACHABLE, Fault.RESET).contains(fault.kind())) {
         probes.forEach(job -> checkDetour(fault, job));
@@ -41,26 +43,33 @@ record OfferChecks(History history, Verdict verdict, Faults faults) {
     }
   }
 
-  /** A queue has a backlog until the jobs that a fault held up have been offered. */
-  private void checkPrompt(List<Job> probes) {
-    Map<String, Long> backlogUntil = new HashMap<>();
-    for (Job job : probes) {
-      if (job.runs.isEmpty()) {
-        continue;
-      }
+  private void checkPrompt(List<Job> ofQueue) {
+    for (Job job : ofQueue) {
       Send send = job.send;
-      long offered = job.runs.getFirst().delivery().end();
-      if (!faults.isCalm(send.start(), Math.min(offered, send.end() + SECOND))
-          || faults.all.stream().anyMatch(fault -> mayBeUnnoticed(fault, send))) {
-        backlogUntil.merge(send.queue(), offered, Math::max);
-      } else if (send.end() > backlogUntil.getOrDefault(send.queue(), 0L)) {
+      long due = send.end() + SECOND;
+      if (faults.isCalm(send.start(), Math.min(offeredAt(job), due))
+          && faults.all.stream().noneMatch(fault -> mayBeUnnoticed(fault, send))) {
         verdict.expect(
             PROMPT,
-            offered <= send.end() + SECOND,
+            offeredAt(job) <= due || wasBehindBacklog(send, ofQueue),
             "a job waited over a second, with no fault and no backlog",
             history.id(send.id()));
       }
     }
+  }
+
+  /** Older jobs that merely wait too are no excuse. The worker must have been getting them. */
+  private static boolean wasBehindBacklog(Send send, List<Job> ofQueue) {
+    return ofQueue.stream()
+            .filter(other -> other.send.end() < send.end())
+            .filter(
+                other -> offeredAt(other) > send.end() && offeredAt(other) <= send.end() + SECOND)
+            .count()
+        >= BACKLOG_JOBS;
+  }
+
+  private static long offeredAt(Job job) {
+    return job.runs.isEmpty() ? Job.NEVER : job.runs.getFirst().delivery().end();
   }
 
   private static boolean mayBeUnnoticed(Fault fault, Send send) {

@@ -60,11 +60,13 @@ final class TimeCases {
             }),
         new Case(
             PROMPT,
-            "a job waits after a fault's backlog has gone",
+            "a queue stands still after a fault",
             s -> {
               s.kind = Kind.PROBE;
               s.fault(0, 100);
-              s.finish(s.saved("a", 50), 1, s.pick(3_000, 1_900));
+              for (int i = 0; i < 100; i++) {
+                s.finish(s.saved("held" + i, 50), 1, s.pick(2_500, 3_400));
+              }
               s.finish(s.saved("b", 2_000), 1, 3_500);
             }),
         new Case(
