@@ -13,8 +13,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.ServerChannel;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -91,9 +89,13 @@ public final class Transport implements AutoCloseable {
     return group;
   }
 
-  /** The kind of listening channel that suits {@link #group}. */
-  public static Class<? extends ServerChannel> serverChannelType() {
-    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  /** The beginnings of a listening socket on a transport's {@link #group}. */
+  public static ServerBootstrap serverOn(EventLoopGroup group) {
+    return new ServerBootstrap()
+        .group(group)
+        .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatches());
   }
 
   /** Returns at once. A failure to connect reaches {@link Receiver#closed}. */
@@ -181,14 +183,7 @@ public final class Transport implements AutoCloseable {
       throws IOException {
     AtomicInteger sockets = new AtomicInteger();
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(group)
-            .channel(serverChannelType())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            // At Netty's 16 a round, a fleet that dials would overflow the listen queue.
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1_024))
+        serverOn(group)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

@@ -22,11 +22,16 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +93,59 @@ final class TransportTest {
           .isEqualTo(page(thread, page.count(), sizeOf(page.count())).cursor());
     }
     assertThat(connection.welcome()).isEqualTo(new Handshake.Welcome(CLUSTER, NODE));
+  }
+
+  @Test
+  void aCrowdThatWaitsIsAcceptedInOneRound() throws Exception {
+    int crowd = 100;
+    var rounds = new AtomicInteger();
+    var acceptedIn = new LinkedBlockingQueue<Integer>();
+    var hasDialled = new Semaphore(0);
+    try (var busy = new Transport(1)) {
+      busy.threads()
+          .host(
+              new IoThreads.Guest() {
+                @Override
+                public void work() {
+                  rounds.incrementAndGet();
+                }
+
+                @Override
+                public boolean hasWork() {
+                  return false;
+                }
+              });
+      Acceptor counting =
+          new Acceptor() {
+            @Override
+            public Handshake.Welcome identity() {
+              return new Handshake.Welcome(CLUSTER, NODE);
+            }
+
+            @Override
+            public int connectionsMax() {
+              acceptedIn.add(rounds.get());
+              return 0;
+            }
+
+            @Override
+            public Receiver accept(Connection connection, Handshake.Hello hello) {
+              return server;
+            }
+          };
+      var address = busy.listen(Addresses.parse("127.0.0.1:0"), PLAIN, counting).address();
+      busy.group().execute(hasDialled::acquireUninterruptibly);
+      for (int i = 0; i < crowd; i++) {
+        new Socket(address.getAddress(), address.getPort()).close();
+      }
+      hasDialled.release();
+
+      Set<Integer> distinct = new HashSet<>();
+      for (int i = 0; i < crowd; i++) {
+        distinct.add(acceptedIn.take());
+      }
+      assertThat(distinct).as("one may begin before the thread is held up").hasSizeLessThan(3);
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tidewater.gateway.http;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -46,10 +45,7 @@ public final class HttpServer implements AutoCloseable {
       Route.Picker routes)
       throws IOException {
     var bound =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(Transport.serverChannelType())
-            .option(ChannelOption.SO_REUSEADDR, true)
+        Transport.serverOn(loops)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
