@@ -84,11 +84,6 @@ public record Job(
         id, queue, type, nowMillis, nowMillis, headers, payload, plainBytes, expiresInMillis, null);
   }
 
-  /** The size of the payload as its producer gave it. */
-  public int payloadBytes() {
-    return plainBytes == 0 ? payload.length : plainBytes;
-  }
-
   /** What the job counts for against credit and memory bounds, bookkeeping included. */
   public int weightBytes() {
     int chars = id.length() + queue.length() + type.length();

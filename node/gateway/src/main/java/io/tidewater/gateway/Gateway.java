@@ -24,7 +24,6 @@ public final class Gateway implements AutoCloseable {
   private final ExecutorService heavyWork;
   private final Clusters clusters;
   private final HttpServer server;
-  private final InetSocketAddress address;
 
   /** Throws {@link java.net.BindException} if the port cannot be had. */
   public Gateway(GatewaySettings settings) throws IOException {
@@ -47,20 +46,15 @@ public final class Gateway implements AutoCloseable {
     boolean loopback = !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
     OriginGuard guard = new OriginGuard(!loopback || !settings.tokens().get().isOpen());
     try {
-      address =
-          server.listen(
-              resolved,
-              transport.group(),
-              settings.tls(),
-              new Router(clusters, guard, endpoints, settings.ready()));
+      server.listen(
+          resolved,
+          transport.group(),
+          settings.tls(),
+          new Router(clusters, guard, endpoints, settings.ready()));
     } catch (IOException e) {
       close();
       throw e;
     }
-  }
-
-  public InetSocketAddress address() {
-    return address;
   }
 
   @Override

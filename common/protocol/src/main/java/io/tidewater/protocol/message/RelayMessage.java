@@ -31,10 +31,6 @@ public sealed interface RelayMessage extends Message {
     return term << Integer.SIZE;
   }
 
-  static long termOf(long round) {
-    return round >> Integer.SIZE;
-  }
-
   @Override
   default Traffic traffic() {
     return Traffic.RELAY;
