@@ -32,6 +32,11 @@ final class Claim implements Demand {
   }
 
   @Override
+  public int jobs() {
+    return type.buffered;
+  }
+
+  @Override
   public void strikesChanged(int strikes) {
     type.tellPeers(strikes);
   }

@@ -39,10 +39,11 @@ final class Scheduler {
   void run(long now) {
     quarantine.release(now);
     for (JobType type = agenda.types.poll(); type != null; type = agenda.types.poll()) {
-      type.offered = false;
+      type.leaveAgenda();
       quarantine.note(type);
-      startWhereSlotsAbound(type, now);
-      if (type.canStart(now)) {
+      if (startWhereSlotsAbound(type, now)) {
+        agenda.offer(type);
+      } else if (type.canStart(now)) {
         for (Claim claim : type.claims) {
           claim.pool.controller.offer(claim.flow, now);
           agenda.wake(claim.pool);
@@ -51,30 +52,37 @@ final class Scheduler {
       noteProbing(type, now);
     }
     for (Pool pool = agenda.pools.poll(); pool != null; pool = agenda.pools.poll()) {
-      pool.woken = false;
+      pool.leaveAgenda();
       fill(pool, now);
     }
     quarantine.admit(now);
   }
 
-  /** The common case: nobody waits and there is room for all, so order does not matter. */
-  private void startWhereSlotsAbound(JobType type, long now) {
+  /**
+   * The common case: nobody waits and there is room for all, so order does not matter. Types may
+   * share a limit, though, so a limited one starts one job, and true is returned for another turn.
+   */
+  private boolean startWhereSlotsAbound(JobType type, long now) {
     int claims = type.claims.size();
+    boolean limited = type.throttle.isLimited();
     for (int tried = 0; tried < claims && type.buffered > 0; tried++) {
-      type.nextClaim = (type.nextClaim + 1) % claims;
-      Claim claim = type.claims.get(type.nextClaim);
+      Claim claim = type.nextClaim();
       Pool pool = claim.pool;
       if (!pool.key.polled()
-          && pool.freeSlots - type.buffered >= pool.slots() / 4
+          && pool.freeSlots - (limited ? 1 : type.buffered) >= pool.slots() / 4
           && !pool.controller.hasWaiters()) {
         pool.controller.review(now);
         while (pool.freeSlots > 0
             && type.canStart(now)
             && pool.controller.admits(claim.flow, now)) {
           startOldest(claim, now);
+          if (limited) {
+            return true;
+          }
         }
       }
     }
+    return false;
   }
 
   private void fill(Pool pool, long now) {
@@ -109,11 +117,11 @@ final class Scheduler {
     Taker poll = pool.nextTaker();
     boolean othersExist = pool.running > poll.busy || pool.takersWithRoom() > 1;
     if (poll.busy > 0 && !poll.hasSlowJob && othersExist && pool.controller.hasAssuredShare()) {
-      poll.slots = poll.busy;
+      poll.limitTo(poll.busy);
       poll.refresh();
       return true;
     }
-    poll.hasSlowJob = true;
+    poll.markSlowJob();
     return false;
   }
 

@@ -85,6 +85,22 @@ class CauseTest {
   }
 
   @Test
+  void aFailingTypesJobStartsWithinASecondIfNoneWaitsAheadOfIt() {
+    new FakeWorker(rig, List.of(), 4, false, (_, done) -> done.accept(Action.FAIL));
+    FakeShard shard = rig.shards.getFirst();
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    for (int i = 0; i < 200; i++) {
+      FakeJob job = shard.enqueue("db", 100, 0);
+      while (job.starts == 0) {
+        rig.runMillis(1);
+      }
+      assertThat(job.firstStartAt - job.firstDueAt).isLessThan(600 * Nanos.MILLI);
+    }
+    assertThat(causeOf("db")).isEqualTo(Cause.FAILING);
+    assertThat(rig.now).as("most were held").isGreaterThan(30 * Nanos.SECOND);
+  }
+
+  @Test
   void messagesThatAnSqsConsumerHandsBackAreNoSignOfAnOutage() {
     var consumer = new Probe(rig);
     for (int i = 1; i <= 50; i++) {

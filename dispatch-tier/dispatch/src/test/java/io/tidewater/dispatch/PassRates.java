@@ -2,6 +2,7 @@ package io.tidewater.dispatch;
 
 import io.tidewater.bench.check.Verdict;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -87,9 +88,9 @@ final class PassRates {
     List<Long> failed = runs.stream().filter(run -> !run.passed()).map(Run::seed).limit(5).toList();
     runs.stream()
         .flatMap(run -> run.conditions().stream())
-        .filter(measured -> !measured.ok() && !measured.note().isEmpty())
-        .limit(1)
-        .forEach(measured -> line.append(" | ").append(measured.note()));
+        .filter(measured -> !measured.ok() && measured.condition().eachType())
+        .max(Comparator.comparingDouble(Verdict.Measured::value))
+        .ifPresent(measured -> line.append(" | ").append(measured.note()));
     System.out.println(line + (failed.isEmpty() ? "" : " | seeds " + failed));
   }
 

@@ -46,7 +46,9 @@ record Scenario(
     return Stream.concat(
             plain,
             Stream.of(
-                of("smoke"),
+                of("brownout").at(0.02),
+                isolation("smoke-strict"),
+                isolation("long-jobs-small").at(15).withMemory(16_000_000),
                 of("shifting"),
                 of("long-jobs"),
                 of("mixed-sizes"),
@@ -75,14 +77,31 @@ record Scenario(
   }
 
   static List<Scenario> large() {
-    var pausing = new Strain(80, 20, 100_000);
+    var pausing = new Strain(300, 75, 100_000);
+    var reading = new Strain(0, 0, 100_000);
+    Scenario strained = isolation("strained").at(5);
+    Scenario paused = isolation("strained-paused").at(5).under(pausing);
     return List.of(
-        of("brownout").at(0.02),
         of("shifting").at(0.3),
         of("brownout").at(0.1),
         of("brownout"),
+        of("brownout").named("wide").on(12, 0, 3),
+        of("brownout").at(3),
+        of("brownout-short"),
         of("brownout-short").named("wide").on(3, 0, 3),
-        of("brownout-short").named("widening").on(3, 0, 1, 15, 2, 22, 3).under(pausing),
+        of("brownout-short")
+            .named("widening")
+            .on(3, 0, 1, 15, 2, 22, 3)
+            .under(new Strain(80, 20, 100_000)),
+        strained.on(3, 0, 1).under(reading),
+        strained.named("on-1-2").on(3, 0, 1, 33, 2).under(reading),
+        paused.on(3, 0, 1),
+        paused.named("on-1-2").on(3, 0, 1, 33, 2),
+        paused.named("on-1-3").on(3, 0, 1, 20, 3),
+        paused.named("on-1-2-3").on(3, 0, 1, 31, 2, 34, 3),
+        paused.named("on-2-3").on(3, 0, 2, 31, 3),
+        paused.named("on-2").on(3, 0, 2),
+        paused.named("on-3").on(3, 0, 3),
         of("hot-type"),
         of("many-types"),
         of("many-types").named("on-3").on(3, 0, 1, 7, 3),
@@ -118,7 +137,15 @@ record Scenario(
   }
 
   private Scenario at(double k) {
-    return new Scenario(name + "-x" + k, file, k, polls, width, shards, strain, memoryBytes);
+    return new Scenario(
+        name + "-x" + (k < 1 ? Double.toString(k) : Long.toString(Math.round(k))),
+        file,
+        k,
+        polls,
+        width,
+        shards,
+        strain,
+        memoryBytes);
   }
 
   private Scenario polled() {

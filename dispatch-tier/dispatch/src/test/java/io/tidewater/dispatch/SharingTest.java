@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.NullUnmarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,40 @@ class SharingTest {
     enqueue("1000", 1_000);
     rig.runMillis(500);
     assertThat(running).isEqualTo(slots);
+  }
+
+  @Test
+  void aLonePollerWhoseBatchesTakeLongerTheLargerTheyAreKeepsGettingFullOnes() {
+    start(1);
+    rig.pollGapNanos = 30 * Nanos.MILLI;
+    List<Consumer<Outcome.Action>> batch = new ArrayList<>();
+    List<Integer> sizes = new ArrayList<>();
+    Runnable work =
+        () -> {
+          var jobs = List.copyOf(batch);
+          batch.clear();
+          sizes.add(jobs.size());
+          // Each job takes longer in a larger batch, but by less than the gap between polls costs.
+          rig.after(
+              300L * jobs.size() * jobs.size(),
+              () -> jobs.forEach(done -> done.accept(Outcome.Action.COMPLETE)));
+        };
+    new FakeWorker(
+        rig,
+        List.of(),
+        256,
+        true,
+        (_, done) -> {
+          batch.add(done);
+          if (batch.size() == 1) {
+            rig.after(1, work);
+          }
+        });
+    rig.every(10 * Nanos.MILLI, () -> enqueue("1", rig.now < 5 * Nanos.SECOND ? 1 : 100));
+    rig.runMillis(8_000);
+    sizes.clear();
+    rig.runMillis(12_000);
+    assertThat(sizes.stream().mapToInt(size -> size).average().orElseThrow()).isGreaterThan(230);
   }
 
   @ParameterizedTest(name = "{0} dispatchers, {1} a second")
@@ -102,7 +137,7 @@ class SharingTest {
     enqueue("2", 6_000);
     rig.runMillis(20_000);
     long ofFirst = slotMillis.get("1");
-    assertThat(ofFirst).isBetween(700L, 1_300L);
+    assertThat(ofFirst).isBetween(900L, 1_100L);
     assertThat(ofFirst + slotMillis.get("2") / 2).isBetween(1_900L, 2_010L);
   }
 

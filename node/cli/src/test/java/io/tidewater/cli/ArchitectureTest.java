@@ -29,11 +29,6 @@ class ArchitectureTest {
     "io.tidewater.server.node.."
   };
 
-  /** These do not keep the rule yet. Packages may leave this list, and none may join it. */
-  private static final String[] STILL_SHARING_FIELDS = {
-    "io.tidewater.dispatch..",
-  };
-
   /** What would make a run differ from one with the same seed. */
   private static final List<String> OUTSIDE_WORLD =
       List.of(
@@ -100,8 +95,6 @@ class ArchitectureTest {
   @Test
   void noClassWritesTheFieldsOfAnother() {
     noClasses()
-        .that()
-        .resideOutsideOfPackages(STILL_SHARING_FIELDS)
         .should()
         .setFieldWhere(
             DescribedPredicate.describe(

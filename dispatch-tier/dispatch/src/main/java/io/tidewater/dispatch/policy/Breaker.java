@@ -2,7 +2,6 @@ package io.tidewater.dispatch.policy;
 
 import static io.tidewater.dispatch.policy.Conduct.JOBS_AVERAGED;
 import static io.tidewater.dispatch.policy.Times.NEVER;
-import static io.tidewater.dispatch.policy.Times.SECOND;
 
 /**
  * A circuit breaker for one type. It opens when the first attempts of many jobs fail in a row, and
@@ -21,12 +20,12 @@ public final class Breaker {
   }
 
   /**
-   * Probes thin out from the moment it opens, so that a run of bad jobs is soon passed, until they
-   * are a second apart, so that an outage's end is soon seen.
+   * Probes thin out from the moment it opens, so that a run of bad jobs is soon passed. They stay
+   * close enough that a job with none ahead of it starts within the second that is promised.
    */
   public boolean admitsFirstAttempt(long now) {
-    return !isOpen()
-        || now - probedAt >= Math.clamp((now - openedAt) / JOBS_AVERAGED, Times.NOISE / 4, SECOND);
+    long gap = Math.min((now - openedAt + Times.LONG_RUN) / JOBS_AVERAGED, Times.BEHIND);
+    return !isOpen() || now - probedAt >= gap;
   }
 
   public void firstAttemptStarted(long now) {

@@ -1,73 +1,32 @@
 package io.tidewater.dispatch.policy;
 
-import static io.tidewater.dispatch.policy.Conduct.JOBS_AVERAGED;
+import static io.tidewater.dispatch.policy.Times.LASTING;
+import static io.tidewater.dispatch.policy.Times.LONG_RUN;
+import static io.tidewater.dispatch.policy.Times.MEMORY;
 import static io.tidewater.dispatch.policy.Times.NEVER;
-import static io.tidewater.dispatch.policy.Times.SECOND;
 
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the concurrency at which a pool's sluggish types complete the most. It tries a little less
- * now and then. If more gets done, the downstream is being overloaded, and the limit keeps moving
- * whichever way does better until it no longer holds anything back. Otherwise there is no limit.
+ * Finds the concurrency at which a pool's sluggish types complete the most, by hill climbing. It
+ * tries a little less now and then. If more gets done, the downstream is being overloaded, and the
+ * limit keeps moving whichever way does better until it no longer holds anything back. Otherwise
+ * there is no limit.
  */
 final class ConcurrencySearch {
-  /** Swinging by this much around the best concurrency loses about a tenth of the throughput. */
-  private static final double STEP = 1.2;
+  /** The least step, as a logarithm. Swinging by it around the best limit loses under a tenth. */
+  private static final double STEP_MIN = 0.15;
 
-  /** After so many good steps in a row they double in size. */
-  private static final int STREAK = 3;
-
-  /** So many steps at once are about a halving or a doubling. */
-  private static final int STEPS_MAX = 4;
-
-  /** So many jobs measure throughput to within a third of a step. */
-  private static final int JOBS_PER_ROUND = 256;
+  /** The greatest step halves or doubles the limit. */
+  private static final double STEP_MAX = StrictMath.log(2);
 
   /** A try that did not help is followed by a rest this many times as long, so it costs 2%. */
   private static final int REST_FACTOR = 8;
 
+  /** Around the best limit it turns after two steps. More in a row mean that it has far to go. */
+  private static final int STREAK = 3;
+
   private static final int NO_LIMIT = Integer.MAX_VALUE;
-  private static final long NOT_YET = Long.MAX_VALUE;
-
-  /** The jobs that started under one limit, and have ended. */
-  private static final class Round {
-    long from;
-    long firstStart = NOT_YET;
-    int jobs;
-    int answered;
-    double heldSum;
-
-    /** Each job stands for its run time over the number that ran beside it, by Little's law. */
-    double time;
-
-    double timeSquares;
-
-    Round(long from) {
-      this.from = from;
-    }
-
-    double rate() {
-      return answered / time;
-    }
-
-    /** Of the rate, relative to it. */
-    double variance() {
-      return Math.max(0, timeSquares / (time * time) - 1.0 / jobs);
-    }
-
-    boolean mostlyTimedOut() {
-      return 2 * answered < jobs;
-    }
-
-    /** It needs about as many jobs as run at once, or it would see only the shortest. */
-    boolean isComplete(long now) {
-      return (jobs >= JOBS_AVERAGED && mostlyTimedOut())
-          || (jobs > 0
-              && jobs >= heldSum / jobs * 3 / 4
-              && (jobs >= JOBS_PER_ROUND || now - firstStart > 2 * SECOND));
-    }
-  }
 
   private final Slots slots;
 
@@ -78,15 +37,17 @@ final class ConcurrencySearch {
 
   private int limit = NO_LIMIT;
   private boolean overloaded;
-  private boolean lowering;
-  private boolean scales;
   private boolean follows;
-  private boolean turned;
-  private double steps;
+
+  /** The last change in the limit's logarithm. */
+  private double step;
+
+  /** How many rounds in a row have sent it on in the same direction. */
   private int streak;
+
+  private boolean turned;
   private Round round = new Round(NEVER);
   private Round last = round;
-  private long movedAt;
   private long restsUntil = NEVER;
   private long boundAt = NEVER;
 
@@ -105,27 +66,16 @@ final class ConcurrencySearch {
 
   /** Its own limit, if it has set one, for its peers to follow. */
   @Nullable Backoff backoff() {
-    int whole = Math.max(1, overloaded ? slots.size() : heldBefore);
-    return leads() ? new Backoff((double) limit / whole, overloaded) : null;
+    return leads() ? new Backoff((double) limit / whole(), overloaded) : null;
   }
 
   /** Takes a peer's limit in place of its own. */
   void follow(Backoff backoff, long now) {
     heldBefore = follows ? heldBefore : held;
     overloaded = backoff.overloaded();
-    limit =
-        (int) Math.max(1, Math.round(backoff.share() * (overloaded ? slots.size() : heldBefore)));
+    limit = (int) Math.max(1, Math.round(backoff.share() * whole()));
     follows = true;
     boundAt = now;
-  }
-
-  private boolean leads() {
-    return isLimiting() && !follows;
-  }
-
-  /** Whether the last try has just shown that each slot adds its full share of completions. */
-  boolean hasFoundNoQueue(long now) {
-    return scales && now < restsUntil && !isLimiting();
   }
 
   boolean admits() {
@@ -138,7 +88,9 @@ final class ConcurrencySearch {
     heldChangedAt = now;
     held += change;
     boundAt = leads() && held >= limit ? now : boundAt;
-    round.from = round.from == NOT_YET && held <= limit ? now : round.from;
+    if (held <= limit) {
+      round.begin(now);
+    }
   }
 
   /** The slot time that they have used so far. A job notes it as it starts. */
@@ -148,18 +100,13 @@ final class ConcurrencySearch {
 
   /** {@code answered} is false for a job that failed after a long wait. */
   void finished(long startedAt, double heldTimeAtStart, boolean answered, long now) {
-    double took = now - startedAt + 1.0;
-    double beside = (heldTime(now) - heldTimeAtStart) / took;
-    if (!follows && startedAt >= round.from && beside > 0) {
-      round.firstStart = Math.min(round.firstStart, startedAt);
-      round.jobs++;
-      round.answered += answered ? 1 : 0;
-      round.heldSum += beside;
-      round.time += took / beside;
-      round.timeSquares += took * took / (beside * beside);
+    double beside = (heldTime(now) - heldTimeAtStart) / (now - startedAt + 1);
+    if (!follows && beside > 0) {
+      round.add(startedAt, beside, answered, now);
       // Deciding at once keeps a whole batch from starting under the old limit.
-      if ((isLimiting() || now - boundAt <= SECOND) && round.isComplete(now)) {
-        decide(now);
+      if ((isLimiting() || now - boundAt <= LASTING) && round.isComplete(now)) {
+        // Few are held while a batch of jobs ends, but this one ran beside them all.
+        decide(Math.max(held, beside), now);
       }
     }
   }
@@ -170,87 +117,77 @@ final class ConcurrencySearch {
    *     to be sluggish, no limit could tell anything
    */
   void review(boolean wantsMore, int inDoubt, long now) {
-    if (!isLimiting() && wantsMore && 2 * held >= inDoubt) {
+    if (!isLimiting() && wantsMore && held >= inDoubt - held) {
       boundAt = now;
     }
     // A limit that was hard to find outlasts a gap in the jobs, or their flood would undo it.
-    if (now - boundAt > (follows ? Times.LONG_RUN : overloaded ? Times.MEMORY / 4 : SECOND)) {
-      lift();
+    if (now - boundAt > (follows ? LONG_RUN : overloaded ? MEMORY : LASTING)) {
+      lift(now);
     }
   }
 
-  private void decide(long now) {
-    double gain = StrictMath.log(round.rate() / last.rate());
-    // It takes more to believe in an overload than to keep track of one.
-    double noise = Math.sqrt(round.variance() + last.variance()) * (overloaded ? 1 : 2);
-    double margin = Math.max(noise, steps * StrictMath.log(STEP) / 3);
-    // Half steps stay closer to the best, but only where their gain stands out from the noise.
-    double stepsMin = noise < StrictMath.log(STEP) / 6 && !slots.hasPeers() ? 0.5 : 1;
+  private void decide(double heldLately, long now) {
+    double gain = round.gainOver(last);
+    // A poller's slots also stand empty between its polls, which run times do not show.
+    double gainByClock = slots.isExact() ? gain : round.gainByClockOver(last);
+    double gainOfLess = step < 0 ? Math.min(gain, gainByClock) : -Math.max(gain, gainByClock);
+    // In a collapse the gain equals the step, and in a plain queue it is zero.
+    double margin = Math.max(round.noiseBeside(last), Math.abs(step) / 3);
+    boolean lessIsBetter = gainOfLess > margin;
     if (round.mostlyTimedOut() && limit > 1) {
       overloaded = true;
-      lowering = true;
-      steps = STEPS_MAX;
-      streak = 0;
+      move(heldLately, -STEP_MAX, now);
     } else if (!isLimiting()) {
       // A rest is cut short when the downstream is plainly not what it was.
-      if (now < restsUntil && Math.abs(gain) < STEPS_MAX * StrictMath.log(STEP)) {
-        round = new Round(now);
-        return;
+      if (now < restsUntil && Math.abs(gain) < STEP_MAX) {
+        round = new Round(now).begin(now);
+      } else {
+        move(heldLately, -STEP_MIN, now);
       }
-      lowering = true;
-      steps = 1;
-      streak = 0;
-    } else if (!overloaded
-        && last.answered == last.jobs
-        && gain > STEPS_MAX * steps * StrictMath.log(STEP)) {
-      // No step explains that. The downstream has recovered.
-      lift();
-      return;
-    } else if (!lowering && round.heldSum / round.jobs < limit / (STEP * STEP)) {
+    } else if (step > 0 && round.meanHeld() < limit * StrictMath.exp(-step - STEP_MIN)) {
       // Something else holds them back now.
-      lift();
-      return;
-    } else if (lowering ? gain > margin : gain > -margin) {
-      overloaded |= ++streak > 1;
-      boolean farToGo = gain > steps * StrictMath.log(STEP) * 3 / 4;
-      steps =
-          farToGo && (streak >= STREAK || !turned)
-              ? Math.min(2 * steps, STEPS_MAX)
-              : Math.max(stepsMin, steps / 2);
-    } else if (overloaded) {
-      lowering = !lowering;
-      turned = true;
-      steps = Math.max(stepsMin, steps / 2);
-      streak = 0;
+      lift(now);
+    } else if (!overloaded && (!lessIsBetter || gain > STEP_MAX - step)) {
+      // It did not help, or the downstream recovered meanwhile, as no step explains such a gain.
+      restsUntil = now + REST_FACTOR * round.length();
+      lift(now);
     } else {
-      restsUntil = now + REST_FACTOR * (now - movedAt);
-      scales = lowering && gain < -steps * StrictMath.log(STEP) / 2;
-      lift();
-      return;
+      boolean goesOn = lessIsBetter == (step < 0);
+      streak = goesOn ? streak + 1 : 0;
+      overloaded |= streak > 1;
+      turned |= !goesOn;
+      boolean farToGo = (!turned || streak >= STREAK) && gain > Math.abs(step) - margin;
+      double next = (goesOn ? step : -step) * (farToGo ? 2 : 0.5);
+      move(heldLately, Math.copySign(Math.clamp(Math.abs(next), STEP_MIN, STEP_MAX), next), now);
     }
-    move(
-        isLimiting() ? limit : Math.max(1, (int) Math.min(held, round.heldSum / round.jobs + 1)),
-        now);
   }
 
-  private void move(int from, long now) {
+  private void move(double heldLately, double by, long now) {
+    int from = isLimiting() ? limit : (int) Math.min(heldLately, round.meanHeld() + 1);
     heldBefore = isLimiting() ? heldBefore : from;
-    double factor = StrictMath.pow(STEP, steps);
-    lowering &= from > 1;
-    limit =
-        lowering
-            ? Math.clamp(Math.round(from / factor), 1, from - 1)
-            : Math.max(from + 1, (int) Math.round(from * factor));
+    step = from > 1 ? by : STEP_MIN;
+    int to = (int) Math.round(from * StrictMath.exp(step));
+    limit = step < 0 ? Math.min(to, from - 1) : Math.max(to, from + 1);
     last = round;
-    round = new Round(held <= limit ? now : NOT_YET);
-    movedAt = now;
+    round = new Round(now);
+    hold(0, now);
   }
 
-  private void lift() {
+  private void lift(long now) {
     limit = NO_LIMIT;
     overloaded = false;
+    streak = 0;
     turned = false;
     follows = false;
-    round = new Round(heldChangedAt);
+    round = new Round(now).begin(heldChangedAt);
+  }
+
+  private boolean leads() {
+    return isLimiting() && !follows;
+  }
+
+  /** What a limit is a share of, between peers. */
+  private int whole() {
+    return Math.max(1, overloaded ? slots.size() : heldBefore);
   }
 }

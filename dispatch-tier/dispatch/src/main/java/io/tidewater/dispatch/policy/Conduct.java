@@ -1,5 +1,8 @@
 package io.tidewater.dispatch.policy;
 
+import static io.tidewater.dispatch.policy.Times.BEHIND;
+import static io.tidewater.dispatch.policy.Times.LASTING;
+import static io.tidewater.dispatch.policy.Times.LONG_RUN;
 import static io.tidewater.dispatch.policy.Times.MEMORY;
 import static io.tidewater.dispatch.policy.Times.NEVER;
 import static io.tidewater.dispatch.policy.Times.NOISE;
@@ -16,26 +19,14 @@ final class Conduct {
   /** A job is overdue at this many times the habit. Few run times have a longer tail. */
   private static final int OVERDUE_FACTOR = 4;
 
-  /** Averages go by about so many jobs, which evens out one outlier. */
+  /** Averages go by at least so many jobs, which evens out one outlier. */
   static final int JOBS_AVERAGED = 16;
-
-  /** The mean of so many jobs is seldom half as much again as the habit by chance. */
-  private static final int RECENT_JOBS = 256;
 
   private static final long NONE = Long.MAX_VALUE;
 
-  private double habit;
-  private double usualRunning;
-  private int jobsLearnt;
-  private long learntAt;
-  private int jobsFinished;
-  private double recentRun;
-  private long startedAt = NEVER;
-
+  private final Average habit = new Average(MEMORY);
+  private final Average recentRun = new Average(LASTING);
   private int running;
-
-  /** It may wrap; only differences are used. */
-  private long startTimesSum;
 
   /** How many jobs it may run on the strength of its completions. */
   private double window = 1;
@@ -44,8 +35,15 @@ final class Conduct {
   private long unconfirmedSince = NONE;
 
   private int extraStarts;
-  private int startsSinceFinish;
+
+  /** The slot time that it has used since a job last came back on time, up to countedAt. */
+  private long debt;
+
+  private long countedAt;
+
+  private long startedAt = NEVER;
   private long onTimeAt = NEVER;
+
   private long heardOfAt = NEVER;
 
   int running() {
@@ -62,28 +60,28 @@ final class Conduct {
   }
 
   double recentRun() {
-    return recentRun;
+    return recentRun.value();
   }
 
   boolean hasHabit() {
-    return jobsLearnt > 0;
+    return !habit.isEmpty();
   }
 
   double habit() {
-    return habit;
+    return habit.value();
+  }
+
+  boolean isLong() {
+    return habit() > LONG_RUN;
+  }
+
+  /** Only then does a late job stand out at once. */
+  boolean isKnownQuick() {
+    return hasHabit() && !isLong();
   }
 
   double overdueAfter() {
-    return OVERDUE_FACTOR * habit + NOISE;
-  }
-
-  /** How long a slot that it takes is likely to stay taken. A few stragglers prove nothing. */
-  double cost(long now) {
-    return Math.max(
-        habit,
-        running < Math.max(STRIKES_MAX, window / 2)
-            ? 0
-            : (double) (running * now - startTimesSum) / running);
+    return overdueAfter(habit());
   }
 
   boolean isOverdue(long now) {
@@ -96,74 +94,61 @@ final class Conduct {
 
   /** Whether its jobs come back on time, or are not yet expected to. */
   boolean isOrderly(long now) {
-    return !isOverdue(now) && (habit > Times.LONG_RUN || now - onTimeAt < Times.SECOND);
+    return !isOverdue(now) && (isLong() || now - onTimeAt < LASTING);
   }
 
-  /** Whether another slot would leave it with no more than twice what it held while it kept up. */
-  boolean isWithinUsual() {
-    return running + 1 <= 2 * usualRunning;
-  }
-
-  int overdueStrikes(long now) {
-    return isOverdue(now) ? strikes(now) : 0;
-  }
-
-  boolean isQuick(long now) {
-    return cost(now) <= Times.LONG_RUN && !isOverdue(now);
-  }
-
-  /** Whether its jobs should have come back long ago, and none has. */
-  boolean isSilent(long now) {
+  /** Whether nothing has come back for far longer than its latest jobs took. */
+  boolean isHung(long now) {
     return hasHabit()
         && running > 0
-        && isOverdue(now - Times.SECOND)
-        && now - heardOfAt > Math.max(Times.SECOND, 2 * recentRun);
+        && isOverdue(now)
+        && now - heardOfAt > overdueAfter(recentRun());
   }
 
-  /** With no habit to go by, its jobs may simply be long. */
-  boolean isHung() {
-    return hasHabit() && running > 0 && startsSinceFinish >= STRIKES_MAX - 1;
+  boolean hasBeenIdleSince(long time) {
+    return running == 0 && heardOfAt < time;
+  }
+
+  long debt(long now) {
+    return debt + running * (now - countedAt);
+  }
+
+  /**
+   * How much speaks against it, in overdue jobs. A job that outlasts the slow downstream's line
+   * proves no more than one that stood in it, and a habit that rests on few jobs may be too short.
+   */
+  double suspicion(long lineLength, long now) {
+    double usualRun = habit() + (double) NOISE / (habit.samples() + 1);
+    long used = Math.min(debt(now), (1 + extraStarts) * lineLength);
+    return extraStarts + used / (OVERDUE_FACTOR * usualRun);
   }
 
   void started(long now) {
-    if (strikes(now) > 0) {
-      extraStarts = Math.min(extraStarts + 1, STRIKES_MAX);
-    }
-    startsSinceFinish = Math.min(startsSinceFinish + 1, STRIKES_MAX);
+    debt = debt(now);
+    countedAt = now;
+    extraStarts = strikes(now) > 0 ? strikes(now) : extraStarts;
     unconfirmedSince = Math.min(unconfirmedSince, now);
     startedAt = now;
     running++;
-    startTimesSum += now;
   }
 
   void finished(long start, long took, boolean onTime, boolean wantsMore, long now) {
+    debt = debt(now);
+    countedAt = now;
     if (onTime) {
       // As in TCP's slow start, each completion earns its own slot again and one more.
-      window =
-          Math.max(
-              running + (wantsMore ? 1 : 0),
-              window - window / JOBS_AVERAGED / Math.max(1, running));
+      window = Math.max(running + (wantsMore ? 1 : 0), window - window / JOBS_AVERAGED / running);
       onTimeAt = Math.max(onTimeAt, start);
+
       acquit();
     }
     running--;
-    startTimesSum -= start;
-    jobsFinished = Math.min(jobsFinished + 1, RECENT_JOBS);
-    recentRun +=
-        (took - recentRun)
-            * Math.max(1.0 / jobsFinished, weightByTime(now - heardOfAt, Times.SECOND));
-    startsSinceFinish = 0;
+    recentRun.add((double) took, now);
     heardOfAt = now;
   }
 
-  /** A busy type's habit moves by time and not by jobs, or it would follow a slowdown at once. */
-  void learn(long run, long now) {
-    double sample = hasHabit() ? Math.min((double) run, overdueAfter()) : run;
-    jobsLearnt = Math.min(jobsLearnt + 1, Integer.MAX_VALUE - 1);
-    double byTime = weightByTime(now - learntAt, MEMORY);
-    habit += (sample - habit) * Math.max(1.0 / jobsLearnt, byTime);
-    usualRunning += (running - usualRunning) * byTime;
-    learntAt = now;
+  void learn(long took, long now) {
+    habit.add(hasHabit() ? Math.min((double) took, overdueAfter()) : (double) took, now);
   }
 
   /** Takes over the strikes that it has had elsewhere, if they are more; none acquits it. */
@@ -172,44 +157,19 @@ final class Conduct {
     if (strikes > 0) {
       unconfirmedSince = NEVER;
       extraStarts = Math.max(extraStarts, strikes - 1);
+      debt = Math.max(debt, strikes * BEHIND);
     } else {
       acquit();
     }
   }
 
-  /**
-   * Call after a late job has finished. A single one that was not very long may be chance, so the
-   * type is as if untried.
-   */
-  void excuse(long run, boolean harmless) {
-    if (running == 0
-        && unconfirmedSince != NONE
-        && (harmless || (extraStarts == 0 && run < Times.SECOND))) {
-      // The later it was, the less its last good job counts for.
-      onTimeAt -= OVERDUE_FACTOR * (long) (run - overdueAfter());
-      acquit();
-    }
-  }
-
-  /**
-   * An idle type starts afresh after a long silence, and a strike or two do not outlast an onset.
-   */
-  void forget(long longAgo, long onset) {
-    if (running == 0 && heardOfAt < (extraStarts > 1 ? longAgo : Math.max(longAgo, onset))) {
-      acquit();
-    }
-  }
-
-  boolean hasBeenIdleSince(long time) {
-    return running == 0 && heardOfAt < time;
-  }
-
-  private static double weightByTime(long elapsed, long span) {
-    return Math.min(1.0 / JOBS_AVERAGED, (double) elapsed / span);
-  }
-
-  private void acquit() {
+  void acquit() {
     unconfirmedSince = NONE;
     extraStarts = 0;
+    debt = 0;
+  }
+
+  private static double overdueAfter(double usualRun) {
+    return OVERDUE_FACTOR * usualRun + NOISE;
   }
 }

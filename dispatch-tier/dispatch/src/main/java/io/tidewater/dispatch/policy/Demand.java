@@ -8,6 +8,9 @@ public interface Demand {
   /** How long its next job has waited; 0 if there is none. */
   long waitedFor(long now);
 
+  /** How many of its jobs are at hand. */
+  int jobs();
+
   double weight();
 
   /** What the queue's other dispatchers should know of the type. */

@@ -1,31 +1,21 @@
 package io.tidewater.dispatch.policy;
 
-import org.jspecify.annotations.Nullable;
-
 /** One type in one pool. It is a handle: only its {@link SlotController} looks inside. */
 public final class Flow<D extends Demand> {
   final D demand;
   final long id;
+
   final Conduct conduct = new Conduct();
 
-  // Its place among the WaitingFlows, which must not change while it is there.
-  @Nullable Tier tier;
-  double rank;
-  double tieRank;
-  double catchUpRank;
-  boolean catchesUp;
-  boolean starved;
-
-  /** Slot time used over weight, on the pool's virtual clock. */
-  double virtualTime;
+  final WaitingFlows.Place place = new WaitingFlows.Place();
 
   /** Whether it has been slow since it last caught up, and so may be overloading something. */
-  boolean sluggish;
+  private boolean sluggish;
 
-  long sluggishSince;
+  private long sluggishSince;
 
   /** The strikes that the queue's other dispatchers know of. */
-  int strikesShared;
+  private int strikesShared;
 
   Flow(D demand, long id) {
     this.demand = demand;
@@ -37,7 +27,7 @@ public final class Flow<D extends Demand> {
   }
 
   public boolean isWaiting() {
-    return tier != null;
+    return place.tier() != null;
   }
 
   /** Of its last few jobs. */
@@ -47,7 +37,7 @@ public final class Flow<D extends Demand> {
 
   /** How many of its jobs in a row have been overdue. */
   public int strikes(long now) {
-    return conduct.overdueStrikes(now);
+    return conduct.isOverdue(now) ? conduct.strikes(now) : 0;
   }
 
   /** Whether its next job is likely to get a slot soon, and so is worth having at hand. */
@@ -57,8 +47,44 @@ public final class Flow<D extends Demand> {
     return strikes(now) <= strikesMax && !sluggish;
   }
 
+  boolean isSluggish() {
+    return sluggish;
+  }
+
+  /** Whether it has been sluggish from that time on. */
+  boolean isSluggishSince(long time) {
+    return sluggish && time >= sluggishSince;
+  }
+
+  void setSluggish(boolean isSluggish, long now) {
+    sluggish = isSluggish;
+    sluggishSince = now;
+  }
+
+  /** Takes in how many strikes it has at another dispatcher. */
+  void hear(int strikes, long now) {
+    conduct.hear(Math.min(strikes, Conduct.STRIKES_MAX), now);
+    strikesShared = strikes == 0 ? 0 : Math.max(strikesShared, strikes);
+  }
+
+  /** Peers hear of more strikes only if those are wanted, and of an acquittal always. */
+  void tellPeers(boolean wanted, long now) {
+    int strikes = strikes(now);
+    if (strikes == 0 ? strikesShared > 0 : strikes > strikesShared && wanted) {
+      strikesShared = strikes;
+      demand.strikesChanged(strikes);
+    }
+  }
+
+  void tellAgain(boolean wanted, long now) {
+    if (strikes(now) > 0) {
+      strikesShared = 0;
+      tellPeers(wanted, now);
+    }
+  }
+
   /** Whether its next job is likely to give its slot back soon. */
   public boolean isQuick(long now) {
-    return conduct.isQuick(now);
+    return !conduct.isLong() && !conduct.isOverdue(now);
   }
 }

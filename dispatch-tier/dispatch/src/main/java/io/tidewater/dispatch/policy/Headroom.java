@@ -1,44 +1,40 @@
 package io.tidewater.dispatch.policy;
 
-import static io.tidewater.dispatch.policy.Conduct.STRIKES_MAX;
 import static io.tidewater.dispatch.policy.Times.BEHIND;
+import static io.tidewater.dispatch.policy.Times.LASTING;
 import static io.tidewater.dispatch.policy.Times.LONG_RUN;
 import static io.tidewater.dispatch.policy.Times.MEMORY;
 import static io.tidewater.dispatch.policy.Times.NEVER;
 import static io.tidewater.dispatch.policy.Times.NOISE;
-import static io.tidewater.dispatch.policy.Times.SECOND;
 
-/** How many of a pool's slots each {@link Tier} must leave free. */
+/** How many of a pool's slots each {@link Tier} must leave free, and how many it can count on. */
 final class Headroom<D extends Demand> {
-  /** The least reserve is this part of the pool. It absorbs the chance swings of healthy types. */
-  private static final int RESERVE_SHARE = 16;
+  /** For up to so many idle types, a slot each matters more than a quick second try. */
+  private static final int FEW_TYPES = 32;
 
-  /** The shared tiers together, and each type that is catching up, can count on this part. */
-  private static final int ASSURED_SHARE = 8;
-
-  /** In a pool this small, a slot for each idle type matters more than a quick second try. */
-  private static final int FEW_SLOTS = 32;
+  /** A healthy type's late jobs hardly ever add up to this much suspicion. */
+  private static final int SUSPICION_MAX = 32;
 
   private final Slots slots;
+  private final Shares shares;
   private final RunningJobs<D> running;
   private final WaitingFlows<D> waiting;
+  private final Slowdown slowdown;
 
   private int flows;
 
   /** What the reserve has gained because healthy types had to wait. */
   private double extra;
 
-  /** How long slow types have been asking for more. By then the others have had their trials. */
-  private long slowFor;
-
-  private long slowAt = NEVER;
   private long reviewedAt = NEVER;
   private long onTimeAt = NEVER;
 
-  Headroom(Slots slots, RunningJobs<D> running, WaitingFlows<D> waiting) {
-    this.slots = slots;
+  Headroom(Shares shares, RunningJobs<D> running, WaitingFlows<D> waiting, Slowdown slowdown) {
+    slots = shares.slots();
+    this.shares = shares;
     this.running = running;
     this.waiting = waiting;
+    this.slowdown = slowdown;
   }
 
   void flowsChanged(int change) {
@@ -49,123 +45,91 @@ final class Headroom<D extends Demand> {
     onTimeAt = now;
   }
 
-  int assuredSlots() {
-    return slots.size() / ASSURED_SHARE;
-  }
-
   boolean admits(Flow<D> flow, Tier tier, long now) {
-    if (tier == Tier.PROMPT || flows == 1) {
-      return true;
-    }
-    boolean flowing = running.areFlowing(now);
-    // A quick job in a pool whose slots keep coming back takes nothing that others will miss.
-    boolean harmless = flowing && flow.conduct.isQuick(now);
-    if (harmless && slots.isBatchOpen()) {
+    if (tier == Tier.PROVEN
+        || (slots.isBatchOpen() && flow.isQuick(now) && running.areFlowing(now))) {
       return true;
     }
     int free = slots.free();
-    boolean hasCompany = flows > Math.max(1, waiting.countShared());
-    int least = hasCompany ? leastReserve() : 0;
-    int reserve = hasCompany ? Math.min(least + (int) extra, slots.size() / 2) : 0;
-    boolean assured = inSlots(running.shared() + running.in(Tier.TRIAL)) < assuredSlots();
-    // Slots that will soon come back are as good as free.
-    int available = free + held(Tier.BACKLOG);
-    // A type's own jobs do not count, since they are the ones in doubt.
-    int onTime =
-        flowing
-            ? Math.max(0, held(Tier.PROMPT) + held(Tier.LONG) - inSlots(flow.conduct.running()))
-            : 0;
+    // A type that has only just come may not be alone for long.
+    boolean isNew = !flow.conduct.hasHabit() && flow.demand.waitedFor(now) < LONG_RUN;
+    boolean hasCompany = flows > Math.max(1, waiting.countShared()) || isNew;
+    int floor = hasCompany ? shares.floor() : 0;
+    int least = hasCompany ? shares.reserve() : 0;
+    int reserve = hasCompany ? Math.min(least + (int) extra, shares.half()) : 0;
+    boolean assured = heldInDoubt() + heldByBacklogs() < Math.max(1, shares.assured());
     return switch (tier) {
-      case PROMPT -> true;
-      case UNTRIED ->
-          (free > least / 2 || isOwedTrials(tier)) && (free > 1 || mayTakeLastSlot(flow, now));
+      case PROVEN -> true;
+      case UNTRIED -> free > floor && (free > 1 || flows == 1 || mayTakeLastSlot(flow, now));
+      case CATCHING_UP ->
+          free > (flow.conduct.isLong() ? reserve : floor) && running.in(tier) < shares.half();
       case LONG -> free > least;
-      case BACKLOG, LIMITED -> free > (!assured ? reserve : harmless ? 0 : least);
       case TRIAL ->
-          (harmless || free > least)
-              && (available + onTime > trialRoom(flow, flow.conduct.strikes(now), slowFor)
-                  || (flow.conduct.running() == 0
-                      && inSlots(running.shared() + running.in(Tier.TRIAL)) <= assuredSlots()));
-      case SLOW ->
-          assured
-              ? free > least
-              : free > reserve && available > trialRoom(flow, STRIKES_MAX, slowFor);
-      case HUNG ->
-          free > reserve
-              && available + held(Tier.SLOW) + held(Tier.LIMITED) > trialRoom(flow, STRIKES_MAX, 0);
+          free > least && ((assured && flow.conduct.running() == 0) || leavesRoom(flow, tier, now));
+      case BACKLOG, LIMITED -> free > (assured ? least : reserve);
+      case SLOW -> assured ? free > least : free > reserve && leavesRoom(flow, tier, now);
+      case HUNG -> free > reserve && leavesRoom(flow, tier, now);
     };
   }
 
-  /** Whether the types with strikes hold so little that the others must be keeping them out. */
-  boolean isOwedTurn(Flow<D> flow, long now) {
-    int struck = running.shared() - running.in(Tier.BACKLOG) + running.in(Tier.TRIAL);
-    return inSlots(struck) < assuredSlots() && admits(flow, Tier.LONG, now);
-  }
-
-  /** Whether untried types leave any slot free, which in a small pool they cannot. */
-  boolean keepsSlotsFromTrials() {
-    return leastReserve() / 2 > 0;
-  }
-
-  /** Trials have a few slots of their own, or types that keep up could crowd them out. */
-  boolean isOwedTrials(Tier tier) {
-    return held(tier) < leastReserve() / 2;
-  }
-
-  /**
-   * Half of the shared slots go to the cheapest backlogs, or a healthy type that a pause has left
-   * behind would never catch up on one share among hundreds.
-   */
-  boolean admitsCatchingUp(Flow<D> flow, long now) {
-    return (flow.conduct.isWithinUsual()
-            || running.catchingUp() < Math.max(running.shared() / 2, assuredSlots()))
-        && (admits(flow, Tier.BACKLOG, now)
-            || (flow.conduct.cost(now) <= LONG_RUN && 2 * (slots.free() - 1) >= leastReserve()));
-  }
-
-  /**
-   * Whether the tiers behind the healthy ones hold more of the running jobs than they are assured.
-   */
-  boolean hasAssuredShare() {
-    return running.count() - running.in(Tier.PROMPT) - running.in(Tier.UNTRIED)
-        > running.count() / ASSURED_SHARE;
-  }
-
-  /** The feedback: the reserve grows while healthy types wait beside a backlog, and else decays. */
-  void review(long now) {
-    long elapsed = now - reviewedAt;
-    reviewedAt = now;
-    extra *= Math.max(0, 1 - 4.0 * elapsed / MEMORY);
-    if (isInReserve()
-        && (hasWaited(Tier.PROMPT, now) || hasWaited(Tier.UNTRIED, now))
-        && running.shared() > running.count() / ASSURED_SHARE) {
-      extra = Math.min(extra + slots.size() / 4.0 / RESERVE_SHARE, slots.size() / 2.0);
+  /** Whether the tier holds less than it can count on, and so goes ahead of the others. */
+  boolean isOwed(Tier tier, long now) {
+    if (tier == Tier.SLOW && heldInDoubt() < shares.assured() && slots.free() > shares.reserve()) {
+      return true;
     }
-    boolean slowWait = waiting.countIn(Tier.SLOW) + waiting.countIn(Tier.LIMITED) > 0;
-    slowFor = now - slowAt > SECOND ? 0 : Math.min(slowFor + (slowWait ? elapsed : 0), MEMORY);
-    slowAt = slowWait ? now : slowAt;
+    return tier.hasFloor()
+        && held(tier) < shares.floor()
+        && (slots.free() > shares.floor() || running.areFlowing(now));
   }
 
-  boolean isInReserve() {
-    return slots.free() <= leastReserve();
+  /** Whether the tiers behind the healthy ones run more of the jobs than they are assured. */
+  boolean hasAssuredShare() {
+    return running.count() - running.in(Tier.PROVEN) - running.in(Tier.UNTRIED)
+        > Shares.assuredOf(running.count());
   }
 
-  private int leastReserve() {
-    return (slots.size() + RESERVE_SHARE / 2) / RESERVE_SHARE;
+  /** The feedback: the reserve grows quickly while healthy types wait, and shrinks slowly. */
+  void review(long now) {
+    extra = Math.max(0, extra - (double) slots.size() * (now - reviewedAt) / MEMORY);
+    reviewedAt = now;
+    if ((hasWaited(Tier.PROVEN, now) || hasWaited(Tier.UNTRIED, now))
+        && slots.free() <= shares.reserve()
+        && running.shared() > Shares.assuredOf(running.count())) {
+      extra = Math.min(extra + (double) slots.size() * NOISE / LASTING, shares.half());
+    }
+  }
+
+  private boolean leavesRoom(Flow<D> flow, Tier tier, long now) {
+    // Slots that will soon come back are as good as free. Its own are the ones in doubt.
+    int spare = slots.free() + heldByBacklogs();
+    if (tier == Tier.TRIAL && running.areFlowing(now)) {
+      spare += Math.max(0, held(Tier.PROVEN) + held(Tier.LONG) - inSlots(flow.conduct.running()));
+    }
+    return spare > roomForTries(flow, tier, now);
   }
 
   /**
-   * A slot for each idle type, since any may be the next to come, up to half of the pool. With
-   * fewer strikes a type leaves less, and so it does once the slowdown has lasted.
+   * A slot for each idle type, since any may be the next to come. A type on trial leaves less if
+   * little speaks against it, or few first tries are under way. Once the slowdown has lasted, the
+   * others have had their tries, and only a hung type still leaves room.
    */
-  private int trialRoom(Flow<D> flow, int strikes, long lasted) {
-    int idleTypes = flows - running.flows() - (flow.conduct.running() == 0 ? 1 : 0);
+  private double roomForTries(Flow<D> flow, Tier tier, long now) {
+    Conduct conduct = flow.conduct;
+    int idleTypes = flows - running.flows() - (conduct.running() == 0 ? 1 : 0);
+    boolean slowed = conduct.isKnownQuick() && slowdown.isClogged(now);
     // Without a habit its jobs may simply be long, so it is held back less.
-    int half = slots.size() / 2;
-    int most = flow.conduct.hasHabit() || slots.size() > 4 * FEW_SLOTS ? half : half / 2;
-    int byStrikes = Math.max(FEW_SLOTS, half >> (STRIKES_MAX - strikes));
-    return (int)
-        Math.min(Math.min(Math.min(idleTypes, most), byStrikes), half * (MEMORY - lasted) / MEMORY);
+    double most =
+        slowed
+            ? slots.size() - shares.assured()
+            : shares.half() / (conduct.hasHabit() || slots.size() < FEW_TYPES ? 1.0 : 2);
+    double lasted = conduct.isHung(now) ? 0 : (double) (now - slowdown.calmAt()) / MEMORY;
+    double room = Math.min(idleTypes, Math.ceil(most * (1 - lasted)));
+    if (tier != Tier.TRIAL) {
+      return room;
+    }
+    double byDoubt = most * conduct.suspicion(slowdown.lineLength(now), now) / SUSPICION_MAX;
+    int byTries = conduct.strikes(now) * (held(Tier.PROVEN) + held(Tier.UNTRIED));
+    return Math.min(room, Math.max(Math.min(byDoubt, byTries), Math.min(shares.half(), FEW_TYPES)));
   }
 
   /**
@@ -173,19 +137,29 @@ final class Headroom<D extends Demand> {
    * one. An untried type gets it after a wait, unless by then more types want slots than there are.
    */
   private boolean mayTakeLastSlot(Flow<D> flow, long now) {
-    Run<D> median = running.median(now);
-    return median == null
-        || !slots.isExact()
-        || !median.flow.conduct.hasHabit()
-        || median.flow.conduct.overdueAfter() > SECOND
-        || (flow.demand.waitedFor(now) > BEHIND
-            && (running.flows() + waiting.countIn(Tier.UNTRIED) <= slots.size()
-                || onTimeAt < Math.max(running.mostStartedAt(now), now - MEMORY)));
+    Conduct typical = running.typicalConduct();
+    if (typical == null || !slots.isExact() || !typical.isKnownQuick()) {
+      return true;
+    }
+    boolean crowded =
+        running.flows() > shares.half()
+            && running.flows() + waiting.countIn(Tier.UNTRIED) > slots.size();
+    boolean inUse = onTimeAt >= Math.max(running.mostStartedAt(now), now - MEMORY);
+    return flow.demand.waitedFor(now) > BEHIND && !(crowded && inUse);
   }
 
   private boolean hasWaited(Tier tier, long now) {
     Flow<D> first = waiting.first(tier);
-    return first != null && first.demand.waitedFor(now) > NOISE / 2;
+    return first != null && first.demand.waitedFor(now) > NOISE;
+  }
+
+  private int heldByBacklogs() {
+    return held(Tier.BACKLOG) + held(Tier.CATCHING_UP);
+  }
+
+  /** By the jobs that are, or may be, waiting for a slow downstream. */
+  private int heldInDoubt() {
+    return inSlots(running.count() - running.orderly());
   }
 
   private int held(Tier tier) {
@@ -194,7 +168,7 @@ final class Headroom<D extends Demand> {
 
   /** For pollers the slots are polls, each of which may have brought several jobs. */
   private int inSlots(int jobs) {
-    int busy = Math.max(0, slots.size() - slots.free());
+    int busy = shares.busy();
     return running.count() <= busy ? jobs : (int) ((long) jobs * busy / running.count());
   }
 }

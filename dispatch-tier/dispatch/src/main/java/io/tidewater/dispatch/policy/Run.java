@@ -1,36 +1,21 @@
 package io.tidewater.dispatch.policy;
 
-import org.jspecify.annotations.Nullable;
-
 /** One job's hold on a slot. */
-public final class Run<D extends Demand> {
+public final class Run<D extends Demand> extends RunningJobs.Link<D> {
   final Flow<D> flow;
   final Tier tier;
   final long startedAt;
   final boolean wasBehind;
-  final boolean caughtUp;
   final double heldTimeAtStart;
 
   private long heldBackNanos;
 
-  // Kept by RunningJobs.
-  long finishesBefore;
-  @Nullable Run<D> older;
-  @Nullable Run<D> newer;
-
-  Run(
-      Flow<D> flow,
-      Tier tier,
-      long startedAt,
-      boolean wasBehind,
-      boolean caughtUp,
-      double heldTimeAtStart) {
+  Run(Flow<D> flow, Tier tier, long startedAt, boolean wasBehind, double heldTimeAtStart) {
     this.heldTimeAtStart = heldTimeAtStart;
     this.flow = flow;
     this.tier = tier;
     this.startedAt = startedAt;
     this.wasBehind = wasBehind;
-    this.caughtUp = caughtUp;
   }
 
   /** Its worker kept the outcome for this long, which says nothing about the job. */

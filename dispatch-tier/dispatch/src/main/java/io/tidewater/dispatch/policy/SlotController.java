@@ -5,9 +5,7 @@ import static io.tidewater.dispatch.policy.Times.BEHIND;
 import static io.tidewater.dispatch.policy.Times.LONG_RUN;
 import static io.tidewater.dispatch.policy.Times.NEVER;
 import static io.tidewater.dispatch.policy.Times.NOISE;
-import static io.tidewater.dispatch.policy.Times.SECOND;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,23 +14,17 @@ import org.jspecify.annotations.Nullable;
  * ConcurrencySearch} holds back the types that overload their downstream.
  */
 public final class SlotController<D extends Demand> {
-  /** A type with no start for this long goes next, however many slots its long jobs hold. */
-  private static final long STARVED_AFTER = 2 * SECOND;
-
-  /** A type that is further behind than this has a lasting backlog, and not just a hiccup. */
-  private static final long CATCH_UP_WITHIN = 5 * SECOND;
-
-  private static final List<Tier> TRIALS = List.of(Tier.UNTRIED, Tier.TRIAL);
-  private static final List<Tier> HEALTHY = List.of(Tier.PROMPT, Tier.UNTRIED);
-
   private final Slots slots;
-  private final WaitingFlows<D> waiting = new WaitingFlows<>();
+  private final Shares shares;
+  private final WaitingFlows<D> waiting;
   private final RunningJobs<D> running = new RunningJobs<>();
   private final ConcurrencySearch search;
-  private final Classifier<D> classifier;
+  private final Classifier classifier;
+  private final Slowdown slowdown;
   private final Headroom<D> headroom;
 
   private long flowsMade;
+  private long places;
   private boolean leftWaiting;
   private long reviewedAt = NEVER;
   private @Nullable Flow<D> chosenToCatchUp;
@@ -40,8 +32,11 @@ public final class SlotController<D extends Demand> {
   public SlotController(Slots slots) {
     this.slots = slots;
     search = new ConcurrencySearch(slots);
-    headroom = new Headroom<>(slots, running, waiting);
-    classifier = new Classifier<>(slots, running, headroom, search);
+    shares = new Shares(slots);
+    slowdown = new Slowdown(shares, running);
+    waiting = new WaitingFlows<>(shares, slowdown);
+    headroom = new Headroom<>(shares, running, waiting, slowdown);
+    classifier = new Classifier(slowdown, search);
   }
 
   public Flow<D> open(D demand) {
@@ -57,7 +52,10 @@ public final class SlotController<D extends Demand> {
 
   /** Follows a change in the flow's demand. It waits for a slot if it can use one. */
   public void offer(Flow<D> flow, long now) {
-    isInPlace(flow, now);
+    Tier tier = tierIfReady(flow, now);
+    if (!waiting.holds(flow, tier, now)) {
+      place(flow, tier, now);
+    }
   }
 
   public void withdraw(Flow<D> flow) {
@@ -75,17 +73,23 @@ public final class SlotController<D extends Demand> {
     }
     reviewedAt = now;
     running.visitStartedBefore(now - LONG_RUN, run -> tellPeers(run.flow, now));
-    boolean struckWait = false;
     boolean sluggishWait = false;
     for (Flow<D> flow : waiting.all()) {
-      offer(flow, now);
-      struckWait |= flow.isWaiting() && flow.strikes(now) == STRIKES_MAX;
-      sluggishWait |= flow.sluggish && flow.isWaiting();
+      if (flow.place.tier() == Tier.TRIAL) {
+        // Its suspicion grows with time.
+        place(flow, tierIfReady(flow, now), now);
+      } else {
+        offer(flow, now);
+      }
+      sluggishWait |= flow.isSluggish() && flow.isWaiting();
     }
-    classifier.review(struckWait || (sluggishWait && search.hasFoundOverload()), now);
+    // A few types are on trial by chance in any busy pool.
+    boolean slowWait =
+        waiting.countShared() > waiting.countIn(Tier.BACKLOG)
+            || waiting.countIn(Tier.TRIAL) > shares.assured();
+    slowdown.review(slowWait && leftWaiting, now);
     headroom.review(now);
-    int orderly = running.in(Tier.PROMPT) + running.in(Tier.LONG) + running.in(Tier.BACKLOG);
-    search.review(sluggishWait && leftWaiting, running.count() - orderly, now);
+    search.review(sluggishWait && leftWaiting, running.count() - running.orderly(), now);
     leftWaiting = false;
   }
 
@@ -101,55 +105,61 @@ public final class SlotController<D extends Demand> {
 
   /** The flow that should have the next free slot; null if the slot should stay free. */
   public @Nullable Flow<D> next(long now) {
-    while (!areFirstInPlace(now)) {
-      // Each pass has moved a flow to where it belongs.
-    }
+    Flow<D> flow;
+    long placesBefore;
+    // A flow that was found out of place may have moved to a tier that was already passed.
+    do {
+      placesBefore = places;
+      flow = choose(now);
+    } while (places != placesBefore);
+    return flow;
+  }
+
+  private @Nullable Flow<D> choose(long now) {
     chosenToCatchUp = null;
-    for (Tier tier : TRIALS) {
-      if (waiting.countIn(tier) > 0 && headroom.isOwedTrials(tier) && running.areFlowing(now)) {
-        return waiting.first(tier);
-      }
-    }
-    for (Tier tier : HEALTHY) {
-      Flow<D> flow = admitted(tier, now);
-      if (flow != null
-          || (tier == Tier.UNTRIED && waiting.countIn(tier) > 0 && slots.free() == 1)) {
+    for (Tier tier : Tier.ALL) {
+      Flow<D> flow =
+          waiting.countIn(tier) > 0 && headroom.isOwed(tier, now) ? first(tier, now) : null;
+      if (flow != null) {
         return flow;
       }
     }
-    Flow<D> slow = waiting.first(Tier.SLOW);
-    if (slow != null && slow.starved && headroom.isOwedTurn(slow, now)) {
-      return slow;
+    Flow<D> fairest = null;
+    for (Tier tier : Tier.ALL) {
+      Flow<D> flow = first(tier, now);
+      if (flow == null) {
+        continue;
+      }
+      if (!admits(flow, tier, now)) {
+        if (tier == Tier.UNTRIED) {
+          // Slots must add up for it, and not go to the tiers behind.
+          return null;
+        }
+      } else if (!tier.isShared()) {
+        chosenToCatchUp = tier == Tier.CATCHING_UP ? flow : null;
+        return flow;
+      } else if (fairest == null || WaitingFlows.byRank(flow, fairest) < 0) {
+        fairest = flow;
+      }
     }
-    Flow<D> cheapest = waiting.firstToCatchUp();
-    if (cheapest != null && headroom.admitsCatchingUp(cheapest, now)) {
-      chosenToCatchUp = cheapest;
-      return cheapest;
-    }
-    Flow<D> onTrial = admitted(Tier.TRIAL, now);
-    Flow<D> longJobs = admitted(Tier.LONG, now);
-    if (onTrial != null && longJobs != null) {
-      return onTrial.demand.waitedFor(now) > longJobs.demand.waitedFor(now) + BEHIND
-          ? onTrial
-          : longJobs;
-    }
-    return onTrial != null ? onTrial : longJobs != null ? longJobs : fairest(now);
+    return fairest;
   }
 
   /** Call before the job leaves the flow's demand, and {@link #offer} the flow afterwards. */
   public Run<D> start(Flow<D> flow, long now) {
-    Tier tier = flow.tier != null ? flow.tier : classifier.tierOf(flow, now);
+    Tier placed = flow == chosenToCatchUp ? Tier.CATCHING_UP : flow.place.tier();
+    Tier tier = placed != null ? placed : classifier.tierOf(flow, now);
     boolean behind = flow.demand.waitedFor(now) > BEHIND;
-    var run = new Run<>(flow, tier, now, behind, flow == chosenToCatchUp, search.heldTime(now));
+    var run = new Run<>(flow, tier, now, behind, search.heldTime(now));
     chosenToCatchUp = null;
     waiting.remove(flow);
-    if (tier.isShared() && !run.caughtUp) {
+    if (tier.isShared()) {
       waiting.tookItsShare(flow);
     }
     tellPeers(flow, now);
     flow.conduct.started(now);
     running.add(run);
-    search.hold(flow.sluggish ? 1 : 0, now);
+    search.hold(flow.isSluggish() ? 1 : 0, now);
     return run;
   }
 
@@ -159,20 +169,19 @@ public final class SlotController<D extends Demand> {
       headroom.jobWasOnTime(now);
     }
     running.remove(run);
-    search.hold(flow.sluggish ? -1 : 0, now);
+    search.hold(flow.isSluggish() ? -1 : 0, now);
     waiting.used(flow, now - run.startedAt);
     tellPeers(flow, now);
     if (flow.isWaiting()) {
-      place(flow, now);
+      place(flow, tierIfReady(flow, now), now);
     }
   }
 
   /** Takes in how many strikes the flow's type has at another dispatcher. */
   public void hear(Flow<D> flow, int strikes, long now) {
-    flow.conduct.hear(Math.min(strikes, STRIKES_MAX), now);
-    flow.strikesShared = strikes == 0 ? 0 : Math.max(flow.strikesShared, strikes);
+    flow.hear(strikes, now);
     if (flow.isWaiting()) {
-      place(flow, now);
+      place(flow, tierIfReady(flow, now), now);
     }
   }
 
@@ -188,10 +197,7 @@ public final class SlotController<D extends Demand> {
 
   /** Repeats the flow's strikes, for a dispatcher that has just joined. */
   public void tellAgain(Flow<D> flow, long now) {
-    if (flow.strikes(now) > 0) {
-      flow.strikesShared = 0;
-      tellPeers(flow, now);
-    }
+    flow.tellAgain(areSlotsGettingShort(), now);
   }
 
   /** The flow has come with an old backlog, of which nothing else is known here. */
@@ -206,7 +212,7 @@ public final class SlotController<D extends Demand> {
 
   /** Whether so many slots are being left free that more would only be left free too. */
   public boolean isHoldingBack() {
-    return slots.isExact() && slots.free() > Math.max(2 * headroom.assuredSlots(), 1);
+    return slots.isExact() && slots.free() > Math.max(shares.assured(), 1);
   }
 
   /** Why the flow is kept waiting. */
@@ -218,85 +224,47 @@ public final class SlotController<D extends Demand> {
           ? Reason.BACKED_OFF
           : conduct.hasHabit() ? Reason.SLOW : Reason.SLOTS_BUSY;
     } else if (conduct.isOverdue(now) && conduct.hasHabit()) {
-      return conduct.isSilent(now)
+      return conduct.isHung(now - BEHIND)
           ? Reason.HUNG
-          : tier == Tier.SLOW ? Reason.SLOW : Reason.ON_TRIAL;
+          : tier.isShared() ? Reason.SLOW : Reason.ON_TRIAL;
     }
-    Run<D> median = running.median(now);
-    return median != null && median.flow.conduct.isSilent(now)
-        ? Reason.SLOTS_HUNG
-        : Reason.SLOTS_BUSY;
-  }
-
-  private @Nullable Flow<D> fairest(long now) {
-    Flow<D> fairest = null;
-    for (Tier tier : Tier.SHARED) {
-      Flow<D> flow = admitted(tier, now);
-      if (flow != null && (fairest == null || WaitingFlows.compare(flow, fairest) < 0)) {
-        fairest = flow;
-      }
-    }
-    return fairest;
-  }
-
-  private @Nullable Flow<D> admitted(Tier tier, long now) {
-    Flow<D> flow = waiting.first(tier);
-    return flow != null && admits(flow, tier, now) ? flow : null;
+    Conduct typical = running.typicalConduct();
+    return typical != null && typical.isHung(now - BEHIND) ? Reason.SLOTS_HUNG : Reason.SLOTS_BUSY;
   }
 
   private boolean admits(Flow<D> flow, Tier tier, long now) {
     return (tier != Tier.LIMITED || search.admits()) && headroom.admits(flow, tier, now);
   }
 
-  /** Peers hear of strikes only once slots are getting short, and of an acquittal always. */
   private void tellPeers(Flow<D> flow, long now) {
-    int strikes = flow.strikes(now);
-    boolean gettingShort = slots.size() - slots.free() > 2 * headroom.assuredSlots();
-    if (strikes == 0 ? flow.strikesShared > 0 : strikes > flow.strikesShared && gettingShort) {
-      flow.strikesShared = strikes;
-      flow.demand.strikesChanged(strikes);
-    }
+    flow.tellPeers(areSlotsGettingShort(), now);
   }
 
-  private boolean areFirstInPlace(long now) {
-    for (Tier tier : Tier.ALL) {
-      Flow<D> first = waiting.first(tier);
-      if (first != null && !isInPlace(first, now)) {
-        return false;
+  private boolean areSlotsGettingShort() {
+    return shares.busy() > shares.assured();
+  }
+
+  /** Moves those ahead of it that no longer belong there. */
+  private @Nullable Flow<D> first(Tier tier, long now) {
+    Flow<D> flow = null;
+    while (flow != waiting.first(tier)) {
+      flow = waiting.first(tier);
+      if (flow != null) {
+        offer(flow, now);
       }
     }
-    Flow<D> cheapest = waiting.firstToCatchUp();
-    return cheapest == null || isInPlace(cheapest, now);
+    return flow;
   }
 
-  /** Moves the flow if it is not where it belongs. */
-  private boolean isInPlace(Flow<D> flow, long now) {
-    Tier tier = flow.demand.canStart(now) ? classifier.tierOf(flow, now) : null;
-    boolean stays =
-        tier == flow.tier
-            && (tier == null || !tier.isShared() || flow.starved == isStarved(flow, now));
-    if (!stays) {
-      place(flow, now);
-    }
-    return stays;
+  private @Nullable Tier tierIfReady(Flow<D> flow, long now) {
+    return flow.demand.canStart(now) ? classifier.tierOf(flow, now) : null;
   }
 
-  private void place(Flow<D> flow, long now) {
+  private void place(Flow<D> flow, @Nullable Tier tier, long now) {
+    places++;
     waiting.remove(flow);
-    if (flow.demand.canStart(now)) {
-      Tier tier = classifier.tierOf(flow, now);
-      flow.catchesUp =
-          tier == Tier.BACKLOG
-              && (flow.conduct.isWithinUsual()
-                  || flow.conduct.running() < headroom.assuredSlots()
-                  || flow.demand.waitedFor(now) < CATCH_UP_WITHIN);
-      flow.starved = isStarved(flow, now);
-      waiting.add(flow, tier, classifier.isVouchedFor(flow, now), now);
+    if (tier != null) {
+      waiting.add(flow, tier, now);
     }
-  }
-
-  private boolean isStarved(Flow<D> flow, long now) {
-    return now - flow.conduct.startedAt() > STARVED_AFTER
-        && flow.conduct.running() < headroom.assuredSlots();
   }
 }

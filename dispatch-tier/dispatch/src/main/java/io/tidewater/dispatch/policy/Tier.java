@@ -2,29 +2,35 @@ package io.tidewater.dispatch.policy;
 
 import java.util.List;
 
-/** Where a type waits. The first four are served in this order, and the rest share what is left. */
+/** Where a type waits. They are served in this order, but the last four as equals. */
 enum Tier {
-  /** It keeps up, and has just completed a quick job. */
-  PROMPT,
-  /** Nothing speaks against it, but it has completed nothing since the slots filled. */
+  /** It keeps up, with quick jobs that have come back since any slowdown began. */
+  PROVEN,
+  /** Nothing speaks against it, but it has completed nothing since the slowdown began. */
   UNTRIED,
+  /** The backlogs again, cheapest first, so that a healthy type recovers from a pause. */
+  CATCHING_UP,
   /** It keeps up, with jobs whose slots would not come back in time for quick ones. */
   LONG,
-  /** A job is overdue, or it wants more slots than it has been using. A few more jobs will tell. */
+  /** It has strikes. A few more jobs will tell chance from a slowdown. */
   TRIAL,
   /** Its jobs are on time, but it has more of them than there are slots. */
   BACKLOG,
   /** Like a backlog, while a {@link ConcurrencySearch} holds it to a limit. */
   LIMITED,
-  /** Its trials were overdue too, though jobs do come back. */
+  /** Its trial is over, and its jobs come back late. */
   SLOW,
-  /** Likewise, and none has come back; or it is waiting out the start of a trial. */
+  /** Its jobs do not come back, or it is waiting to see whether one does. */
   HUNG;
 
   static final List<Tier> ALL = List.of(values());
-  static final List<Tier> SHARED = List.of(BACKLOG, LIMITED, SLOW, HUNG);
 
-  /** Whether its types are held to a share of the slots. */
+  /** Whether it has a few slots of its own, so that the tiers ahead cannot crowd it out. */
+  boolean hasFloor() {
+    return this != CATCHING_UP && this != LIMITED && this != HUNG;
+  }
+
+  /** Whether its types are held to a fair share of the slots. */
   boolean isShared() {
     return compareTo(BACKLOG) >= 0;
   }
