@@ -74,6 +74,7 @@ public final class SlotController<D extends Demand> {
     reviewedAt = now;
     running.visitStartedBefore(now - LONG_RUN, run -> tellPeers(run.flow, now));
     boolean sluggishWait = false;
+    int lateOnTrial = 0;
     for (Flow<D> flow : waiting.all()) {
       if (flow.place.tier() == Tier.TRIAL) {
         // Its suspicion grows with time.
@@ -81,12 +82,12 @@ public final class SlotController<D extends Demand> {
       } else {
         offer(flow, now);
       }
+      lateOnTrial += flow.place.tier() == Tier.TRIAL && flow.strikes(now) > 0 ? 1 : 0;
       sluggishWait |= flow.isSluggish() && flow.isWaiting();
     }
-    // A few types are on trial by chance in any busy pool.
+    // A few types have a late job by chance in any busy pool.
     boolean slowWait =
-        waiting.countShared() > waiting.countIn(Tier.BACKLOG)
-            || waiting.countIn(Tier.TRIAL) > shares.assured();
+        waiting.countShared() > waiting.countIn(Tier.BACKLOG) || lateOnTrial > shares.floor();
     slowdown.review(slowWait && leftWaiting, now);
     headroom.review(now);
     search.review(sluggishWait && leftWaiting, running.count() - running.orderly(), now);
