@@ -73,6 +73,9 @@ A catch-up goes in order of number, and so do the files, so the node needs room 
 The half-fetched replica has an empty log, so after an accepted loss it would have followed the new leader and dropped the jobs that it had just taken over. A marker in the old folder therefore makes it diverge,
 whatever its log holds. It is then set aside and salvaged like any other. `SalvageTest` wipes the leader at 30%, 50% and 90% of such a catch-up.
 
+Those few files' room was not always there. In 1 of 1,200 storms altered to fill disks and damage indexes (at 8e724ff4), the old replica had used its reserve, and the new one could not spill its first page.
+After the five seconds in which it is kept for a new log, the ballast now gives up its share of the quota to such a catch-up.
+
 ## What it leaves
 
 - A job that the surviving copy finishes during the salvage runs again. Recording the survivor's next sequence number at the accepted loss would prevent most of that.

@@ -51,6 +51,7 @@ final class Quota implements Space, SpaceAdmission {
   /** Set-aside files have made the node full, so its log stays at its least until they are gone. */
   private boolean cramped;
 
+  private long ballastWantedBytes;
   private boolean measuring;
   private boolean levelling;
   private long freeBytes;
@@ -114,8 +115,22 @@ final class Quota implements Space, SpaceAdmission {
     update();
     pinched = isPinched(usage.get());
     consensus.limitWal(walLimitBytes());
-    long lackingBytes = cramped ? usage.get().writingBytes() - leftOfQuota(usage.get()) : 0;
-    ballast.want(ballastBytes() - Math.clamp(lackingBytes, 0, ballastBytes()));
+    Usage used = usage.get();
+    long workingBytes =
+        lendsBallast()
+            ? bytesToSpillAll(used) + consensus.walSegmentBytes() + sizes.fileBytes()
+            : 0;
+    long spareBytes = leftBesideBallast(used) - used.writingBytes() - workingBytes;
+    ballastWantedBytes = Math.clamp(spareBytes, 0, ballastBytes());
+    ballast.want(ballastWantedBytes);
+  }
+
+  /**
+   * Set-aside files go as a new replica takes their jobs, for which it needs some room first. It
+   * gets the ballast's only when its shard seems to need it, as that also pays for a new log.
+   */
+  private boolean lendsBallast() {
+    return cramped && !salvage.expectsRoomSoon();
   }
 
   /**
@@ -294,13 +309,17 @@ final class Quota implements Space, SpaceAdmission {
       return true;
     }
     Usage used = usage.get();
-    long neededBytes = used.hotBytes() + consensus.unappliedBytes() + consensus.walSegmentBytes();
+    long neededBytes = bytesToSpillAll(used);
     long fromLogBytes = walBytesAtMeasure - consensus.walBytesMin();
     // Jobs would have to be set aside too at the next damage, and only the ballast buys a new log.
     long keptBytes = salvage.expectsRoomSoon() ? ballastBytes() : sizes.indexRoomBytes();
     long indexGrowthBytes = Math.max(0, usualIndexBytes(used) - measured.indexBytes());
     return neededBytes + indexGrowthBytes + keptBytes <= usableBytes(used) + fromLogBytes
         && neededBytes <= leftOfQuota(used);
+  }
+
+  private long bytesToSpillAll(Usage used) {
+    return used.hotBytes() + consensus.unappliedBytes() + consensus.walSegmentBytes();
   }
 
   /** Spills that followed the last measurement can take all that it found. */
@@ -313,6 +332,11 @@ final class Quota implements Space, SpaceAdmission {
   }
 
   private long leftOfQuota(Usage used) {
+    return leftBesideBallast(used)
+        - (lendsBallast() ? Math.max(ballast.heldBytes(), ballastWantedBytes) : ballastBytes());
+  }
+
+  private long leftBesideBallast(Usage used) {
     // A catch-up can add more to the index between two measurements than its room holds.
     long indexBytes = Math.max(measured.indexBytes(), usualIndexBytes(used));
     return sizes.quotaBytes()
@@ -320,8 +344,7 @@ final class Quota implements Space, SpaceAdmission {
         - salvage.diskBytes()
         - indexBytes
         - walRoomBytes()
-        - sizes.indexRoomBytes()
-        - ballastBytes();
+        - sizes.indexRoomBytes();
   }
 
   private long writableBytes(Usage used) {

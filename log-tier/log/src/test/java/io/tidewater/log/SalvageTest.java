@@ -381,6 +381,31 @@ class SalvageTest {
   }
 
   @Test
+  void theBallastMakesWayWhereOldFilesLeaveNoRoomToBeginReplacingThem() throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    Host<LogNode> host = cluster.host(3);
+    cluster.host(2).drive().setCapacityBytes(QUOTA_BYTES / 4);
+    for (int part = 0; cluster.enqueue("probe" + part) == EnqueueResult.Status.SAVED; part++) {
+      cluster.enqueueBacklog("a-job-of-two-kilobytes-" + part + "-", 50);
+    }
+    long unfinished = cluster.unfinishedOn(1);
+    List.of(1, 2).forEach(peer -> cluster.world.network().cut(peer, 3));
+    loseIndex(host);
+    host.start();
+    cluster.world.runFor(1_000);
+    host.crash();
+    // As if the old replica had used the reserve, as one that is needed or catching up may.
+    int leftBytes = (int) (QUOTA_BYTES - host.drive().usedBytes());
+    host.drive().open("damaged/1/more").write(0, ByteBuffer.allocate(leftBytes * 9 / 10));
+    cluster.world.network().heal();
+
+    host.start();
+    cluster.world.await("it catches up", () -> cluster.unfinishedOn(3) == unfinished, 60_000);
+
+    assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
+  }
+
+  @Test
   void anIndexThatCannotBeReadAtAllLosesNoJobAndMakesNoIdLiveTwice() {
     LogCluster cluster = cluster(1, 1);
     load(cluster, "a", 600);
