@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The issuer is the leader of {@code shard}. A split's child has a higher ID than its parent, so a
  * later issuer has later epochs.
  *
- * @param round rises where that would not hold, as when another shard stands in. Null for 0
+ * @param round rises where that would not hold, and when another shard stands in. Null for 0
  */
 public record Epoch(int shard, long term, long number, @Extension(105) @Nullable Long round)
     implements Comparable<Epoch> {
@@ -28,6 +28,14 @@ public record Epoch(int shard, long term, long number, @Extension(105) @Nullable
     return level.compareTo(other) > 0
         ? level
         : new Epoch(shard, term, number, other.roundOrZero() + 1);
+  }
+
+  public boolean precedesAnyStandIn() {
+    return round == null;
+  }
+
+  public Epoch asStandIn() {
+    return round != null ? this : new Epoch(shard, term, number, 1L);
   }
 
   private long roundOrZero() {

@@ -36,7 +36,11 @@ final class IssuerHost implements Issuer.Host, Network {
   @Override
   public void send(int to, Message message) {
     if (message instanceof LimitMessage.CountLeases ask) {
-      var none = new LimitMessage.Count(new Hashes(0, Long.MAX_VALUE), Map.of(), Horizon.NONE);
+      Horizon horizon =
+          ask.raise() == null
+              ? Horizon.NONE
+              : Horizon.NONE.raisedTo(ask.raise().untilMillis(), ask.raise().except());
+      var none = new LimitMessage.Count(new Hashes(0, Long.MAX_VALUE), Map.of(), horizon);
       afterCommit(() ->
           issuer.receive(
               NODE, new LimitMessage.LeasesCounted(1, ask.queue(), ask.epoch(), 1, none)));

@@ -61,11 +61,8 @@ public final class Issuer {
   }
 
   public void receive(int from, PermitsWanted wanted) {
-    // Nothing keeps two issuers from each handing out a whole rate, so that stays at home.
-    boolean atHome = isHomeOf(wanted.queue());
-    QueueAccount account =
-        atHome || !wantsOnlyRates(wanted) ? accountFor(wanted.queue(), wanted.standIn()) : null;
-    PermitsGranted granted = account == null ? null : account.grant(wanted, atHome, now());
+    QueueAccount account = accountFor(wanted.queue(), wanted.standIn());
+    PermitsGranted granted = account == null ? null : account.grant(wanted, now());
     if (granted == null) {
       return;
     }
@@ -77,13 +74,6 @@ public final class Issuer {
     } else {
       host.afterCommit(() -> platform.network().send(from, granted));
     }
-  }
-
-  private boolean wantsOnlyRates(PermitsWanted wanted) {
-    return !wanted.wants().isEmpty()
-        && wanted.wants().stream()
-            .allMatch(
-                want -> host.topology().limitOf(wanted.queue(), want.limit()).concurrency() == 0);
   }
 
   public void receive(int from, HorizonWanted wanted) {
@@ -110,9 +100,8 @@ public final class Issuer {
   /** Null if this shard is not the queue's issuer, and is not to become it. */
   private @Nullable QueueAccount accountFor(String queue, boolean standIn) {
     QueueAccount account = accounts.get(queue);
-    Epoch latest = host.epochOf(queue);
     if (!isHomeOf(queue)) {
-      if (account != null && latest != null && latest.compareTo(account.epoch()) > 0) {
+      if (account != null && account.isOvertaken()) {
         stoodInFor.remove(queue);
         yieldedUntil.put(queue, now() + YIELD_MILLIS);
       }
@@ -125,7 +114,7 @@ public final class Issuer {
       }
     }
     return accounts.computeIfAbsent(
-        queue, _ -> new QueueAccount(queue, epochAfter(latest), host, platform, this::epochAfter));
+        queue, _ -> new QueueAccount(queue, host, platform, latest -> epochAfter(queue, latest)));
   }
 
   private boolean isHomeOf(String queue) {
@@ -141,8 +130,9 @@ public final class Issuer {
     }
   }
 
-  private Epoch epochAfter(@Nullable Epoch latest) {
-    return new Epoch(host.shard(), host.term(), ++epochs, null).after(latest);
+  private Epoch epochAfter(String queue, @Nullable Epoch latest) {
+    Epoch next = new Epoch(host.shard(), host.term(), ++epochs, null).after(latest);
+    return isHomeOf(queue) ? next : next.asStandIn();
   }
 
   private long now() {

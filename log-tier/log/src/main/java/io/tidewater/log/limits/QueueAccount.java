@@ -1,5 +1,7 @@
 package io.tidewater.log.limits;
 
+import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.ClusterMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Epoch;
@@ -21,7 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +62,7 @@ final class QueueAccount {
   private final String queue;
   private final Issuer.Host host;
   private final Platform platform;
-  private final UnaryOperator<Epoch> epochAfter;
+  private final Function<@Nullable Epoch, Epoch> epochAfter;
   private final Map<Long, Holder> holders = new LinkedHashMap<>();
   private final Map<Limit.Name, StartBucket> buckets = new HashMap<>();
 
@@ -74,23 +76,18 @@ final class QueueAccount {
   /** {@code epochAfter} makes a new epoch that is later than the given one. */
   QueueAccount(
       String queue,
-      Epoch first,
       Issuer.Host host,
       Platform platform,
-      UnaryOperator<Epoch> epochAfter) {
+      Function<@Nullable Epoch, Epoch> epochAfter) {
     this.queue = queue;
     this.host = host;
     this.platform = platform;
     this.epochAfter = epochAfter;
-    census = new Census(queue, first, host, platform);
-  }
-
-  Epoch epoch() {
-    return census.epoch;
+    census = new Census(queue, epochAfter.apply(host.epochOf(queue)), host, platform);
   }
 
   /** Null for a request that a later one has overtaken. */
-  @Nullable PermitsGranted grant(PermitsWanted wanted, boolean withStarts, long now) {
+  @Nullable PermitsGranted grant(PermitsWanted wanted, long now) {
     Topology topology = host.topology();
     usedAtMillis = now;
     Holder holder = holders.computeIfAbsent(wanted.holder(), Holder::new);
@@ -105,7 +102,7 @@ final class QueueAccount {
             ? wanted.lostTrack()
             : census.epoch.equals(holder.epoch);
     holder.epoch = wanted.epoch();
-    if (dropSilentHolders(now) || lostTrack) {
+    if (dropSilentHolders(now) || lostTrack || isOvertaken()) {
       recount();
     }
     // What a dispatcher says that it holds of another epoch is in the census.
@@ -113,29 +110,58 @@ final class QueueAccount {
     holder.shares = new HashMap<>();
     Map<Limit.Name, Integer> inherited = census.openByLimit();
     List<Permit> permits = new ArrayList<>(wanted.wants().size());
-    boolean needsCensus = false;
+    boolean hasConcurrency = false;
+    boolean lacksMandate = false;
     for (Want want : wanted.wants()) {
       Limit limit = topology.limitOf(queue, want.limit());
       List<Holder> turns = holdersInTurn(want.limit(), now);
-      needsCensus |= limit.concurrency() > 0;
+      hasConcurrency |= limit.concurrency() > 0;
+      lacksMandate |= limit.ratePerSecond() > 0 && !renewMandate();
       holder.shares.put(want.limit(), new Share(0, want.demand(), want.keptStarts(), false));
       int slots = limit.concurrency() - inherited.getOrDefault(want.limit(), 0);
       int runningMax =
           current && census.isComplete() ? slotsFor(holder, want.limit(), slots, turns) : 0;
       int starts =
-          withStarts && limit.ratePerSecond() > 0 ? startsFor(holder, want, limit, turns, now) : 0;
+          !lacksMandate && limit.ratePerSecond() > 0 ? startsFor(holder, want, limit, turns, now) : 0;
       int held = current ? Math.max(want.held(), runningMax) : 0;
       holder.shares.put(
           want.limit(), new Share(held, want.demand(), want.keptStarts() + starts, starts == 0));
       permits.add(new Permit(runningMax, starts));
     }
-    boolean counting = needsCensus && !(current && census.isComplete());
+    boolean counting = lacksMandate || (hasConcurrency && !(current && census.isComplete()));
     holder.answer =
         new PermitsGranted(queue, holder.id, wanted.number(), census.epoch, counting, permits);
-    if (needsCensus && !census.ask()) {
+    if (!wanted.wants().isEmpty() && !census.ask()) {
       recount();
     }
     return holder.answer;
+  }
+
+  boolean isOvertaken() {
+    return !latestEpoch().equals(census.epoch);
+  }
+
+  private Epoch latestEpoch() {
+    Epoch own = host.epochOf(queue);
+    return own != null && own.compareTo(census.epoch) > 0 ? own : census.epoch;
+  }
+
+  /**
+   * Whether no other issuer can be handing out starts. One that takes over either counts this shard,
+   * which overtakes this account, or waits for this shard's horizon.
+   */
+  private boolean renewMandate() {
+    ClusterMap.Shard own = host.topology().shard(host.shard());
+    if (own == null) {
+      return false;
+    }
+    long wallMillis = platform.clock().wallMillis();
+    if (horizonMillis < wallMillis + HORIZON_STEP_MILLIS / 2) {
+      horizonMillis = wallMillis + HORIZON_STEP_MILLIS;
+    }
+    census.raiseHorizon(horizonMillis);
+    return wallMillis < census.horizonOf(new Hashes(own.firstHash(), own.firstHash()))
+        && (census.isComplete() || census.epoch.precedesAnyStandIn());
   }
 
   void receive(int from, LeasesCounted counted) {
@@ -186,7 +212,7 @@ final class QueueAccount {
   }
 
   private void recount() {
-    recountAfter(census.epoch);
+    recountAfter(latestEpoch());
   }
 
   private void recountAfter(Epoch latest) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A concurrency limit on seven nodes, while some shard has no majority. */
+/** Limits on seven nodes, while some shard has no majority. */
 final class SilentShardLimitTest {
   private static final List<Integer> NODES = IntStream.rangeClosed(1, 7).boxed().toList();
   private static final long LEASE_MILLIS = 30_000;
@@ -43,12 +43,7 @@ final class SilentShardLimitTest {
   @CsvSource({"true, 100", "false, 100", "true, 20000", "false, 20000"})
   void theOtherShardsGoOnWithinTheLimit(boolean home, long runMillis) {
     limit("default", "type0", 2);
-    var traffic =
-        new Traffic(cluster.world, 100, NODES.stream().map(String::valueOf).toList(), 1, 8);
-    traffic.runMillis = runMillis;
-    cluster.world.runFor(3_000);
-    traffic.stopProducing();
-    cluster.world.runFor(500);
+    Traffic traffic = startWithBacklog(runMillis);
 
     // The other shard takes the queue's dispatcher with it, and so all that it knew.
     int dispatcher = topology().dispatchersOf("default", 0).getFirst();
@@ -73,6 +68,33 @@ final class SilentShardLimitTest {
     cluster.world.runFor(5_000);
     assertThat(startsInNext(traffic, 21_000)).isGreaterThanOrEqualTo(leastStarts(runMillis));
     assertThat(traffic.runningPeak).isEqualTo(2);
+  }
+
+  @Test
+  void aRateIsKeptAndReachedWithoutTheIssuersShardAndAfterItsReturn() {
+    setPolicy("default", "type0", Policy.EMPTY.withRate(50.0));
+    Traffic traffic = startWithBacklog(0);
+    List<Integer> lost = shardOf("default").replicas().subList(0, 2);
+
+    lost.forEach(node -> cluster.host(node).powerLoss());
+    cluster.world.runFor(12_000);
+    assertThat(startsInNext(traffic, 5_000)).isBetween(225, 252);
+
+    lost.forEach(node -> cluster.host(node).start());
+    for (int second = 0; second < 5; second++) {
+      assertThat(startsInNext(traffic, 1_000)).isLessThanOrEqualTo(52);
+    }
+    assertThat(startsInNext(traffic, 5_000)).isBetween(225, 252);
+  }
+
+  private Traffic startWithBacklog(long runMillis) {
+    var traffic =
+        new Traffic(cluster.world, 100, NODES.stream().map(String::valueOf).toList(), 1, 8);
+    traffic.runMillis = runMillis;
+    cluster.world.runFor(3_000);
+    traffic.stopProducing();
+    cluster.world.runFor(500);
+    return traffic;
   }
 
   /** Two slots for 21 s, at four fifths of their best. */
@@ -131,7 +153,11 @@ final class SilentShardLimitTest {
   }
 
   private void limit(String queue, String type, int jobs) {
-    var change = new PolicyChange(Policy.EMPTY.withConcurrency(jobs), List.of());
+    setPolicy(queue, type, Policy.EMPTY.withConcurrency(jobs));
+  }
+
+  private void setPolicy(String queue, String type, Policy policy) {
+    var change = new PolicyChange(policy, List.of());
     cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(queue, type), change));
     cluster.world.runFor(1_000);
   }
