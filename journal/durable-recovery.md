@@ -49,3 +49,6 @@ Writes now take turns for their rows. Blob files are written before the turn.
 
 The simulated index can die between a write and its sync, go on in the next life, and lose that one write at a power cut. A simulated failed sync keeps its bytes readable until the power goes.
 A new fault aims a power cut at the moments after a restart. `recovery-not-synced` is the planted bug. `RocksIndexTest` cuts a real log short between two lives, and watches the writes and syncs of a start.
+
+The first real-process check cut the power at the first sync of an index log after a restart. The cure made that sync part of the start, so the check passed without reaching anything.
+`scripts/power-cuts` counts syncs by kind of file instead, and has 28 places to cut. Its first round loses 80 of 18,900 jobs at ff5f4c3.

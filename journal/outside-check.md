@@ -325,10 +325,14 @@ Bugs from `simulator/mutants`, planted without reading them:
 
 The others were not tried.
 
+## A cut-off that held enqueues for 5.2 s
+
+At ff46fb70, seed 67161, 38% of the Java enqueues waited out a whole `cut-off`, on every shard alike. `refuse` had come just before, and we guessed that a client still went through the lost node to reach the others.
+`DetourTest` builds that state, and in it not one enqueue was answered in 8 s. Only a broken connection ended a detour, and a silent one did not. The client asked witnesses about the node at the far end, but those were behind the same detour.
+A client that suspects a node behind a detour now tries the direct way at once, and the slowest enqueue takes under a second. The run's history does not show connections, so that this was its cause is likely and not proved.
+
 ## Still open
 
-- At ff46fb70, seed 67161, 38% of the Java enqueues waited out the whole 5.2 s of a `cut-off`, on every shard alike, though the one lost leader was replaced in 0.4 s. A `pause` of the same node then cost 2.3 s. `refuse` had come just before,
-  so we guess that one client was still going through that node to reach the others. That is not proved.
 - The HTTP pollers give no `worker`, so the charging of a named poller's lost leases is not checked.
 - Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
   which is more than the 2 KB a pair that the guarantees ask for.

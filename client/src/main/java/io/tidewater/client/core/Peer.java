@@ -110,6 +110,10 @@ final class Peer {
     return health == Health.UP && !isSuspected() && proxy == null;
   }
 
+  boolean isProxied() {
+    return proxy != null;
+  }
+
   boolean isSuspected() {
     return suspicion.isRaised();
   }

@@ -82,6 +82,10 @@ final class Suspicion {
       drop();
       return;
     }
+    if (suspect.isProxied() && !vouchedFor) {
+      // The proxy may be what has failed, and the direct way may have opened long ago.
+      suspect.tryThrough(null);
+    }
     witnessTurn += check == null ? 0 : 1;
     forgetCheck();
     Peer witness = suspect.id == 0 ? null : cluster.helpers.pick(suspect, witnessTurn);
@@ -131,7 +135,7 @@ final class Suspicion {
       check = null;
       if (reply instanceof Routing.NodeChecked checked && checked.answers()) {
         boolean hasWaited = cluster.scheduler.now() - sinceMillis >= PROXY_AFTER_MILLIS;
-        if (vouchedFor && (hasWaited || !suspect.hasOpenChannel())) {
+        if (vouchedFor && (hasWaited || suspect.isProxied() || !suspect.hasOpenChannel())) {
           suspect.tryThrough(witness);
         } else if (!suspect.hasOpenChannel()) {
           // It may have only just come back, while an earlier try to connect still hangs.

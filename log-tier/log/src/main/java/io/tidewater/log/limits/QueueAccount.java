@@ -1,10 +1,10 @@
 package io.tidewater.log.limits;
 
-import io.tidewater.protocol.Hashes;
-import io.tidewater.protocol.ClusterMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.LimitMessage;
@@ -122,7 +122,9 @@ final class QueueAccount {
       int runningMax =
           current && census.isComplete() ? slotsFor(holder, want.limit(), slots, turns) : 0;
       int starts =
-          !lacksMandate && limit.ratePerSecond() > 0 ? startsFor(holder, want, limit, turns, now) : 0;
+          !lacksMandate && limit.ratePerSecond() > 0
+              ? startsFor(holder, want, limit, turns, now)
+              : 0;
       int held = current ? Math.max(want.held(), runningMax) : 0;
       holder.shares.put(
           want.limit(), new Share(held, want.demand(), want.keptStarts() + starts, starts == 0));
@@ -147,8 +149,8 @@ final class QueueAccount {
   }
 
   /**
-   * Whether no other issuer can be handing out starts. One that takes over either counts this shard,
-   * which overtakes this account, or waits for this shard's horizon.
+   * Whether no other issuer can be handing out starts. One that takes over either counts this
+   * shard, which overtakes this account, or waits for this shard's horizon.
    */
   private boolean renewMandate() {
     ClusterMap.Shard own = host.topology().shard(host.shard());
