@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -145,9 +144,13 @@ public record Figures(
 
   private static <T> List<T> sumByName(
       Stream<T> rows, Function<T, TypeName> name, BinaryOperator<T> add) {
-    Map<TypeName, T> sums = new LinkedHashMap<>();
-    rows.forEach(row -> sums.merge(name.apply(row), row, add));
-    return sums.values().stream().sorted(Comparator.comparing(name)).toList();
+    // Most parts are in order already, which makes this a merge.
+    List<T> sums = new ArrayList<>();
+    for (T row : rows.sorted(Comparator.comparing(name)).toList()) {
+      boolean again = !sums.isEmpty() && name.apply(sums.getLast()).compareTo(name.apply(row)) == 0;
+      sums.add(again ? add.apply(sums.removeLast(), row) : row);
+    }
+    return Collections.unmodifiableList(sums);
   }
 
   /** The types that are left out are summed as {@link TypeName#OTHERS}. */

@@ -1,18 +1,19 @@
 package io.tidewater.gateway.json;
 
-import static java.util.Objects.requireNonNullElseGet;
-
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -25,7 +26,14 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
 
   /** In order of name. A type that its own policy pauses is there even with no job. */
   public static List<TypeSummary> of(ClusterStats stats, Topology topology) {
-    Predicate<TypeName> paused = name -> topology.policyOf(name.queue(), name.type()).paused();
+    Set<String> pausing =
+        topology.map().policies().entrySet().stream()
+            .filter(policy -> Boolean.TRUE.equals(policy.getValue().paused()))
+            .map(policy -> policy.getKey().queue())
+            .collect(Collectors.toSet());
+    Predicate<TypeName> paused =
+        name ->
+            pausing.contains(name.queue()) && topology.policyOf(name.queue(), name.type()).paused();
     return of(
         stats,
         topology.map().policies().keySet().stream()
@@ -37,33 +45,41 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
 
   private static List<TypeSummary> of(
       ClusterStats stats, List<TypeName> more, Predicate<TypeName> paused) {
-    Map<TypeName, LogType> logs = new HashMap<>();
-    Map<TypeName, DispatchType> dispatches = new HashMap<>();
-    stats.logTypes().forEach(type -> logs.put(type.name(), type));
-    stats.dispatchTypes().forEach(type -> dispatches.put(type.name(), type));
-    Set<TypeName> names = new TreeSet<>(logs.keySet());
-    names.addAll(dispatches.keySet());
-    names.addAll(more);
-    // A dispatcher keeps no record of most queues that have no worker.
     Set<String> known =
-        dispatches.keySet().stream().map(TypeName::queue).collect(Collectors.toSet());
-    for (LogType type : stats.logTypes()) {
-      if (type.unfinished() > type.delayed()
-          && stats.silent().isEmpty()
-          && !known.contains(type.name().queue())
-          && !type.name().equals(TypeName.OTHERS)) {
-        dispatches.put(type.name(), new DispatchType(type.name(), 0, 0, 0, 0, Cause.NO_WORKERS));
+        stats.dispatchTypes().stream().map(type -> type.name().queue()).collect(Collectors.toSet());
+    var logs = inOrder(stats.logTypes(), LogType::name);
+    var dispatches = inOrder(stats.dispatchTypes(), DispatchType::name);
+    List<TypeName> names = new ArrayList<>(more);
+    logs.forEach(type -> names.add(type.name()));
+    dispatches.forEach(type -> names.add(type.name()));
+    Collections.sort(names);
+    List<TypeSummary> types = new ArrayList<>();
+    for (TypeName name : names) {
+      if (!types.isEmpty() && types.getLast().name().compareTo(name) == 0) {
+        continue;
       }
+      LogType log =
+          !logs.isEmpty() && logs.element().name().compareTo(name) == 0
+              ? logs.remove()
+              : new LogType(name, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+      // A dispatcher keeps no record of most queues that have no worker.
+      boolean unserved =
+          log.unfinished() > log.delayed()
+              && stats.silent().isEmpty()
+              && !known.contains(name.queue())
+              && name.compareTo(TypeName.OTHERS) != 0;
+      DispatchType dispatch =
+          !dispatches.isEmpty() && dispatches.element().name().compareTo(name) == 0
+              ? dispatches.remove()
+              : new DispatchType(name, 0, 0, 0, 0, unserved ? Cause.NO_WORKERS : Cause.NONE);
+      types.add(new TypeSummary(log, dispatch, paused.test(name)));
     }
-    return names.stream()
-        .map(name ->
-            new TypeSummary(
-                requireNonNullElseGet(
-                    logs.get(name), () -> new LogType(name, 0, 0, 0, 0, 0, 0, 0, 0, 0)),
-                requireNonNullElseGet(
-                    dispatches.get(name), () -> new DispatchType(name, 0, 0, 0, 0, Cause.NONE)),
-                paused.test(name)))
-        .toList();
+    return types;
+  }
+
+  /** The cluster gives its rows in order, so tens of thousands are joined without a table. */
+  private static <T> Queue<T> inOrder(List<T> rows, Function<T, TypeName> name) {
+    return new ArrayDeque<>(rows.stream().sorted(Comparator.comparing(name)).toList());
   }
 
   /** A dispatcher knows nothing of a type that it has no job of. */
