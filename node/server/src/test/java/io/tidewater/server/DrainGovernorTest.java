@@ -3,8 +3,11 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.server.runtime.DrainGovernor;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that can do 100,000 things a second. Left alone, its drain takes 80,000 of them. */
 class DrainGovernorTest {
@@ -41,5 +44,41 @@ class DrainGovernorTest {
     }
     assertThat(saved / 100).isGreaterThanOrEqualTo(savedMin * 995 / 1_000);
     assertThat(pulled / 100).isGreaterThanOrEqualTo(drainedMin);
+  }
+
+  /**
+   * The limits for a drain that could go at once from nothing to its full speed, beside 10,000
+   * enqueues a second that have always been queued for so long.
+   */
+  private static List<Long> limitsAfterStall(long queuedMillis) {
+    DrainGovernor governor = new DrainGovernor();
+    List<Long> limits = new ArrayList<>();
+    long nanos = System.nanoTime();
+    long savedNow = 10_000 / REVIEWS_A_SECOND;
+    long saved = 0;
+    long pulled = 0;
+    long limit = 0;
+    for (int review = -10 * REVIEWS_A_SECOND; review < 3 * REVIEWS_A_SECOND; review++) {
+      if (review >= 0) {
+        limits.add(limit);
+        pulled += Math.min(limit, DRAIN_MAX) / REVIEWS_A_SECOND;
+      }
+      saved += savedNow;
+      nanos += 1_000_000_000 / REVIEWS_A_SECOND;
+      long queuedNanos = savedNow * queuedMillis * 1_000_000;
+      limit =
+          governor.review(
+              new DrainGovernor.Reading(nanos, savedNow, queuedNanos, pulled, saved - pulled));
+    }
+    return limits;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 12})
+  void aDrainStartsAtItsShareAndSpeedsUpThroughDelayThatItDoesNotCause(long queuedMillis) {
+    List<Long> limits = limitsAfterStall(queuedMillis);
+
+    assertThat(limits.subList(0, 3)).allMatch(limit -> limit >= 12_000 && limit < 20_000);
+    assertThat(limits.getLast()).isGreaterThanOrEqualTo(DRAIN_MAX);
   }
 }

@@ -3,20 +3,29 @@ package io.tidewater.server.runtime;
 import io.tidewater.relay.DrainMeter;
 
 /**
- * Slows a backlog's drain while enqueues wait for this node's CPU or disk. The drain gives up only
- * its surplus: it keeps finishing a quarter more jobs than arrive, so an overload that lasts slows
- * the senders instead.
+ * Lets a backlog drain as fast as it can without delaying enqueues, much as LEDBAT yields a link.
+ * The drain gives up only its surplus: it keeps finishing a quarter more jobs than arrive, so an
+ * overload that lasts slows the senders instead.
  */
 public final class DrainGovernor {
   public static final int TICKS_PER_REVIEW = 5;
 
-  /** A drain at full speed adds some milliseconds, which slowing it does not win back. */
+  /** What a drain may add to an enqueue's time. Past this the log's thread is close to full. */
+  private static final long ADDED_NANOS_BORNE = 4_000_000;
+
+  /** It yields to this much delay even if it is not the cause. */
   private static final long QUEUED_NANOS_BORNE = 20_000_000;
 
   private static final double SURPLUS_KEPT = 0.25;
   private static final double MEMORY_SECONDS = 0.2;
-  private static final double CUT = 0.85;
-  private static final double GROWTH = 1.03;
+  private static final double USUAL_MEMORY_SECONDS = 2;
+
+  /** The most by which one review moves the limit. */
+  private static final double STEP = 0.2;
+
+  /** A limit that is not used grows no further than this, so that every drain starts gently. */
+  private static final double HEADROOM = 1.5;
+
   private static final double JOBS_PER_SECOND_MIN = 1_000;
 
   /**
@@ -33,7 +42,11 @@ public final class DrainGovernor {
   private double savedPerSecond;
   private double pulledPerSecond;
   private double shrinkagePerSecond;
-  private double limit = Double.POSITIVE_INFINITY;
+
+  /** The time in queues while the drain has no surplus, which slowing it cannot win back. */
+  private double usualNanos;
+
+  private double limit = JOBS_PER_SECOND_MIN;
 
   /** Whether the backlog shrinks by more than the drain's guaranteed share. */
   public boolean hasSurplus() {
@@ -50,15 +63,18 @@ public final class DrainGovernor {
         weight * ((last.unfinished() - now.unfinished()) / seconds - shrinkagePerSecond);
     last = now;
 
-    double guaranteed = Math.max(JOBS_PER_SECOND_MIN, pulledPerSecond - surplusPerSecond());
-    if (hasSurplus() && now.queuedNanos() > now.saved() * QUEUED_NANOS_BORNE) {
-      limit = Math.min(limit, pulledPerSecond) * CUT;
-    } else {
-      limit =
-          limit > 2 * guaranteed + 2 * pulledPerSecond ? Double.POSITIVE_INFINITY : limit * GROWTH;
+    double queuedNanos = (double) now.queuedNanos() / Math.max(1, now.saved());
+    if (!hasSurplus()) {
+      usualNanos += Math.min(1, seconds / USUAL_MEMORY_SECONDS) * (queuedNanos - usualNanos);
     }
-    limit = Math.max(limit, guaranteed);
-    return Double.isInfinite(limit) ? DrainMeter.UNLIMITED : (long) limit;
+    double borneNanos = Math.min(usualNanos + ADDED_NANOS_BORNE, QUEUED_NANOS_BORNE);
+    double room = Math.clamp((borneNanos - queuedNanos) / ADDED_NANOS_BORNE, -1, 1);
+    limit =
+        room < 0
+            ? Math.min(limit, pulledPerSecond) * (1 + STEP * room)
+            : Math.min(limit * (1 + STEP * room), HEADROOM * pulledPerSecond);
+    limit = Math.max(limit, Math.max(JOBS_PER_SECOND_MIN, pulledPerSecond - surplusPerSecond()));
+    return savedPerSecond < 1 ? DrainMeter.UNLIMITED : (long) limit;
   }
 
   private double surplusPerSecond() {
