@@ -30,7 +30,7 @@ The comparison with Kafka ran between the last two rows, with 0.1% stolen.
 
 ## What they showed
 
-- Keeping segments missed the enqueue limit in all five of its runs, so [copying is the default again](write-once.md#why-it-is-off-by-default). The evidence for that is two short runs that copied, on one seed.
+- Keeping segments missed the enqueue limit in all five of its runs, so [copying is the default again](write-once.md#why-it-was-off-for-a-time). The evidence for that is two short runs that copied, on one seed.
 - We then expected copying to pass the full workload, and it did not. In all three runs of the third sitting, ff5f4c3's too, the slowest enqueue of each second was about 80 to 290 ms for the first
   5 to 9 s of the second recovery. The cause was not traced. The full workload was never run with keeping, so it may be better or worse there.
 - With little time stolen, ff5f4c3 has the shorter waits throughout. Its slowest enqueue in a calm second is about 13 ms against 16, which is probably the price of [pacing](threads-by-load.md).

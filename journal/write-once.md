@@ -102,7 +102,7 @@ Letting the leader copy saves far less than the arithmetic promised, and drained
 
 The worst case left is one type of a tenth of the backlog that drains alone from a cold disk. A pass is then no cheaper than single reads, and we estimate 40,000 jobs a second. Regrouping such a type while the disk is idle would help, and is not built.
 
-## Why it is off by default
+## Why it was off for a time
 
 That choice was made from `bench depth`, which judges throughput. The closing runs of `brownout-short.json` at scale 1, on an idle machine, then failed three times of three on enqueue p99: 45, 30 and 34 ms
 against a limit of 25, where ff5f4c3 had 17. One run of each variant at 6f8e9ccf, on one seed, separated the two suspects:
@@ -114,5 +114,16 @@ against a limit of 25, where ff5f4c3 had 17. One run of each variant at 6f8e9ccf
 | Copy | Yes | 20.9 | 21.6 | 130 |
 | Copy | No | 21.0 | 24 | 151 |
 
-The tail is in the drain of kept segments, not in the stall. We have not traced it. The passes that read a whole spill with 16 reads under way, beside the log's syncs, are the first suspect.
-The brownout is the main job, so copying is the default again, and `--keep-segments` turns keeping on. The next step is to pace those passes by the log's sync times, or to keep only while copying falls behind.
+We suspected the passes that read a whole spill beside the log's syncs, and made copying the default. [A trace](backlog-tails.md) later cleared the disk, and nodes now always keep dense segments.
+
+## Single reads were no small lane
+
+With the cache capped, the drain made about 700,000 reads for 1.7 million jobs. The lane of single reads takes its next turn as soon as the last has ended, so on a quick disk it supplied nearly half of the jobs, and the passes then read over them again.
+It now rests while passes feed the workers, down to a ninth of the jobs. It does not rest for a trickle from the cache, so a type that is drained alone is as quick as before.
+
+The same command as above, on 25 cores of a busy machine, one run each. The first also had a profiler running.
+
+| | Drain, jobs/s | Reads | Written a payload byte, fill to drain |
+|---|---|---|---|
+| Single reads at will | 96,700 | About 700,000 | 0.97 |
+| Single reads that rest | 113,000 | About 310,000 | 0.99 |

@@ -153,6 +153,12 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
+  public @Nullable JobRef dispatched(long sequence) {
+    Dispatched out = inFlight.get(sequence);
+    return out == null ? null : out.job();
+  }
+
+  @Override
   public boolean mayBeDispatched(long sequence) {
     return isDispatched(sequence) || sessions.hasUnknownJobs();
   }

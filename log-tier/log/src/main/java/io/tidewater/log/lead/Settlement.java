@@ -154,6 +154,13 @@ public final class Settlement {
         batch.add(waiting.remove());
         roomChars -= batch.getLast().outcome().error().length();
       }
+      if (batch.stream().allMatch(next -> knownJobOf(next) != null)) {
+        List<JobRef> jobs = batch.stream().map(this::knownJobOf).toList();
+        for (int i = 0; i < batch.size(); i++) {
+          decide(batch.get(i), proposals.current(jobs.get(i)));
+        }
+        continue;
+      }
       reading = true;
       leader.reads.find(
           batch.stream().mapToLong(next -> next.outcome().lease().key().sequence()).toArray(),
@@ -163,6 +170,13 @@ public final class Settlement {
                 decide(next, proposals.current(jobs.get(next.outcome().lease().key().sequence()))));
           });
     }
+  }
+
+  /** Saves a cold job's lease or failure a read of the index. A completion may load its job. */
+  private @Nullable JobRef knownJobOf(Waiting next) {
+    return next.outcome().action() == Outcome.Action.COMPLETE
+        ? null
+        : leader.relay().dispatched(next.outcome().lease().key().sequence());
   }
 
   private void decide(Waiting next, @Nullable JobRef job) {

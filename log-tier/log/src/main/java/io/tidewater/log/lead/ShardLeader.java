@@ -44,6 +44,11 @@ public final class ShardLeader implements Issuer.Host {
   public interface Listener extends StoreListener {
     boolean isDispatched(long sequence);
 
+    /** A dispatched job as the log has it, if that is known. It may not be loaded. */
+    default @Nullable JobRef dispatched(long sequence) {
+      return null;
+    }
+
     /** Also true while a dispatcher has yet to tell this leader what it holds. */
     boolean mayBeDispatched(long sequence);
 

@@ -271,8 +271,7 @@ public final class ShardStore {
       if (file == null) {
         return;
       }
-      cold.finish(file, sequence);
-      before = cold.removeUnflushed(sequence);
+      before = cold.finish(file, sequence);
     }
     loose.remove(sequence);
     if (listener != null) {

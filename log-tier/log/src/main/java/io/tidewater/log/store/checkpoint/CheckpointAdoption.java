@@ -46,7 +46,7 @@ final class CheckpointAdoption {
     written.lanes().publish();
     plan.due().publish();
     for (CheckpointPlan.Touched touched : plan.touched()) {
-      cold.swept(touched.file(), touched.finished(), touched.copy().liveBytes(), store.nowMillis());
+      cold.swept(touched.file(), touched.copy(), store.nowMillis());
     }
     written.dropped().forEach(cold::remove);
     SpillFile rewritten = written.rewritten();

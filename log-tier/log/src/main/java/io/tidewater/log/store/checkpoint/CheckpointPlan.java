@@ -10,7 +10,6 @@ import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.kept.KeptSegments;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One checkpoint's work, fixed on the state-machine thread.
@@ -32,9 +31,5 @@ record CheckpointPlan(
     ColdIds.Step ids,
     DueCounts.Step due) {
   /** Only the final numbers of {@code file} may be read in the background. */
-  record Touched(SpillFile file, SpillFile copy) {
-    RoaringBitmap finished() {
-      return copy.unswept();
-    }
-  }
+  record Touched(SpillFile file, SpillFile copy) {}
 }

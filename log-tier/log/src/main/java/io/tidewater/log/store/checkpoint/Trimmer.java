@@ -58,7 +58,8 @@ final class Trimmer {
     Tally cold = store.cold().total();
     long finished = 0;
     for (SpillFile file : store.cold().dirty()) {
-      finished += file.kept() == null ? file.unswept().getCardinality() : 0;
+      finished +=
+          file.kept() == null ? file.counted().getCardinality() - file.live().getCardinality() : 0;
     }
     long finishedBytes = finished * (cold.bytes() / Math.max(1, cold.jobs()));
     return finishedBytes > cold.bytes() / 32 + store.storage().fileBytesMax() / 8;
@@ -83,7 +84,7 @@ final class Trimmer {
   private void trim(SpillFile file) {
     file.beginTrim();
     // A restart would bring back the jobs whose end the index does not have yet.
-    RoaringBitmap kept = RoaringBitmap.or(file.live(), file.unswept());
+    RoaringBitmap kept = file.counted().clone();
     Left before = new Left(file.sizeBytes(), file.holes());
     store
         .gate()

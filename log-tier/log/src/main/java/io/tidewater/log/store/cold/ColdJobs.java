@@ -152,10 +152,12 @@ public final class ColdJobs {
     copiedLiveBytes -= file.kept() == null ? file.liveBytes() : 0;
   }
 
-  public void finish(SpillFile file, long sequence) {
+  /** Returns the job, if memory described it. */
+  public @Nullable JobRef finish(SpillFile file, long sequence) {
     countJob(file, sequence, -1);
     file.finish(sequence);
     markDirty(file);
+    return file.withStatus().contains(file.bit(sequence)) ? removeUnflushed(sequence) : null;
   }
 
   public void setStatus(SpillFile file, long sequence, Status status, long logIndex) {
@@ -229,10 +231,10 @@ public final class ColdJobs {
     return copiedLiveBytes;
   }
 
-  /** The index no longer has these finished jobs of the file, and the others take so many bytes. */
-  public void swept(SpillFile file, RoaringBitmap finished, long liveBytes, long nowMillis) {
-    copiedLiveBytes += file.kept() == null ? liveBytes - file.liveBytes() : 0;
-    file.swept(finished, liveBytes, nowMillis);
+  /** The index now has the file as this copy of it is. */
+  public void swept(SpillFile file, SpillFile copy, long nowMillis) {
+    copiedLiveBytes += file.kept() == null ? copy.liveBytes() - file.liveBytes() : 0;
+    file.swept(copy, nowMillis);
   }
 
   /** The next checkpoint must write its row. */

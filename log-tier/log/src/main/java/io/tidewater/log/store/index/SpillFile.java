@@ -34,8 +34,11 @@ public final class SpillFile {
   /** It is not stored, so it starts as every job that waits or runs with a status. */
   private final RoaringBitmap maybeLeased;
 
-  /** Finished jobs that the index, and {@link #liveBytes}, still count. */
-  private final RoaringBitmap unswept = new RoaringBitmap();
+  /**
+   * The jobs that the index and {@link #liveBytes} count, if some of them have finished. Listing
+   * the finished ones as they come would cost an insertion for each. It is replaced, never changed.
+   */
+  private @Nullable RoaringBitmap counted;
 
   private long liveBytes;
 
@@ -89,7 +92,7 @@ public final class SpillFile {
     remembered = original.remembered.clone();
     expiring = original.expiring.clone();
     maybeLeased = original.maybeLeased.clone();
-    unswept.or(original.unswept);
+    counted = original.counted;
   }
 
   public long id() {
@@ -136,8 +139,13 @@ public final class SpillFile {
     return maybeLeased;
   }
 
+  /** The jobs that the index still has, which include those that finished since the last sweep. */
+  public RoaringBitmap counted() {
+    return counted != null ? counted : live;
+  }
+
   public RoaringBitmap unswept() {
-    return unswept;
+    return RoaringBitmap.andNot(counted(), live);
   }
 
   public long liveBytes() {
@@ -220,13 +228,13 @@ public final class SpillFile {
     check(liveBytes >= 0, "a job's bytes are uncounted once", this);
   }
 
-  /** Follows the checkpoint that did so. */
-  public void swept(RoaringBitmap finished, long bytesLeft, long nowMillis) {
-    unswept.andNot(finished);
-    withStatus.andNot(finished);
-    liveBytes = bytesLeft;
+  /** Follows the checkpoint that did so, whose copy this file may keep parts of. */
+  public void swept(SpillFile copy, long nowMillis) {
+    counted = copy.live.getCardinality() == live.getCardinality() ? null : copy.live;
+    withStatus.and(copy.live);
+    liveBytes = copy.liveBytes;
     // A lease that is extended again and again is no sign that the file will empty.
-    if (!finished.isEmpty()) {
+    if (copy.counted != null) {
       markActive(nowMillis);
     }
   }
@@ -253,16 +261,18 @@ public final class SpillFile {
 
   public void finish(long sequence) {
     int bit = bit(sequence);
-    if (unswept.isEmpty()) {
+    if (counted == null) {
       // Runs suit a file that waits. With scattered holes they are larger than bits, and slower.
       live.removeRunCompression();
+      counted = live.clone();
     }
     check(live.checkedRemove(bit), "a job finishes once", this);
-    dead.remove(bit);
-    remembered.remove(bit);
-    expiring.remove(bit);
-    maybeLeased.remove(bit);
-    unswept.add(bit);
+    if (withStatus.contains(bit)) {
+      dead.remove(bit);
+      remembered.remove(bit);
+      expiring.remove(bit);
+      maybeLeased.remove(bit);
+    }
   }
 
   public void setStatus(long sequence, Status status, long index) {
@@ -279,13 +289,15 @@ public final class SpillFile {
   /** Takes over the jobs of a file that this one replaces. */
   public void absorb(SpillFile old) {
     long shift = old.first - first;
+    if (counted != null || old.counted != null) {
+      counted = RoaringBitmap.or(counted(), RoaringBitmap.addOffset(old.counted(), shift));
+    }
     live.or(RoaringBitmap.addOffset(old.live, shift));
     withStatus.or(RoaringBitmap.addOffset(old.withStatus, shift));
     dead.or(RoaringBitmap.addOffset(old.dead, shift));
     remembered.or(RoaringBitmap.addOffset(old.remembered, shift));
     expiring.or(RoaringBitmap.addOffset(old.expiring, shift));
     maybeLeased.or(RoaringBitmap.addOffset(old.maybeLeased, shift));
-    unswept.or(RoaringBitmap.addOffset(old.unswept, shift));
     statusIndex = Math.max(statusIndex, old.statusIndex);
   }
 
