@@ -155,6 +155,7 @@ test("on a phone a type's name stays beside its buttons, which set its limits", 
     document.querySelector('#types').scrollLeft,
   ]);
   assert.ok(scrolled > 0 && left >= 0, `the name is at ${left}, scrolled by ${scrolled}`);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390, 'the page itself must not scroll sideways');
 });
 
 test("a type's counts open its waiting jobs and its workers", async () => {
