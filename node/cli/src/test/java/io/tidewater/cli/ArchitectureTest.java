@@ -91,6 +91,17 @@ class ArchitectureTest {
     assertFieldsArePrivate("io.tidewater.log.store..");
   }
 
+  @Test
+  void onlyTheWarmUpRunsOnTheInMemoryPlatform() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("io.tidewater.world", "io.tidewater.server.rehearsal")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.tidewater.world")
+        .check(CLASSES);
+  }
+
   /** Nested classes count as part of the class around them. */
   @Test
   void noClassWritesTheFieldsOfAnother() {
