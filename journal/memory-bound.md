@@ -21,7 +21,7 @@ Flushing only some of the statuses in a checkpoint would have needed no waiting,
 
 3,000 polls of 4,000 types killed every node. The dispatcher already kept equal lists once, but the gateway and its client each kept a copy for every poll.
 The gateway now shares them within a sixteenth of its heap. That left the wire, where a failover made each waiting poll write its 100 KB at once. So a poll names a long
-list by its digest, and sends it whole only if the dispatcher lacks it.
+list by its digest, and sends it whole only if the dispatcher lacks it. Lists that all differ needed more: [different-lists.md](different-lists.md).
 
 ## Escaped replies
 

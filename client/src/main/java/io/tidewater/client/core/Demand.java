@@ -1,6 +1,7 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.TypeSet;
 import io.tidewater.protocol.WorkerTag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,21 +32,8 @@ public record Demand(
     this(queue, types, count, leaseMillis, false);
   }
 
-  /** Sorted, because a dispatcher keeps one copy of equal lists. */
   public Demand {
-    types = isSorted(types) ? List.copyOf(types) : types.stream().sorted().toList();
-  }
-
-  /** An immutable list that is sorted already is shared with the caller. */
-  private static boolean isSorted(List<String> types) {
-    String last = "";
-    for (String type : types) {
-      if (type.compareTo(last) < 0) {
-        return false;
-      }
-      last = type;
-    }
-    return true;
+    types = types instanceof TypeSet ? types : List.copyOf(types);
   }
 
   public Demand with(WorkerTag newTag) {
@@ -55,8 +43,8 @@ public record Demand(
   /** What is wrong with it, naming the field, or null. */
   public @Nullable String check() {
     String problem = Limits.checkExactName("queue", queue);
-    for (int i = 0; problem == null && i < types.size(); i++) {
-      problem = Limits.checkExactName("type", types.get(i));
+    for (var each = types.iterator(); problem == null && each.hasNext(); ) {
+      problem = Limits.checkExactName("type", each.next());
     }
     if (problem == null && count < 1) {
       return "the number of jobs must be at least 1, got " + count;

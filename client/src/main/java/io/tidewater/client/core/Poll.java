@@ -126,6 +126,13 @@ public final class Poll {
         return;
       }
     }
+    long now = cluster.scheduler.now();
+    int names = demand.types().size();
+    if (typesDigest != 0
+        && !polls.sentLists.admits(dispatcher.id, demand.queue(), typesDigest, names, now)) {
+      alarm.ringWithin(1 + cluster.random.nextLong(HEAD_START_MILLIS));
+      return;
+    }
     Leg leg = new Leg(dispatcher);
     legs.add(leg);
     dispatcher.start(leg);

@@ -11,12 +11,34 @@ final class SentLists {
   /** A shorter list costs less than the chance of a second round trip. */
   static final int TYPES_MIN = 64;
 
-  private static final int LISTS_MAX = 4_096;
+  private static final int LISTS_MAX = 16_384;
+
+  /** About 1 MB, so that a failover does not write thousands of different lists at once. */
+  private static final int NAMES_PER_ROUND = 40_000;
+
+  private static final long ROUND_MILLIS = 25;
 
   private record Key(int node, String queue, long digest) {}
 
   /** By the number of the request that carried it last. */
   private final Map<Key, Long> sent = new HashMap<>();
+
+  private long roundEndMillis = Long.MIN_VALUE;
+  private long namesInRound;
+
+  /** Returns whether a poll with this list may go now. It is counted if it has to be carried. */
+  boolean admits(int node, String queue, long digest, int names, long nowMillis) {
+    if (sent.containsKey(new Key(node, queue, digest))) {
+      return true;
+    }
+    if (nowMillis >= roundEndMillis) {
+      roundEndMillis = nowMillis + ROUND_MILLIS;
+      namesInRound = 0;
+    }
+    boolean fits = namesInRound < NAMES_PER_ROUND;
+    namesInRound += names;
+    return fits;
+  }
 
   /** Returns whether the request must carry the list, in which case it now counts as sent. */
   boolean claim(int node, String queue, long digest, long requestId) {

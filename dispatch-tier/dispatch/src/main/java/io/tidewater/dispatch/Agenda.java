@@ -10,6 +10,7 @@ import java.util.Set;
 final class Agenda {
   final ArrayDeque<JobType> types = new ArrayDeque<>();
   final ArrayDeque<Pool> pools = new ArrayDeque<>();
+  final Set<Matcher> matchers = new LinkedHashSet<>();
 
   /** What a wide queue's other dispatchers have yet to hear. */
   final Map<JobType, Integer> strikes = new LinkedHashMap<>();
@@ -32,6 +33,7 @@ final class Agenda {
 
   void refresh(Taker taker) {
     taker.refresh();
+    taker.pool.lookForTypes();
     wake(taker.pool);
   }
 }

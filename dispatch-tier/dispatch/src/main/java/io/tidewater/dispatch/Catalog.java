@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,10 @@ final class Catalog {
   private final SessionTable sessions;
   private final TypeEviction eviction;
   private final Listings listings;
+  private final PoolLists lists;
   private final ObjLongConsumer<JobType> changed;
   private final Map<String, JobQueue> queues = new LinkedHashMap<>();
+  private final Set<Matcher> matchers = new LinkedHashSet<>();
   private @Nullable Topology topology;
   private int workerlessQueues;
   private long strandedAskedAt;
@@ -65,6 +69,7 @@ final class Catalog {
     this.agenda = agenda;
     this.changed = changed;
     eviction = new TypeEviction(memory, changed, this::evict);
+    lists = new PoolLists(memory);
     listings = new Listings(memory, sessions, eviction);
   }
 
@@ -235,6 +240,7 @@ final class Catalog {
 
   /** Gives back the room that workers and sessions have come to need. */
   void tick(long now) {
+    matchers.forEach(Matcher::tick);
     eviction.tick(now);
     eviction.makeRoom(0, Victims.ANY, now);
   }
@@ -263,15 +269,24 @@ final class Catalog {
   }
 
   /** Null if memory is short. */
-  @Nullable Pool addPool(JobQueue queue, Pool.Key key) {
-    if (!memory.tryRecord(Use.WORKERS, key.bytes())) {
+  @Nullable Pool addPool(JobQueue queue, Pool.Key asked) {
+    Pool.Key key = lists.tryAdd(asked);
+    if (key == null) {
       return null;
     }
     var pool = new Pool(queue, key);
+    if (pool.isSparse() && queue.matcher == null) {
+      queue.matcher = new Matcher(queue, memory, agenda);
+      matchers.add(queue.matcher);
+    }
     queue.pools.put(key, pool);
     typesOf(pool).forEach(type -> link(type, pool));
     lookAgain(queue, pool);
     return pool;
+  }
+
+  long bytesToAdd(Pool.Key key) {
+    return lists.bytesToAdd(key);
   }
 
   void topologyChanged(Topology next, long now) {
@@ -349,12 +364,22 @@ final class Catalog {
 
   private void forget(Pool pool, long now) {
     pool.queue.pools.remove(pool.key);
-    memory.free(Use.WORKERS, pool.key.bytes());
+    lists.remove(pool.key);
+    if (pool.queue.matcher != null) {
+      pool.queue.matcher.forget(pool);
+    }
     listings.forget(pool.queue, pool);
     for (JobType type : typesOf(pool)) {
-      type.claims.forEach(claim -> claim.pool.controller.withdraw(claim.flow));
-      type.claims.removeIf(claim -> claim.pool == pool);
-      changed.accept(type, now);
+      if (type.claims.removeIf(claim -> claim.pool == pool)) {
+        if (type.claims.isEmpty() && pool.queue.matcher != null) {
+          pool.queue.pools.values().forEach(other -> link(type, other));
+        }
+        changed.accept(type, now);
+      }
+    }
+    if (pool.isSparse() && pool.queue.pools.values().stream().noneMatch(Pool::isSparse)) {
+      matchers.remove(pool.queue.matcher);
+      pool.queue.matcher = null;
     }
   }
 
@@ -367,6 +392,9 @@ final class Catalog {
       waitsAt.stream().forEach(index -> missed(type.queue, type.name, sessions.at(index)));
     }
     type.claims.forEach(Claim::close);
+    if (type.queue.matcher != null) {
+      type.queue.matcher.forget(type);
+    }
     type.queue.types.remove(type.name);
     limiter.unbind(type.throttle);
     eviction.remove(type);
@@ -374,7 +402,7 @@ final class Catalog {
   }
 
   private void link(JobType type, Pool pool) {
-    if (pool.handles(type.name)) {
+    if ((type.claims.isEmpty() || !pool.isSparse()) && pool.handles(type.name)) {
       type.claims.add(new Claim(type, pool));
     }
   }

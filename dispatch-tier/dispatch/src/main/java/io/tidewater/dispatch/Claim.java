@@ -10,11 +10,26 @@ final class Claim implements Demand {
   final JobType type;
   final Pool pool;
   final Flow<Claim> flow;
+  private int running;
 
   Claim(JobType type, Pool pool) {
     this.type = type;
     this.pool = pool;
     flow = pool.controller.open(this);
+  }
+
+  void leaseStarted() {
+    running++;
+    pool.leaseStarted();
+  }
+
+  void leaseStopped(long now) {
+    running--;
+    pool.leaseStopped(now);
+  }
+
+  boolean isRunning() {
+    return running > 0;
   }
 
   void close() {

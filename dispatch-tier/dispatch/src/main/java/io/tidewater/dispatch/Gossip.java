@@ -117,7 +117,7 @@ final class Gossip {
   }
 
   private static int idOf(Pool pool) {
-    return 2 * pool.key.types().hashCode() + (pool.key.polled() ? 1 : 0);
+    return pool.key.hashCode();
   }
 
   /** Only two speak, of which one may be the newcomer. All have seen the same mix. */

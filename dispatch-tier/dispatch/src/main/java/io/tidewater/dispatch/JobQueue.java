@@ -4,6 +4,7 @@ import io.tidewater.protocol.QueueLoad;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What this dispatcher knows of one queue: its types and its pools of workers. */
 final class JobQueue {
@@ -18,6 +19,9 @@ final class JobQueue {
 
   /** Whether a type that could have called workers from another dispatcher has no record. */
   private boolean missedStranded;
+
+  /** Null unless it has a sparse pool. */
+  @Nullable Matcher matcher;
 
   Peers peers;
 

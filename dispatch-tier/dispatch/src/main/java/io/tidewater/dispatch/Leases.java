@@ -87,7 +87,7 @@ final class Leases {
     taker.countLease(lease, 1);
     type.leaseStarted(now);
     waits.add(clock.wallMillis() - job.relayed.dueAtMillis(), 1);
-    claim.pool.leaseStarted();
+    claim.leaseStarted();
     if (!job.isRetry()) {
       type.breaker.firstAttemptStarted(now);
     }
@@ -346,7 +346,7 @@ final class Leases {
     lease.taker.countLease(lease, -1);
     lease.type.leaseStopped(now);
     Pool pool = lease.claim.pool;
-    pool.leaseStopped(now);
+    lease.claim.leaseStopped(now);
     pool.controller.finish(lease.run, completed, now);
     agenda.wake(pool);
   }

@@ -101,7 +101,8 @@ final class Listings {
 
   /** The session may have jobs for the pool, or with none for the queue, in types unknown here. */
   void want(JobQueue queue, @Nullable Pool pool, Session session) {
-    Subject subject = new Subject(queue, pool);
+    // Sparse pools are many, and their lists long, so they share one walk.
+    Subject subject = new Subject(queue, pool != null && pool.isSparse() ? null : pool);
     Listing listing = listings.get(subject);
     if (listing == null) {
       listing = new Listing(subject);

@@ -1,21 +1,38 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.policy.SlotController;
+import io.tidewater.protocol.TypeSet;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
 
 /** The subscriptions, or the polls, of one queue that list the same types. */
 final class Pool {
-  /** No types means all. */
-  record Key(List<String> types, boolean polled) {
+  static final int BYTES = 1_024;
+
+  /** No types means all. Lists are told apart by their digests. */
+  record Key(List<String> types, long digest, boolean polled) {
+    Key(List<String> types, boolean polled) {
+      this(types, WorkerRequest.Poll.digestOf(types), polled);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && digest == key.digest && polled == key.polled;
+    }
+
+    @Override
+    public int hashCode() {
+      return 2 * Long.hashCode(digest) + (polled ? 1 : 0);
+    }
+
     /** Each name comes with the claim that its type may make. */
     long bytes() {
-      long bytes = 1_024;
+      long bytes = BYTES;
       for (String type : types) {
         bytes += 96 + type.length() + Claim.BYTES;
       }
@@ -25,7 +42,6 @@ final class Pool {
 
   final JobQueue queue;
   final Key key;
-  final long typesDigest;
   final PoolSlots slots = new PoolSlots(this);
   final SlotController<Claim> controller = new SlotController<>(slots);
 
@@ -39,7 +55,7 @@ final class Pool {
   /** Whether the scheduler is to look at it in the next flush. */
   boolean woken;
 
-  private final Set<String> types;
+  private final Collection<String> types;
 
   /** Takers with free slots, longest unserved first, but for those in mid-turn. */
   private final SequencedSet<Taker> ready = new LinkedHashSet<>();
@@ -50,8 +66,19 @@ final class Pool {
   Pool(JobQueue queue, Key key) {
     this.queue = queue;
     this.key = key;
-    typesDigest = WorkerRequest.Poll.digestOf(key.types());
-    this.types = new HashSet<>(key.types());
+    this.types = isSparse() ? key.types() : new HashSet<>(key.types());
+  }
+
+  /** Whether it has claims only for the types that its queue's {@link Matcher} brings. */
+  boolean isSparse() {
+    return key.types() instanceof TypeSet;
+  }
+
+  /** Follows any gain in free slots. */
+  void lookForTypes() {
+    if (queue.matcher != null && isSparse()) {
+      queue.matcher.slotFreed(this);
+    }
   }
 
   boolean handles(String type) {
@@ -119,6 +146,7 @@ final class Pool {
 
   void list(Taker taker, boolean isDoubtful) {
     (isDoubtful ? doubtful : ready).add(taker);
+    lookForTypes();
   }
 
   void listFirst(Taker taker) {

@@ -49,12 +49,22 @@ final class Scheduler {
           agenda.wake(claim.pool);
         }
       }
+      if (type.queue.matcher != null) {
+        type.queue.matcher.offered(type);
+      }
       noteProbing(type, now);
+    }
+    for (Matcher matcher : agenda.matchers) {
+      matcher.findTypes(pool -> fill(pool, now), now);
     }
     for (Pool pool = agenda.pools.poll(); pool != null; pool = agenda.pools.poll()) {
       pool.leaveAgenda();
       fill(pool, now);
     }
+    for (Matcher matcher : agenda.matchers) {
+      matcher.findPools(pool -> fill(pool, now), now);
+    }
+    agenda.matchers.removeIf(Matcher::isDone);
     quarantine.admit(now);
   }
 

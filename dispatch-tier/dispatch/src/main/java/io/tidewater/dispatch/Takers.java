@@ -75,7 +75,7 @@ final class Takers {
       return null;
     }
     int bytes = Taker.bytesWith(tag) + (byLink.containsKey(link) ? 0 : Worker.BYTES);
-    long allBytes = bytes + (pool == null ? JobQueue.BYTES + key.bytes() : 0);
+    long allBytes = bytes + (pool == null ? JobQueue.BYTES + catalog.bytesToAdd(key) : 0);
     // Nobody is evicted for the sake of slots that would be idle.
     boolean fits = makeRoom(allBytes, pool == null || pool.freeSlots == 0, now);
     if (fits) {

@@ -150,12 +150,8 @@ final class Workers {
       return new Pool.Key(request.types(), true);
     }
     JobQueue queue = catalog.find(request.queue());
-    return queue == null
-        ? null
-        : queue.pools.values().stream()
-            .filter(pool -> pool.key.polled() && pool.typesDigest == request.typesDigest())
-            .map(pool -> pool.key)
-            .findAny()
-            .orElse(null);
+    var key = new Pool.Key(List.of(), request.typesDigest(), true);
+    Pool pool = queue == null ? null : queue.pools.get(key);
+    return pool == null ? null : pool.key;
   }
 }

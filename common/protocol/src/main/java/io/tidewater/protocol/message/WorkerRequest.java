@@ -1,6 +1,5 @@
 package io.tidewater.protocol.message;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
@@ -85,11 +84,9 @@ public sealed interface WorkerRequest extends Message {
       this(requestId, queue, types, max, waitMillis, leaseMillis, visibilityTimeouts, 0, null);
     }
 
-    /** Never 0. */
+    /** The same in any order, and never 0. */
     public static long digestOf(List<String> types) {
-      HashStream64 digest = Hashing.xxh3_64().hashStream();
-      types.forEach(digest::putString);
-      return digest.getAsLong() | 1;
+      return types.stream().mapToLong(Hashing.xxh3_64()::hashCharsToLong).sum() | 1;
     }
 
     public Poll(

@@ -58,13 +58,12 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
 
   /** If the caller hangs up, the poll ends with no jobs, and any on their way are given back. */
   public CompletableFuture<List<Delivery>> poll(Poll poll, Request caller) {
-    TypeLists.Shared types = typeLists.share(poll.types);
+    List<String> types = typeLists.keep(poll.types);
     var tag = WorkerTag.ofPoller(poll.queue, poll.worker, caller.callerHost(), poll.max);
     var demand =
-        new Demand(
-            poll.queue, types.types(), poll.max, poll.leaseMillis, poll.visibilityTimeouts, tag);
+        new Demand(poll.queue, types, poll.max, poll.leaseMillis, poll.visibilityTimeouts, tag);
     CompletableFuture<List<Delivery>> jobs = client.leases().lease(demand, poll.waitMillis).jobs();
-    var _ = jobs.whenComplete((_, _) -> types.release());
+    var _ = jobs.whenComplete((_, _) -> typeLists.release(types));
     CompletableFuture<List<Delivery>> answer =
         jobs.exceptionallyCompose(failure ->
             jobs.isCancelled()

@@ -7,33 +7,35 @@ import io.tidewater.client.core.Demand;
 import io.tidewater.gateway.http.HttpError;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TypeListsTest {
-  /** Room for one list of 4,000 types. */
-  private final TypeLists lists = new TypeLists(400_000);
+  /** Room for 4,000 names, and for 3,000 lists of them. */
+  private final TypeLists lists = new TypeLists(2_400_000);
 
   @Test
-  void equalListsInAnyOrderAreKeptOnceAllTheWayIntoTheClient() {
-    List<String> first = lists.share(types("a")).types();
+  void thousandsOfDifferentLongListsFitAndStayCompactInTheClient() {
+    List<String> all = types("a");
+    for (int poll = 0; poll < 3_000; poll++) {
+      List<String> asked = all.subList(poll, all.size());
 
-    for (int poll = 0; poll < 30; poll++) {
-      List<String> next = lists.share(types("a").reversed()).types();
-      assertThat(new Demand("q", next, 1, 0).types()).isSameAs(first);
+      List<String> kept = lists.keep(asked);
+
+      assertThat(new Demand("q", kept, 1, 0).types()).isSameAs(kept);
+      assertThat(List.copyOf(kept).equals(asked)).isTrue();
     }
   }
 
   @Test
-  void aListThatDoesNotFitIsRefusedUntilTheLastPollOfAnotherEnds() {
-    TypeLists.Shared one = lists.share(types("a"));
-    TypeLists.Shared two = lists.share(types("a"));
-    one.release();
-    assertThatThrownBy(() -> lists.share(types("b"))).isInstanceOf(HttpError.class);
-    assertThat(lists.share(List.of("short")).types()).containsExactly("short");
+  void namesThatDoNotFitAreRefusedUntilTheLastPollOfOthersEnds() {
+    List<List<String>> kept = Stream.of("a", "b", "c", "d").map(p -> lists.keep(types(p))).toList();
+    assertThatThrownBy(() -> lists.keep(types("e"))).isInstanceOf(HttpError.class);
+    assertThat(lists.keep(List.of("short"))).containsExactly("short");
 
-    two.release();
+    kept.forEach(lists::release);
 
-    assertThat(lists.share(types("b")).types()).hasSize(4_000);
+    assertThat(lists.keep(types("e"))).hasSize(4_000);
   }
 
   private static List<String> types(String prefix) {
