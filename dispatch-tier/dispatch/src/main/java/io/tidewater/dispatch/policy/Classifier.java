@@ -4,6 +4,7 @@ import static io.tidewater.dispatch.policy.Conduct.JOBS_AVERAGED;
 import static io.tidewater.dispatch.policy.Conduct.STRIKES_MAX;
 import static io.tidewater.dispatch.policy.Times.BEHIND;
 import static io.tidewater.dispatch.policy.Times.LASTING;
+import static io.tidewater.dispatch.policy.Times.LONG_RUN;
 
 /** Judges each job as it ends, and from that says which {@link Tier} a type belongs in. */
 final class Classifier {
@@ -31,7 +32,11 @@ final class Classifier {
       return Tier.LIMITED;
     }
     boolean runs = conduct.running() > 0;
-    int strikes = behind && conduct.isOrderly(now) ? 0 : conduct.strikes(now);
+    int strikes = conduct.strikes(now);
+    // Long jobs would take too long to vouch for more.
+    if ((behind || (conduct.isLong() && waited > LONG_RUN)) && conduct.isOrderly(now)) {
+      strikes = 0;
+    }
     if (strikes == STRIKES_MAX) {
       return conduct.isHung(now) ? Tier.HUNG : Tier.SLOW;
     } else if (strikes > 0 && !slowdown.isOvertakenFrom(conduct.onTimeAt(), now)) {

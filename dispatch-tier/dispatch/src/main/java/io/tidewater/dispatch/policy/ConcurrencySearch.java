@@ -17,14 +17,19 @@ final class ConcurrencySearch {
   /** The least step, as a logarithm. Swinging by it around the best limit loses under a tenth. */
   private static final double STEP_MIN = 0.15;
 
-  /** The greatest step halves or doubles the limit. */
-  private static final double STEP_MAX = StrictMath.log(2);
+  /** As in a binary search, steps double or halve, and so does the limit at most. */
+  private static final double GROWTH = 2;
+
+  private static final double STEP_MAX = StrictMath.log(GROWTH);
 
   /** A try that did not help is followed by a rest this many times as long, so it costs 2%. */
   private static final int REST_FACTOR = 8;
 
   /** Around the best limit it turns after two steps. More in a row mean that it has far to go. */
   private static final int STREAK = 3;
+
+  /** In a collapse the gain equals the step, and in a plain queue it is zero. This parts them. */
+  private static final double GAIN_SHARE = 0.33;
 
   private static final int NO_LIMIT = Integer.MAX_VALUE;
 
@@ -131,8 +136,8 @@ final class ConcurrencySearch {
     // A poller's slots also stand empty between its polls, which run times do not show.
     double gainByClock = slots.isExact() ? gain : round.gainByClockOver(last);
     double gainOfLess = step < 0 ? Math.min(gain, gainByClock) : -Math.max(gain, gainByClock);
-    // In a collapse the gain equals the step, and in a plain queue it is zero.
-    double margin = Math.max(round.noiseBeside(last), Math.abs(step) / 3);
+
+    double margin = Math.max(round.noiseBeside(last), Math.abs(step) * GAIN_SHARE);
     boolean lessIsBetter = gainOfLess > margin;
     if (round.mostlyTimedOut() && limit > 1) {
       overloaded = true;
@@ -157,7 +162,7 @@ final class ConcurrencySearch {
       overloaded |= streak > 1;
       turned |= !goesOn;
       boolean farToGo = (!turned || streak >= STREAK) && gain > Math.abs(step) - margin;
-      double next = (goesOn ? step : -step) * (farToGo ? 2 : 0.5);
+      double next = (goesOn ? step : -step) * (farToGo ? GROWTH : 1 / GROWTH);
       move(heldLately, Math.copySign(Math.clamp(Math.abs(next), STEP_MIN, STEP_MAX), next), now);
     }
   }

@@ -118,6 +118,10 @@ final class Conduct {
    * proves no more than one that stood in it, and a habit that rests on few jobs may be too short.
    */
   double suspicion(long lineLength, long now) {
+    if (extraStarts == 0 && habit.samples() < STRIKES_MAX) {
+      // So little is known that it must have a second try.
+      return 0;
+    }
     double usualRun = habit() + (double) NOISE / (habit.samples() + 1);
     long used = Math.min(debt(now), (1 + extraStarts) * lineLength);
     return extraStarts + used / (OVERDUE_FACTOR * usualRun);
