@@ -82,6 +82,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Is a payload sent to the dispatcher, or referred to? | [payload-to-dispatcher](payload-to-dispatcher.md) |
 | How does the relay feed a dispatcher? | [relay](relay.md) |
 | Why do the first seconds of a drain hurt? | [drain-onset](drain-onset.md) |
+| Why were enqueues slow in a brownout? | [brownout-tail](brownout-tail.md) |
+| Why does a job cost the log's thread so much, and do JVM flags help? | [cache-misses](cache-misses.md) |
 | How short can a failover be? | [failover](failover.md) |
 
 ## Overload and odd shapes
