@@ -102,7 +102,7 @@ public final class ClientCore {
 
   /** Among more leaders than this, requests go by way of a few nodes that pass them on. */
   public void limitLeaders(int count) {
-    cluster.entrances.useBeyond(count);
+    cluster.proxies.useBeyond(count);
   }
 
   /** Saves a job. An empty ID is replaced by a generated one. */
@@ -112,7 +112,7 @@ public final class ClientCore {
 
   /** Completes once every enqueue and {@link #report} so far has its result. */
   public CompletableFuture<?> drained() {
-    return CompletableFuture.allOf(enqueues.ledger.drained(), timedOutcomes.ledger.drained());
+    return CompletableFuture.allOf(enqueues.inFlight.drained(), timedOutcomes.inFlight.drained());
   }
 
   /** Starts a worker. The demand must pass its own check. */

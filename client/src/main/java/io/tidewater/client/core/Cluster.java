@@ -30,7 +30,7 @@ final class Cluster {
   final Scheduler scheduler;
   final RandomGenerator random;
   final Leaders leaders;
-  final Entrances entrances;
+  final CircleProxies proxies;
   final Helpers helpers;
   final ChannelPool channels = new ChannelPool();
   private final Dialer dialer;
@@ -62,9 +62,9 @@ final class Cluster {
     turn = random.nextInt(1 << 20);
     // A dispatcher knows a subscription by its number alone once the connection has gone.
     requestCount = random.nextLong(1L << 47);
-    entrances = new Entrances(this, turn);
+    proxies = new CircleProxies(this, turn);
     helpers = new Helpers(this, turn);
-    leaders = new Leaders(this, entrances);
+    leaders = new Leaders(this, proxies);
     addresses.forEach(address -> seeds.add(new Peer(0, address, this)));
   }
 
@@ -196,7 +196,7 @@ final class Cluster {
       topology = new Topology(map);
       rankings.clear();
       queuePeers.clear();
-      entrances.mapChanged();
+      proxies.mapChanged();
       for (Peer peer : List.copyOf(peers.values())) {
         ClusterMap.Member member = topology.member(peer.id);
         if (member == null || !member.address().equals(peer.address)) {

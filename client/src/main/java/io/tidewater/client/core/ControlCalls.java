@@ -17,7 +17,7 @@ import java.util.function.LongFunction;
 final class ControlCalls implements Part {
   private static final long RETRY_MILLIS = 100;
 
-  private final class Pending extends Errand {
+  private final class Pending extends PendingRequest {
     private final LongFunction<ControlRequest> question;
     private final CompletableFuture<ControlReply> result = new CompletableFuture<>();
     private int tries;
@@ -33,21 +33,21 @@ final class ControlCalls implements Part {
   }
 
   private final Cluster cluster;
-  private final Ledger<Pending> ledger;
+  private final InFlight<Pending> inFlight;
   private final Scheduler.Alarm pause;
   private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
   private final Set<Try> tries = new LinkedHashSet<>();
 
   ControlCalls(Cluster cluster, long timeoutMillis) {
     this.cluster = cluster;
-    ledger = new Ledger<>(cluster, timeoutMillis);
+    inFlight = new InFlight<>(cluster, timeoutMillis);
     // Ringing is enough, since a flush follows.
     pause = cluster.scheduler.alarm(() -> {});
   }
 
   CompletableFuture<ControlReply> ask(LongFunction<ControlRequest> question) {
     Pending pending = new Pending(question);
-    ledger.add(pending);
+    inFlight.add(pending);
     waiting.add(pending);
     return pending.result;
   }
@@ -91,7 +91,7 @@ final class ControlCalls implements Part {
 
   @Override
   public void abandon(String code, String reason) {
-    ledger.abandon(code, reason);
+    inFlight.abandon(code, reason);
     waiting.clear();
   }
 
@@ -121,9 +121,9 @@ final class ControlCalls implements Part {
       cluster.learn(reply);
       if (reply instanceof Refusal.Rejected rejected) {
         pending.setMayHaveLanded(landedBefore);
-        ledger.fail(pending, rejected.code(), rejected.message());
+        inFlight.fail(pending, rejected.code(), rejected.message());
       } else if (reply instanceof ControlReply answer) {
-        if (ledger.finish(pending)) {
+        if (inFlight.finish(pending)) {
           cluster.scheduler.complete(pending.result, answer);
         }
       } else {
@@ -141,7 +141,7 @@ final class ControlCalls implements Part {
     private void end() {
       tries.remove(this);
       if (!repeatable && pending.mayHaveLanded()) {
-        ledger.fail(pending, Failure.UNAVAILABLE, peer.address + " gave no definite answer");
+        inFlight.fail(pending, Failure.UNAVAILABLE, peer.address + " gave no definite answer");
       }
       if (!pending.isDone()) {
         waiting.add(pending);

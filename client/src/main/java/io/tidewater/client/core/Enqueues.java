@@ -13,10 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Names, checks and saves jobs. A job keeps its serial, by which a shard knows a resend. */
-final class Enqueues extends Courier<Enqueues.Pending> {
+final class Enqueues extends Batcher<Enqueues.Pending> {
   private static final long SEARCH_ROUND_MILLIS = 50;
 
-  final class Pending extends Errand {
+  final class Pending extends PendingRequest {
     private final NewJob job;
     private final long hash;
     private final int bytes;
@@ -39,7 +39,7 @@ final class Enqueues extends Courier<Enqueues.Pending> {
   private final HomeShards homes;
 
   Enqueues(Cluster cluster, long timeoutMillis) {
-    super(cluster, new Ledger<>(cluster, timeoutMillis), Call.Kind.BULK, SEARCH_ROUND_MILLIS);
+    super(cluster, new InFlight<>(cluster, timeoutMillis), Call.Kind.BULK, SEARCH_ROUND_MILLIS);
     sender = cluster.random.nextLong();
     homes = new HomeShards(cluster, sender, this::delayMillisAt);
   }
@@ -53,7 +53,7 @@ final class Enqueues extends Courier<Enqueues.Pending> {
       return;
     }
     Pending pending = new Pending(job, listener);
-    ledger.add(pending);
+    inFlight.add(pending);
     carry(pending);
   }
 
@@ -79,26 +79,26 @@ final class Enqueues extends Courier<Enqueues.Pending> {
   }
 
   @Override
-  Request pack(long requestId, int shard, List<Pending> errands) {
-    long[] serials = new long[errands.size()];
+  Request pack(long requestId, int shard, List<Pending> items) {
+    long[] serials = new long[items.size()];
     List<NewJob> jobs = new ArrayList<>(serials.length);
     for (int i = 0; i < serials.length; i++) {
-      serials[i] = errands.get(i).serial();
-      jobs.add(errands.get(i).job);
+      serials[i] = items.get(i).serial();
+      jobs.add(items.get(i).job);
     }
-    return new ShardRequest.Enqueue(requestId, shard, sender, ledger.floor(), serials, jobs);
+    return new ShardRequest.Enqueue(requestId, shard, sender, inFlight.floor(), serials, jobs);
   }
 
   @Override
-  void unpack(Reply reply, List<Pending> errands) {
+  void unpack(Reply reply, List<Pending> items) {
     if (!(reply instanceof ShardReply.Enqueued enqueued)
-        || enqueued.results().size() != errands.size()) {
+        || enqueued.results().size() != items.size()) {
       return;
     }
-    for (int i = 0; i < errands.size(); i++) {
-      Pending pending = errands.get(i);
+    for (int i = 0; i < items.size(); i++) {
+      Pending pending = items.get(i);
       EnqueueResult result = enqueued.results().get(i);
-      if (result.status() != EnqueueResult.Status.UNKNOWN && ledger.finish(pending)) {
+      if (result.status() != EnqueueResult.Status.UNKNOWN && inFlight.finish(pending)) {
         conclude(pending, result);
         ClusterMap.Shard full =
             result.status() == EnqueueResult.Status.QUOTA_EXHAUSTED

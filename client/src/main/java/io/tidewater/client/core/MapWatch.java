@@ -23,7 +23,7 @@ final class MapWatch implements Part {
 
   private static final long PAUSE_AFTER_REFUSAL_MILLIS = 1_000;
 
-  private final class Waiter extends Errand {
+  private final class Waiter extends PendingRequest {
     private final CompletableFuture<Topology> result = new CompletableFuture<>();
 
     @Override
@@ -33,7 +33,7 @@ final class MapWatch implements Part {
   }
 
   private final Cluster cluster;
-  private final Ledger<Waiter> ledger;
+  private final InFlight<Waiter> inFlight;
   private final Scheduler.Alarm pause;
   private final List<Waiter> waiters = new ArrayList<>();
   private boolean watching;
@@ -41,7 +41,7 @@ final class MapWatch implements Part {
 
   MapWatch(Cluster cluster, long timeoutMillis) {
     this.cluster = cluster;
-    ledger = new Ledger<>(cluster, timeoutMillis);
+    inFlight = new InFlight<>(cluster, timeoutMillis);
     // Ringing is enough, since a flush follows.
     pause = cluster.scheduler.alarm(() -> {});
   }
@@ -53,7 +53,7 @@ final class MapWatch implements Part {
   /** Fails as soon as every seed has. */
   CompletableFuture<Topology> first() {
     Waiter waiter = new Waiter();
-    ledger.add(waiter);
+    inFlight.add(waiter);
     waiters.add(waiter);
     return waiter.result;
   }
@@ -80,7 +80,7 @@ final class MapWatch implements Part {
       return;
     }
     for (Waiter waiter : waiters) {
-      if (ledger.finish(waiter)) {
+      if (inFlight.finish(waiter)) {
         cluster.scheduler.complete(waiter.result, cluster.topology());
       }
     }
@@ -96,7 +96,7 @@ final class MapWatch implements Part {
 
   @Override
   public void abandon(String code, String reason) {
-    ledger.abandon(code, reason);
+    inFlight.abandon(code, reason);
     waiters.clear();
   }
 

@@ -23,11 +23,11 @@ import java.util.concurrent.CompletableFuture;
  * silent, or no longer holds the lease. One other node takes those to all the shards, or thousands
  * of workers would each dial every leader when their dispatcher fails.
  */
-final class Settlements extends Courier<Settlements.Pending> {
+final class Settlements extends Batcher<Settlements.Pending> {
   /** Thousands of workers may be searching at once, and no job waits for them. */
   private static final long SEARCH_ROUND_MILLIS = 150;
 
-  final class Pending extends Errand {
+  final class Pending extends PendingRequest {
     private final Outcome outcome;
     private final CompletableFuture<Outcome.Status> result = new CompletableFuture<>();
 
@@ -48,7 +48,7 @@ final class Settlements extends Courier<Settlements.Pending> {
     super(
         cluster,
         new Leaders(cluster, cluster.helpers),
-        new Ledger<>(cluster, timeoutMillis),
+        new InFlight<>(cluster, timeoutMillis),
         Call.Kind.PROMPT,
         SEARCH_ROUND_MILLIS);
   }
@@ -56,11 +56,11 @@ final class Settlements extends Courier<Settlements.Pending> {
   /** The result is {@code OK} or {@code STALE}. */
   CompletableFuture<Outcome.Status> report(Outcome outcome) {
     Pending pending = new Pending(outcome);
-    ledger.add(pending);
+    inFlight.add(pending);
     // A node would reject the whole batch, and with it other callers' outcomes.
     String problem = Limits.check(outcome);
     if (problem != null) {
-      ledger.fail(pending, Failure.INVALID, problem);
+      inFlight.fail(pending, Failure.INVALID, problem);
     } else {
       fresh.add(pending);
     }
@@ -127,20 +127,19 @@ final class Settlements extends Courier<Settlements.Pending> {
   }
 
   @Override
-  Request pack(long requestId, int shard, List<Pending> errands) {
+  Request pack(long requestId, int shard, List<Pending> items) {
     return new ShardRequest.Settle(
-        requestId, shard, errands.get(0).mayHaveLanded(), outcomesOf(errands));
+        requestId, shard, items.get(0).mayHaveLanded(), outcomesOf(items));
   }
 
   @Override
-  void unpack(Reply reply, List<Pending> errands) {
-    if (reply instanceof WorkerReply.Settled settled
-        && settled.results().size() == errands.size()) {
-      for (int i = 0; i < errands.size(); i++) {
-        Pending pending = errands.get(i);
+  void unpack(Reply reply, List<Pending> items) {
+    if (reply instanceof WorkerReply.Settled settled && settled.results().size() == items.size()) {
+      for (int i = 0; i < items.size(); i++) {
+        Pending pending = items.get(i);
         Outcome.Status status = settled.results().get(i);
         if ((status == Outcome.Status.OK || status == Outcome.Status.STALE)
-            && ledger.finish(pending)) {
+            && inFlight.finish(pending)) {
           cluster.scheduler.complete(pending.result, status);
         }
       }
@@ -157,7 +156,7 @@ final class Settlements extends Courier<Settlements.Pending> {
         continue;
       }
       Report report = filling.computeIfAbsent(dispatcher.id, id -> new Report(dispatcher));
-      report.errands.add(pending);
+      report.items.add(pending);
       report.bytes += bytesOf(pending);
       if (report.bytes >= BATCH_BYTES) {
         filling.remove(dispatcher.id);
@@ -168,16 +167,16 @@ final class Settlements extends Courier<Settlements.Pending> {
     filling.values().forEach(Report::send);
   }
 
-  private static List<Outcome> outcomesOf(List<Pending> errands) {
-    List<Outcome> outcomes = new ArrayList<>(errands.size());
-    errands.forEach(pending -> outcomes.add(pending.outcome));
+  private static List<Outcome> outcomesOf(List<Pending> items) {
+    List<Outcome> outcomes = new ArrayList<>(items.size());
+    items.forEach(pending -> outcomes.add(pending.outcome));
     return outcomes;
   }
 
   /** An outcome's first try. */
   private final class Report extends Call {
     private final Peer dispatcher;
-    private final List<Pending> errands = new ArrayList<>();
+    private final List<Pending> items = new ArrayList<>();
     private int bytes;
 
     Report(Peer dispatcher) {
@@ -186,7 +185,7 @@ final class Settlements extends Courier<Settlements.Pending> {
     }
 
     void send() {
-      errands.forEach(pending -> pending.setMayHaveLanded(true));
+      items.forEach(pending -> pending.setMayHaveLanded(true));
       reports.add(this);
       dispatcher.start(this);
       detourIfSilent();
@@ -201,21 +200,21 @@ final class Settlements extends Courier<Settlements.Pending> {
 
     @Override
     Message request(long requestId) {
-      return new WorkerRequest.Report(requestId, outcomesOf(errands));
+      return new WorkerRequest.Report(requestId, outcomesOf(items));
     }
 
     @Override
     void answered(Reply reply) {
       if (reply instanceof Refusal.Rejected rejected) {
-        for (Pending pending : errands) {
+        for (Pending pending : items) {
           pending.setMayHaveLanded(false);
-          ledger.fail(pending, rejected.code(), rejected.message());
+          inFlight.fail(pending, rejected.code(), rejected.message());
         }
       } else if (reply instanceof WorkerReply.Settled settled
-          && settled.results().size() == errands.size()) {
-        unpack(reply, errands);
-        for (int i = 0; i < errands.size(); i++) {
-          errands.get(i).setMayHaveLanded(settled.results().get(i) != Outcome.Status.ELSEWHERE);
+          && settled.results().size() == items.size()) {
+        unpack(reply, items);
+        for (int i = 0; i < items.size(); i++) {
+          items.get(i).setMayHaveLanded(settled.results().get(i) != Outcome.Status.ELSEWHERE);
         }
       }
       end();
@@ -223,13 +222,13 @@ final class Settlements extends Courier<Settlements.Pending> {
 
     @Override
     void lost(boolean mayHaveArrived) {
-      errands.forEach(pending -> pending.setMayHaveLanded(mayHaveArrived));
+      items.forEach(pending -> pending.setMayHaveLanded(mayHaveArrived));
       end();
     }
 
     private void end() {
       reports.remove(this);
-      for (Pending pending : errands) {
+      for (Pending pending : items) {
         if (!pending.isDone()) {
           carry(pending);
         }

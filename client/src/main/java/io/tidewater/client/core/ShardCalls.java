@@ -13,14 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Look-ups, cancellations and steps of sweeps, each a request of its own to a shard's leader. */
-final class ShardCalls extends Courier<ShardCalls.Pending> {
+final class ShardCalls extends Batcher<ShardCalls.Pending> {
   private static final long SEARCH_ROUND_MILLIS = 50;
 
   interface Question {
     ShardRequest ask(long requestId, int shard);
   }
 
-  final class Pending extends Errand {
+  final class Pending extends PendingRequest {
     private final long hash;
     private final Question question;
     private final boolean repeatable;
@@ -39,7 +39,7 @@ final class ShardCalls extends Courier<ShardCalls.Pending> {
   }
 
   ShardCalls(Cluster cluster, long timeoutMillis) {
-    super(cluster, new Ledger<>(cluster, timeoutMillis), Call.Kind.PROMPT, SEARCH_ROUND_MILLIS);
+    super(cluster, new InFlight<>(cluster, timeoutMillis), Call.Kind.PROMPT, SEARCH_ROUND_MILLIS);
   }
 
   /** Asks the shard that owns the hash, as often as it takes. */
@@ -108,26 +108,26 @@ final class ShardCalls extends Courier<ShardCalls.Pending> {
   }
 
   @Override
-  Request pack(long requestId, int shard, List<Pending> errands) {
-    return errands.get(0).question.ask(requestId, shard);
+  Request pack(long requestId, int shard, List<Pending> items) {
+    return items.get(0).question.ask(requestId, shard);
   }
 
   @Override
-  void unpack(Reply reply, List<Pending> errands) {
-    if (reply instanceof ShardReply.Page page && ledger.finish(errands.get(0))) {
-      cluster.scheduler.complete(errands.get(0).result, page);
+  void unpack(Reply reply, List<Pending> items) {
+    if (reply instanceof ShardReply.Page page && inFlight.finish(items.get(0))) {
+      cluster.scheduler.complete(items.get(0).result, page);
     }
   }
 
   @Override
   void beforeResend(Pending pending) {
     if (!pending.repeatable && pending.mayHaveLanded()) {
-      ledger.fail(pending, Failure.UNAVAILABLE, "the shard's leader was lost before it answered");
+      inFlight.fail(pending, Failure.UNAVAILABLE, "the shard's leader was lost before it answered");
     }
   }
 
   private CompletableFuture<ShardReply.Page> start(Pending pending) {
-    ledger.add(pending);
+    inFlight.add(pending);
     carry(pending);
     return pending.result;
   }

@@ -41,7 +41,7 @@ final class EnqueuesTest {
     assertThat(cluster.take(Enqueue.class))
         .extracting(arrival -> arrival.message().jobs().size())
         .hasSize(3)
-        .allMatch(jobs -> jobs * 10_000 <= Courier.BATCH_BYTES);
+        .allMatch(jobs -> jobs * 10_000 <= Batcher.BATCH_BYTES);
     assertThat(results).containsEntry("lone", "saved");
   }
 

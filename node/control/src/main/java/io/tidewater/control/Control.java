@@ -34,7 +34,7 @@ public final class Control implements Component {
   private final long boot;
   private final MapCache cache;
   private final Replicas replicas;
-  private final Deputies deputies;
+  private final HeartbeatProxies deputies;
   private final Arrivals arrivals;
   private final Heartbeats heartbeats;
   private final Reception reception;
@@ -62,7 +62,7 @@ public final class Control implements Component {
     boot = platform.random().nextLong(1, Long.MAX_VALUE);
     cache = new MapCache(platform, book);
     replicas = new Replicas(platform, consensus, tiers, cache, boot);
-    deputies = new Deputies(platform, book, cache, pacing.circles());
+    deputies = new HeartbeatProxies(platform, book, cache, pacing.circles());
     arrivals = new Arrivals(platform.clock(), cache);
     heartbeats =
         new Heartbeats(platform, book, cache, replicas, tiers, deputies, arrivals, self, boot);

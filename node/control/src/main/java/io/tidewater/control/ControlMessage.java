@@ -162,7 +162,7 @@ public sealed interface ControlMessage extends Message {
   @Tag(87)
   record RiskAccepted(int group) implements ControlMessage {}
 
-  /** On its way to or from a deputy. See {@link Deputies}. */
+  /** On its way to or from a deputy. See {@link HeartbeatProxies}. */
   @Tag(88)
   record Via(int origin, int destination, Beat beat) implements ControlMessage {
     @Override

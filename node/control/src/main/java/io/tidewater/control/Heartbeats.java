@@ -21,7 +21,7 @@ final class Heartbeats {
   private final MapCache cache;
   private final Replicas replicas;
   private final Tiers tiers;
-  private final Deputies deputies;
+  private final HeartbeatProxies deputies;
   private final LoadMeter load;
   private final ClusterMap.Member self;
   private final long boot;
@@ -41,7 +41,7 @@ final class Heartbeats {
       MapCache cache,
       Replicas replicas,
       Tiers tiers,
-      Deputies deputies,
+      HeartbeatProxies deputies,
       Arrivals arrivals,
       ClusterMap.Member self,
       long boot) {

@@ -13,7 +13,7 @@ import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.net.Clients;
-import io.tidewater.server.net.Doorman;
+import io.tidewater.server.net.NativeAcceptor;
 import io.tidewater.server.net.NetLimits;
 import io.tidewater.server.net.Peers;
 import io.tidewater.server.node.Node;
@@ -89,9 +89,9 @@ final class Life implements AutoCloseable {
               log, dispatch, transport, dialling, book, clock, security.clusterSecret(), limits);
 
       clients = new Clients(log, dispatch, transport, limits);
-      var doorman = new Doorman(book, security, peers, clients, limits);
+      var acceptor = new NativeAcceptor(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
-      open(front.listen(Addresses.parse(config.listen()), listening, doorman));
+      open(front.listen(Addresses.parse(config.listen()), listening, acceptor));
       open(new Gateway(gatewayOf(config, memory)));
       open(disk::closeFiles);
       RocksIndex index = open(disk.openIndex(memory.indexBytes(), settings.diskQuotaBytes()));
@@ -100,7 +100,7 @@ final class Life implements AutoCloseable {
       node = new Node(platform, settings, book);
       chores = new Chores(platform, index, security, clients);
       lagProbe = new LagProbe(front.group(), loops, node::lagged);
-      doorman.startServing();
+      acceptor.startServing();
       LOG.info("Node {} listens on {} and {}", book.self(), config.advertise(), config.httpUrl());
     } catch (IOException | RuntimeException e) {
       close();

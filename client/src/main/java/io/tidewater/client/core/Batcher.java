@@ -17,17 +17,17 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes errands to the leaders of their shards in batches, and again until each has an answer.
+ * Takes items to the leaders of their shards in batches, and again until each has an answer.
  *
  * <p>A batch goes out as soon as the shard's window allows, so batches grow only with load. It is
  * never repeated to a leader that still has it: only a refusal, a broken link or a new leader sends
  * it again.
  */
-abstract class Courier<T extends Errand> implements Part {
+abstract class Batcher<T extends PendingRequest> implements Part {
   static final int BATCH_BYTES = 1 << 20;
 
   /** A node takes a batch whole, so other senders wait for as long as one takes. */
-  private static final int BATCH_ERRANDS_MAX = 512;
+  private static final int BATCH_ITEMS_MAX = 512;
 
   private static final long DELAY_MEMORY_MILLIS = 2_000;
   private static final int WINDOW_BYTES = 8 << 20;
@@ -38,7 +38,7 @@ abstract class Courier<T extends Errand> implements Part {
   private static final long HELD_MILLIS = 250;
 
   final Cluster cluster;
-  final Ledger<T> ledger;
+  final InFlight<T> inFlight;
   private final Leaders leaders;
   private final Call.Kind kind;
   private final long searchRoundMillis;
@@ -48,43 +48,47 @@ abstract class Courier<T extends Errand> implements Part {
   private List<T> unrouted = new ArrayList<>();
   private Topology routedBy;
 
-  /** Spares an idle courier's flush a look at each of its lists. */
+  /** Spares an idle batcher's flush a look at each of its lists. */
   private boolean mayHaveWork;
 
-  Courier(Cluster cluster, Ledger<T> ledger, Call.Kind kind, long searchRoundMillis) {
-    this(cluster, cluster.leaders, ledger, kind, searchRoundMillis);
+  Batcher(Cluster cluster, InFlight<T> inFlight, Call.Kind kind, long searchRoundMillis) {
+    this(cluster, cluster.leaders, inFlight, kind, searchRoundMillis);
   }
 
-  Courier(
-      Cluster cluster, Leaders routes, Ledger<T> ledger, Call.Kind kind, long searchRoundMillis) {
+  Batcher(
+      Cluster cluster,
+      Leaders routes,
+      InFlight<T> inFlight,
+      Call.Kind kind,
+      long searchRoundMillis) {
     leaders = routes;
     this.cluster = cluster;
-    this.ledger = ledger;
+    this.inFlight = inFlight;
     this.kind = kind;
     this.searchRoundMillis = searchRoundMillis;
     routedBy = cluster.topology();
     leaders.listen(this::stir);
   }
 
-  abstract long hashOf(T errand);
+  abstract long hashOf(T item);
 
-  abstract int bytesOf(T errand);
+  abstract int bytesOf(T item);
 
-  /** Whether the next errand may share a request with the first. */
+  /** Whether the next item may share a request with the first. */
   abstract boolean mayShare(T first, T next);
 
-  abstract Request pack(long requestId, int shard, List<T> errands);
+  abstract Request pack(long requestId, int shard, List<T> items);
 
   /** Finishes those that the reply decides. The others are sent again. */
-  abstract void unpack(Reply reply, List<T> errands);
+  abstract void unpack(Reply reply, List<T> items);
 
-  /** Called on an errand that is about to be tried again; it may finish it instead. */
-  void beforeResend(T errand) {}
+  /** Called on an item that is about to be tried again; it may finish it instead. */
+  void beforeResend(T item) {}
 
-  final void carry(T errand) {
-    ClusterMap.Shard shard = routedBy.shardOf(hashOf(errand));
+  final void carry(T item) {
+    ClusterMap.Shard shard = routedBy.shardOf(hashOf(item));
     if (shard == null) {
-      unrouted.add(errand);
+      unrouted.add(item);
       mayHaveWork = true;
     } else {
       Lane lane = lanes.get(shard.id());
@@ -92,13 +96,13 @@ abstract class Courier<T extends Errand> implements Part {
         lane = new Lane(shard.id());
         lanes.put(shard.id(), lane);
       }
-      lane.add(errand);
+      lane.add(item);
     }
   }
 
   @Override
   public void reconsider() {
-    unrouted.removeIf(errand -> errand.isDone());
+    unrouted.removeIf(item -> item.isDone());
     if (!routedBy.equals(cluster.topology())) {
       routedBy = cluster.topology();
       List<T> waiting = unrouted;
@@ -135,7 +139,7 @@ abstract class Courier<T extends Errand> implements Part {
 
   @Override
   public void abandon(String code, String reason) {
-    ledger.abandon(code, reason);
+    inFlight.abandon(code, reason);
     unrouted.clear();
   }
 
@@ -177,9 +181,9 @@ abstract class Courier<T extends Errand> implements Part {
       this.shardId = shardId;
     }
 
-    void add(T errand) {
-      queued.add(errand);
-      queuedBytes += bytesOf(errand);
+    void add(T item) {
+      queued.add(item);
+      queuedBytes += bytesOf(item);
       stir();
     }
 
@@ -239,32 +243,32 @@ abstract class Courier<T extends Errand> implements Part {
     }
 
     private T take() {
-      T errand = queued.remove();
-      queuedBytes -= bytesOf(errand);
-      return errand;
+      T item = queued.remove();
+      queuedBytes -= bytesOf(item);
+      return item;
     }
   }
 
   private final class Batch extends Call {
     private final Lane lane;
     private final Peer peer;
-    private final List<T> errands = new ArrayList<>();
+    private final List<T> items = new ArrayList<>();
     private final List<T> firstTries = new ArrayList<>();
     private final long sentAtMillis = cluster.scheduler.now();
     private int bytes;
 
     Batch(Lane lane, Peer peer) {
-      super(Courier.this.kind);
+      super(Batcher.this.kind);
       this.lane = lane;
       this.peer = peer;
       do {
-        T errand = lane.take();
-        errands.add(errand);
-        bytes += bytesOf(errand);
+        T item = lane.take();
+        items.add(item);
+        bytes += bytesOf(item);
       } while (lane.hasQueued()
-          && errands.size() < BATCH_ERRANDS_MAX
+          && items.size() < BATCH_ITEMS_MAX
           && bytes + bytesOf(lane.queued.element()) <= BATCH_BYTES
-          && mayShare(errands.get(0), lane.queued.element()));
+          && mayShare(items.get(0), lane.queued.element()));
     }
 
     @Override
@@ -274,11 +278,11 @@ abstract class Courier<T extends Errand> implements Part {
 
     @Override
     Message request(long requestId) {
-      Request request = pack(requestId, lane.shardId, errands);
-      for (T errand : errands) {
-        if (!errand.mayHaveLanded()) {
-          firstTries.add(errand);
-          errand.setMayHaveLanded(true);
+      Request request = pack(requestId, lane.shardId, items);
+      for (T item : items) {
+        if (!item.mayHaveLanded()) {
+          firstTries.add(item);
+          item.setMayHaveLanded(true);
         }
       }
       return request;
@@ -290,18 +294,18 @@ abstract class Courier<T extends Errand> implements Part {
       lane.tookMillis = lane.answeredAtMillis - sentAtMillis;
       if (reply instanceof Refusal.Redirect redirect) {
         if (isPassedOn()) {
-          errands.forEach(errand -> errand.lost(true));
+          items.forEach(item -> item.lost(true));
         }
         leaders.turnedAway(lane.shardId, peer.id, redirect.leader());
         if (redirect.mapVersion() > routedBy.map().version()) {
           peer.probe();
         }
       } else if (reply instanceof Refusal.Rejected rejected) {
-        firstTries.forEach(errand -> errand.setMayHaveLanded(false));
-        errands.forEach(errand -> ledger.fail(errand, rejected.code(), rejected.message()));
+        firstTries.forEach(item -> item.setMayHaveLanded(false));
+        items.forEach(item -> inFlight.fail(item, rejected.code(), rejected.message()));
       } else {
-        unpack(reply, errands);
-        if (errands.stream().allMatch(errand -> errand.isDone())) {
+        unpack(reply, items);
+        if (items.stream().allMatch(item -> item.isDone())) {
           leaders.served(lane.shardId);
         } else {
           leaders.turnedAway(lane.shardId, peer.id, peer.id);
@@ -312,18 +316,18 @@ abstract class Courier<T extends Errand> implements Part {
 
     @Override
     void lost(boolean mayHaveArrived) {
-      firstTries.forEach(errand -> errand.setMayHaveLanded(false));
-      errands.forEach(errand -> errand.lost(mayHaveArrived));
+      firstTries.forEach(item -> item.setMayHaveLanded(false));
+      items.forEach(item -> item.lost(mayHaveArrived));
       end();
     }
 
     private void end() {
       lane.inFlight.remove(this);
       lane.inFlightBytes -= bytes;
-      for (T errand : errands) {
-        if (!errand.isDone()) {
-          beforeResend(errand);
-          carry(errand);
+      for (T item : items) {
+        if (!item.isDone()) {
+          beforeResend(item);
+          carry(item);
         }
       }
       lane.stir();

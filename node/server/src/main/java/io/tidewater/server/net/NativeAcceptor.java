@@ -9,7 +9,7 @@ import io.tidewater.transport.Receiver;
 import io.tidewater.transport.TransportException;
 
 /** Admits connections to the native port, as a peer's or a client's. It runs on I/O threads. */
-public final class Doorman implements Acceptor {
+public final class NativeAcceptor implements Acceptor {
   private final AddressBook book;
   private final Security security;
   private final Peers peers;
@@ -17,7 +17,7 @@ public final class Doorman implements Acceptor {
   private final int connectionsMax;
   private volatile boolean serving;
 
-  public Doorman(
+  public NativeAcceptor(
       AddressBook book, Security security, Peers peers, Clients clients, NetLimits limits) {
     this.book = book;
     this.security = security;

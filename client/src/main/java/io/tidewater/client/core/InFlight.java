@@ -4,20 +4,20 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The errands that have no result yet, oldest first. It fails those that run out of time. */
-final class Ledger<T extends Ledger.Entry> {
-  /** An errand as its ledger knows it. */
+/** The items that have no result yet, oldest first. It fails those that run out of time. */
+final class InFlight<T extends InFlight.Entry> {
+  /** An item as its table knows it. */
   abstract static class Entry {
     private long serial;
 
-    /** Its neighbours among the open errands. A set would cost two more cache misses. */
+    /** Its neighbours among the open items. A set would cost two more cache misses. */
     private @Nullable Entry older;
 
     private @Nullable Entry newer;
     private long deadlineMillis;
     private boolean done;
 
-    /** Its place among those of its ledger, from 1. */
+    /** Its place among those of its table, from 1. */
     final long serial() {
       return serial;
     }
@@ -28,7 +28,7 @@ final class Ledger<T extends Ledger.Entry> {
 
     abstract boolean mayHaveLanded();
 
-    /** Tells the caller. Only the ledger calls this, once. */
+    /** Tells the caller. Only the table calls this, once. */
     abstract void failed(Failure failure);
   }
 
@@ -43,35 +43,35 @@ final class Ledger<T extends Ledger.Entry> {
   private long lastSerial;
 
   /** A timeout of {@link Scheduler#NEVER} is none. */
-  Ledger(Cluster cluster, long timeoutMillis) {
+  InFlight(Cluster cluster, long timeoutMillis) {
     this.cluster = cluster;
     this.timeoutMillis = timeoutMillis;
     expiry = cluster.scheduler.alarm(this::expire);
   }
 
   void add(T added) {
-    Entry errand = added;
-    errand.serial = ++lastSerial;
-    errand.older = newest;
+    Entry item = added;
+    item.serial = ++lastSerial;
+    item.older = newest;
     if (newest == null) {
-      oldest = errand;
+      oldest = item;
     } else {
-      newest.newer = errand;
+      newest.newer = item;
     }
-    newest = errand;
+    newest = item;
     if (timeoutMillis != Scheduler.NEVER) {
-      errand.deadlineMillis = cluster.scheduler.now() + timeoutMillis;
-      expiry.ringBy(errand.deadlineMillis);
+      item.deadlineMillis = cluster.scheduler.now() + timeoutMillis;
+      expiry.ringBy(item.deadlineMillis);
     }
   }
 
   /** Returns whether it was still open, in which case the caller must give its result. */
-  boolean finish(Entry errand) {
-    if (errand.done) {
+  boolean finish(Entry item) {
+    if (item.done) {
       return false;
     }
-    errand.done = true;
-    unlink(errand);
+    item.done = true;
+    unlink(item);
     while (!waiters.isEmpty() && waiters.element().serial < floor()) {
       CompletableFuture<@Nullable Void> future = waiters.remove().future;
       cluster.scheduler.defer(() -> future.complete(null));
@@ -79,9 +79,9 @@ final class Ledger<T extends Ledger.Entry> {
     return true;
   }
 
-  void fail(Entry errand, String code, String reason) {
-    if (finish(errand)) {
-      errand.failed(new Failure(code, reason, errand.mayHaveLanded()));
+  void fail(Entry item, String code, String reason) {
+    if (finish(item)) {
+      item.failed(new Failure(code, reason, item.mayHaveLanded()));
     }
   }
 
@@ -96,7 +96,7 @@ final class Ledger<T extends Ledger.Entry> {
     return oldest == null ? lastSerial + 1 : oldest.serial;
   }
 
-  /** Completes once every errand added so far has its result. */
+  /** Completes once every item added so far has its result. */
   CompletableFuture<@Nullable Void> drained() {
     CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
     if (oldest == null) {
@@ -107,19 +107,19 @@ final class Ledger<T extends Ledger.Entry> {
     return future;
   }
 
-  private void unlink(Entry errand) {
-    if (errand.older == null) {
-      oldest = errand.newer;
+  private void unlink(Entry item) {
+    if (item.older == null) {
+      oldest = item.newer;
     } else {
-      errand.older.newer = errand.newer;
+      item.older.newer = item.newer;
     }
-    if (errand.newer == null) {
-      newest = errand.older;
+    if (item.newer == null) {
+      newest = item.older;
     } else {
-      errand.newer.older = errand.older;
+      item.newer.older = item.older;
     }
-    errand.older = null;
-    errand.newer = null;
+    item.older = null;
+    item.newer = null;
   }
 
   private void expire() {

@@ -15,7 +15,7 @@ import java.util.Objects;
  * group of a large cluster needs connections to those alone. A deputy keeps no state: to both ends
  * it is a part of the network. A node that gets no answer tries the next of its circle.
  */
-final class Deputies {
+final class HeartbeatProxies {
   /** Stands for every node of the control group, which are all reached the same way. */
   private static final int CONTROL = 0;
 
@@ -27,7 +27,7 @@ final class Deputies {
   /** The deputy to use for each other end; this node itself where there is none. */
   private final Map<Integer, Integer> paths = new HashMap<>();
 
-  Deputies(Platform platform, AddressBook book, MapCache cache, int circles) {
+  HeartbeatProxies(Platform platform, AddressBook book, MapCache cache, int circles) {
     this.platform = platform;
     this.book = book;
     this.cache = cache;

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The nodes that pass this client's requests on, once there are more leaders than it may have
  * connections. Each shard is entered through one circle, so a node passes on to few leaders too.
  */
-final class Entrances implements Proxies {
-  /** For requests and probes, at an entrance and at the one that stands in for it. */
+final class CircleProxies implements Proxies {
+  /** For requests and probes, at a proxy and at the one that stands in for it. */
   private static final int CONNECTIONS_A_CIRCLE = 4;
 
   private final Cluster cluster;
@@ -21,7 +21,7 @@ final class Entrances implements Proxies {
   private int leadersMax = ClientCore.CONNECTIONS_DEFAULT;
   private boolean inUse;
 
-  Entrances(Cluster cluster, int spread) {
+  CircleProxies(Cluster cluster, int spread) {
     this.cluster = cluster;
     this.spread = spread;
   }

@@ -1,7 +1,7 @@
 package io.tidewater.client.core;
 
 /** Something that a caller wants carried out, from the call until its result. */
-abstract class Errand extends Ledger.Entry {
+abstract class PendingRequest extends InFlight.Entry {
   private boolean mayHaveLanded;
   private boolean astray;
 
