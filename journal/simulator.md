@@ -226,7 +226,9 @@ Twelve of 100,000 seeds failed, none of them on `NO_SAVED_JOB_LOST`. They had si
 We had put the quota's seeds down to the copy of the log, since set-aside files were on the disk. What gave them away was a `done-1` marker beside shard 1's files.
 Reading every other deletion then found three more that a power cut could undo: a ballast piece, a damaged control state, and the marker that makes a start drop a diverged replica's log. The last would have dropped the new replica's log too.
 
-Suspects still run one at a time, so 64 jobs of an hour that lose two workers cost 64 worker-hours. Running them in halving groups would cost the culprit's workers one or two more crashes. That was weighed and not built.
+That was not enough for the suspects. In storms that only kill clients, 1 seed of 60 still had 38 slow jobs left after a minute, as a worker of many slots ran one at a time.
+Grouping suspects from the start would cost every real culprit a third crash in company. So they run singly until 5 s of them have completed, then in groups of twice as many as have completed, and singly again once a group is lost.
+A shard that loses the dispatcher takes a suspect to have run alone, and would charge the whole group. A lease in a group is therefore recorded with one loss fewer (`WorkerCrashTest`).
 
 Seed 40180151 at 2bf055e5 had 20 shards and 7 queues on a dispatcher of 64 KB, which started about four jobs a second. Its records had made the bound on credit negative, so every session seemed both low on credit and hoarding it.
 Each spoke at every tick, and lost its round and its place in the lists of types every two seconds. A dispatcher of the least size meets that at about 2,700 shards (`CrowdingTest`). Mending that alone did not make the seed pass at its commit, so we forced its sizes on other seeds, and 16 of 24 failed, even in calm weather.

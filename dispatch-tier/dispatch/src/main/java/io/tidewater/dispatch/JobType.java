@@ -49,6 +49,8 @@ final class JobType implements Throttle.Owner {
   /** The claim to try first, so that pools take turns. */
   int nextClaim;
 
+  final Acquittals acquittals = new Acquittals();
+
   /** Jobs that wait to run alone. They stand apart, so that the rest need not wait for them. */
   private @Nullable SequencedSet<BufferedJob> suspects;
 

@@ -31,6 +31,8 @@ final class Lease extends HeldJob {
   /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
   boolean timed;
 
+  private boolean inGroup;
+
   final Run<Claim> run;
 
   @Nullable PendingReport extension;
@@ -68,6 +70,15 @@ final class Lease extends HeldJob {
 
   void stop() {
     running = false;
+  }
+
+  /** It is a crash suspect's, and has other suspects for company. */
+  void markInGroup() {
+    inGroup = true;
+  }
+
+  boolean isInGroup() {
+    return inGroup;
   }
 
   void markRecorded() {

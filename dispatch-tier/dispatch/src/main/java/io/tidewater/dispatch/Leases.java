@@ -114,6 +114,7 @@ final class Leases {
       if (lease.type.policy.maxRunMillis() > lease.lengthMillis) {
         doubtWorker(lease, Worker.Standing.SILENT);
       }
+      lease.type.acquittals.expired(lease);
       boolean shared = Quarantine.isSharedLoss(lease, now);
       abandon(lease, now);
       PendingReport report = report(lease, Outcome.of(lease.token, Action.EXPIRE));
@@ -327,6 +328,7 @@ final class Leases {
     JobType type = lease.type;
     if (action == Action.COMPLETE) {
       faultyWorkers.completed(lease, now);
+      type.acquittals.completed(lease, now);
       if (type.breaker.isOpen()) {
         agenda.offer(type);
       }

@@ -36,7 +36,8 @@ final class PendingReport {
       return new Report(id, outcome, sharedLoss);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline - now, Nanos.MILLI));
-    return new Report(id, new Outcome(lease.token, Outcome.Action.EXTEND, "", millis), false);
+    return new Report(
+        id, new Outcome(lease.token, Outcome.Action.EXTEND, "", millis), lease.isInGroup());
   }
 
   void await(Answer answer, int index) {

@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +35,10 @@ final class Quarantine {
   /** A worker that is set aside for one of a type's suspects. */
   private static final class Ward {
     final Taker taker;
+
+    /** Those that started with {@link #lease}, and stand in for it in turn. */
+    final ArrayDeque<Lease> group = new ArrayDeque<>(0);
+
     Claim claim;
     long until;
     long turnEndsAt = Long.MAX_VALUE;
@@ -103,6 +108,9 @@ final class Quarantine {
    */
   void release(long now) {
     wards.removeIf(ward -> {
+      while (ward.lease != null && !ward.lease.running && !ward.group.isEmpty()) {
+        ward.lease = ward.group.remove();
+      }
       Claim following = following(ward.lease, ward.turnEndsAt, now);
       if (following != null && !ward.taker.ended && ward.taker.worker.leases == 0) {
         ward.claim = following;
@@ -256,6 +264,23 @@ final class Quarantine {
       ward.until = now + holdFor(job);
       ward.turnEndsAt = Math.min(ward.turnEndsAt, now + HOLD);
       ward.lease = starter.start(job, ward.claim, taker, now);
+      startGroupWith(ward.lease, ward, now);
+    }
+  }
+
+  private void startGroupWith(Lease first, Ward ward, long now) {
+    int size =
+        first.sharedLosses == Relayed.LOSSES_TO_RUN_ALONE
+            ? first.type.acquittals.groupSize(now)
+            : 1;
+    while (ward.group.size() + 1 < size && ward.taker.busy < ward.taker.slots) {
+      BufferedJob job = next(ward.claim, now);
+      if (job == null || job.relayed.sharedLosses() != first.sharedLosses) {
+        return;
+      }
+      first.markInGroup();
+      ward.group.add(starter.start(job, ward.claim, ward.taker, now));
+      ward.group.getLast().markInGroup();
     }
   }
 

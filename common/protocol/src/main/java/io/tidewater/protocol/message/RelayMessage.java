@@ -248,7 +248,8 @@ public sealed interface RelayMessage extends Message {
    * An outcome for the shard to record. The shard works out retries and dead letters. {@code
    * EXTEND} records the lease, to end {@code millis} from now; any other action gives the job back.
    *
-   * @param sharedLoss the lease expired, but any of its worker's jobs may have been the cause
+   * @param sharedLoss the lease expired, but any of its worker's jobs may have been the cause; or
+   *     it is extended, and is a suspect's that runs beside others
    */
   record Report(long id, Outcome outcome, boolean sharedLoss) {}
 

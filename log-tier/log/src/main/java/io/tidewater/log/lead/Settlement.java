@@ -366,6 +366,10 @@ public final class Settlement {
         Status leased =
             Versions.beforeRecording(lease, job)
                 .next(State.LEASED, attempt, endsAt, lease.leaseId());
+        if (source.sharedLoss()) {
+          // Without its dispatcher, a suspect would be taken to have run alone.
+          leased = leased.withLosses(Math.min(leased.losses(), Relayed.LOSSES_TO_RUN_ALONE - 1));
+        }
         proposals.setStatus(job.with(hasFormat3() ? leased.withExpiryClockOf(status) : leased));
       }
       case RELEASE -> {

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One job of twenty kills whichever worker is given it. */
 class WorkerCrashTest {
@@ -158,6 +159,54 @@ class WorkerCrashTest {
 
     assertThat(poisonAttempts).containsExactly(1, 1, 1, 2, 3);
     assertThat(completedAtAttempt.values()).hasSize(19).containsOnly(1);
+  }
+
+  @ParameterizedTest(name = "with its dispatcher: {0}")
+  @ValueSource(booleans = {false, true})
+  void slowSuspectsRunInGroupsUntilOneIsLostWhichChargesNone(boolean failover) {
+    enqueueTwenty(List.of());
+    for (int life = 0; life < 2; life++) {
+      assertThat(runSlowly(1)).containsExactly(20);
+      cluster.world.runFor(2 * LEASE_MILLIS);
+    }
+
+    assertThat(runSlowly(4)).containsExactly(1, 1, 1, 6);
+    if (failover) {
+      var host = cluster.host(dispatcher());
+      host.crash();
+      cluster.world.runFor(LEASE_MILLIS);
+      host.start();
+      cluster.awaitReady();
+    }
+    cluster.world.runFor(2 * LEASE_MILLIS);
+    List<Integer> groups = runSlowly(30);
+
+    assertThat(completedAtAttempt.values()).hasSize(20).containsOnly(1);
+    assertThat(groups.stream().anyMatch(size -> size > 1)).isEqualTo(failover);
+  }
+
+  /** A worker whose jobs take 2 s, and that dies in its last round. Returns each round's jobs. */
+  private List<Integer> runSlowly(int rounds) {
+    List<Delivery> jobs = new ArrayList<>();
+    Connection link =
+        cluster
+            .host(dispatcher())
+            .connect(reply ->
+                jobs.addAll(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of()));
+    link.send(
+        new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 64, LEASE_MILLIS, List.of()));
+    List<Integer> counts = new ArrayList<>();
+    for (int round = 0; round < rounds; round++) {
+      jobs.forEach(job -> completedAtAttempt.put(job.job().id(), job.lease().attempt()));
+      List<Outcome> done =
+          jobs.stream().map(job -> Outcome.of(job.lease(), Outcome.Action.COMPLETE)).toList();
+      jobs.clear();
+      link.send(new WorkerRequest.Report(2 + round, done));
+      cluster.world.runFor(2_000);
+      counts.add(jobs.size());
+    }
+    link.close();
+    return counts;
   }
 
   @Test
