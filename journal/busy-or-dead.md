@@ -44,6 +44,8 @@ past the one busy dispatcher. The evidence about throughput has to come from rea
   first, and the second is opened only after 600 ms.
 - With 30,000 workers and 3,000 producers on 64 nodes, a node needed 3,500 connections and had 9,200. The rest were second connections, witnesses and dispatchers that workers had left, all kept for 30 to 60 s, or for
   ever beside a busy first connection. Seven nodes reached their limit, and clients that were turned away then tried through witnesses too. Such connections now close after 3 s, and a full node is tried only directly.
+- Those were not the whole of it. Up to 4,096 of the connections that an overloaded node seemed to hold were in its listen queue, from which it [took one a round](real-hour.md). And a busy node was still tried by a second connection, and then through a witness, by every client that it had.
+  The transport's beats already show that the way is open, so a client now makes neither try while it hears them.
 - My first model of a busy host took peers' and clients' events strictly in turn, and flushed after each. That starved the peers as no real node does, and nothing was batched.
 
 ## Past capacity, on real processes

@@ -68,6 +68,11 @@ final class Sockets implements Dialer {
       }
 
       @Override
+      public void beat(Connection connection) {
+        core.execute(listener::beat);
+      }
+
+      @Override
       public void closed(Connection connection, TransportException cause) {
         connections.remove(connection);
         String reason = String.valueOf(cause.getMessage());

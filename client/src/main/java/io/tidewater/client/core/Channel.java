@@ -136,6 +136,13 @@ final class Channel implements Dialer.Listener {
   }
 
   @Override
+  public void beat() {
+    if (!ended && proxy == null) {
+      peer.heardBeat();
+    }
+  }
+
+  @Override
   public void closed(String reason) {
     broke(null, reason);
   }

@@ -12,6 +12,9 @@ public interface Dialer {
 
     void received(Message message);
 
+    /** The node has nothing to say yet, but the way to it and back is open. */
+    default void beat() {}
+
     /** The link broke, or could not be made. */
     void closed(String reason);
 

@@ -252,6 +252,10 @@ final class Peer {
     cluster.changed();
   }
 
+  void heardBeat() {
+    suspicion.heardBeat();
+  }
+
   void heard(Channel channel) {
     everHeard = true;
     full = false;

@@ -24,6 +24,9 @@ final class Suspicion {
   /** A busy node answers sooner as a rule, and a second connection would only add to its work. */
   private static final long PROXY_AFTER_MILLIS = 1_600;
 
+  /** A node that is behind beats within a second of each message that it reads. */
+  private static final long BEAT_TRUSTED_MILLIS = 2_000;
+
   private final Peer suspect;
   private final Cluster cluster;
   private final Scheduler.Alarm nextRound;
@@ -31,6 +34,7 @@ final class Suspicion {
   private long sinceMillis = Scheduler.NEVER;
   private boolean vouchedFor;
   private long pauseMillis;
+  private long wayOpenUntilMillis = Long.MIN_VALUE;
   private int witnessTurn;
 
   Suspicion(Peer suspect, Cluster cluster) {
@@ -59,6 +63,7 @@ final class Suspicion {
   void drop() {
     sinceMillis = Scheduler.NEVER;
     vouchedFor = false;
+    wayOpenUntilMillis = Long.MIN_VALUE;
     nextRound.cancel();
     forgetCheck();
   }
@@ -66,6 +71,13 @@ final class Suspicion {
   /** An open connection has broken, so a new one has yet to have its chance. */
   void forgetVouching() {
     vouchedFor = false;
+  }
+
+  /** Shows that the node is only busy, and that other connections would just add to its work. */
+  void heardBeat() {
+    if (isRaised()) {
+      wayOpenUntilMillis = cluster.scheduler.now() + BEAT_TRUSTED_MILLIS;
+    }
   }
 
   private boolean begin() {
@@ -134,6 +146,9 @@ final class Suspicion {
     void answered(Reply reply) {
       check = null;
       if (reply instanceof Routing.NodeChecked checked && checked.answers()) {
+        if (cluster.scheduler.now() < wayOpenUntilMillis && suspect.hasOpenChannel()) {
+          return;
+        }
         boolean hasWaited = cluster.scheduler.now() - sinceMillis >= PROXY_AFTER_MILLIS;
         if (vouchedFor && (hasWaited || suspect.isProxied() || !suspect.hasOpenChannel())) {
           suspect.tryThrough(witness);

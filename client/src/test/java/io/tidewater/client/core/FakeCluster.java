@@ -47,6 +47,7 @@ final class FakeCluster implements Dialer, Clock {
     private final ArrayDeque<Message> toClient = new ArrayDeque<>();
     private boolean opened;
     private boolean broken;
+    private boolean proxied;
 
     FakeLink(int node, Listener listener) {
       this.node = node;
@@ -67,6 +68,14 @@ final class FakeCluster implements Dialer, Clock {
     @Override
     public void close() {
       links.remove(this);
+    }
+
+    boolean isProxied() {
+      return proxied;
+    }
+
+    void beat() {
+      listener.beat();
     }
 
     void breakOff() {
@@ -217,6 +226,7 @@ final class FakeCluster implements Dialer, Clock {
       if (link.toNode.peek() instanceof Routing.Proxy proxy) {
         link.toNode.remove();
         link.node = proxy.node();
+        link.proxied = true;
         return;
       }
       while (!link.toNode.isEmpty()) {

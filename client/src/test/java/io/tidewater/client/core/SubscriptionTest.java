@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.client.core.FakeCluster.FakeLink;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
@@ -189,6 +190,23 @@ final class SubscriptionTest implements Subscription.Listener {
     assertThat(cluster.take(Subscribe.class)).isEmpty();
     assertThat(cluster.checks).isBetween(3, 5);
     assertThat(cluster.dials - dials).as("the try through the witness").isEqualTo(1);
+  }
+
+  @Test
+  void aBusyDispatcherIsNotDialledAgainWhileItsConnectionBeats() {
+    subscribe();
+    deliver(first, 2);
+    cluster.busy.add(first);
+    int dials = cluster.dials;
+    started.forEach(this::complete);
+    for (int beat = 0; beat < 4; beat++) {
+      cluster.run(1_000);
+      feeds.get(first).link().beat();
+    }
+    assertThat(cluster.dials).isEqualTo(dials);
+
+    cluster.run(3_500);
+    assertThat(cluster.links).as("the way may have been cut since").anyMatch(FakeLink::isProxied);
   }
 
   @Test

@@ -243,6 +243,12 @@ public final class Connection implements Link {
     }
   }
 
+  void heardBeat() {
+    if (open) {
+      Objects.requireNonNull(receiver).beat(this);
+    }
+  }
+
   void beat() {
     Channel current = Objects.requireNonNull(channel);
     if (outbound.unsentBytes() == 0 && current.isWritable()) {

@@ -116,6 +116,8 @@ final class Inbound extends ChannelInboundHandlerAdapter {
       connection.shake(Frames.HANDSHAKES.readPrefix(body));
     } else if (kind != Frames.BEAT) {
       throw new TransportException(Kind.MALFORMED, "a frame of kind " + kind + " is out of place");
+    } else {
+      connection.heardBeat();
     }
   }
 

@@ -23,6 +23,9 @@ public interface Receiver {
    */
   default void incomplete(Connection connection, int frameBytes, long tag) {}
 
+  /** The other side has nothing to say yet, but the way to it and back is open. */
+  default void beat(Connection connection) {}
+
   /** The last call; it also reports a dial that failed. */
   void closed(Connection connection, TransportException cause);
 }
