@@ -48,8 +48,10 @@ Where the median is itself past the harmless level, a node must now be four time
 That treated the symptom. A node's two shards go to two others, and two swamped nodes of 48 do not move the median, so the guard above never fired and the takers were relieved in their turn.
 The control group now remembers each node's share of all work when it relieves one. A node whose share has since grown by 15% is not relieved. If it is behind and worse off than the first was, the first gets its work back.
 
-Thirty machines at the edge of their capacity showed two more faults. One relief failed, and six other nodes were relieved in the next four seconds, as all were near their limit. So a failed relief now bars, for 30 s,
-that of any node that does better than the swamped one did. And when the nodes came back, 33 of the 60 shards changed leaders, since the search for a lighter node went depth first and took the first chain that it found. It now tries short chains first.
+Thirty machines at the edge of their capacity showed two more faults. One relief failed, and six other nodes were relieved in the next four seconds, as all were near their limit. I first barred only nodes that did better than the swamped one had.
+But the figures of a node that has fallen behind grow without end, and among 63 nodes at 360,000 to 450,000 jobs a second, twelve were still relieved in 22 s. A failed relief now bars every other for 30 s, and each relief has 5 s to show its effect before the next. That last version was not run on real machines.
+
+When the nodes came back, 33 of the 60 shards changed leaders, since the search for a lighter node went depth first and took the first chain that it found. It now tries short chains first.
 
 Among 1,008 new processes, each dispatcher in turn lagged while its code was compiled, was marked slow, and passed the queue to another as cold. Twelve nodes were relieved in 22 s, and jobs waited 34 s.
 A node is now not judged in its first 20 s of a role, and the fifth that may be relieved is of the nodes at work. The longest wait was then 1.2 s. The first run also began while nodes were still starting, so not all of the gain is this change's.

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that has taken on another's work may be slow for that alone, and relieving it would
  * pass on still more. If it does worse than the other did, the other gets the work back. That shows
- * the cluster to have no room, so for a while only a node that does worse still is relieved.
+ * the cluster to have no room, so none is relieved for a while.
  */
 final class SlowNodes {
   /** Below these a node harms no one, however quick the others are. */
@@ -32,6 +32,9 @@ final class SlowNodes {
 
   /** A collection or a burst of compiling is over sooner. */
   private static final long PATIENCE_MILLIS = 3_500;
+
+  /** By then a relief that swamps other nodes has been taken back, so the next waits for it. */
+  private static final long TRIAL_MILLIS = PATIENCE_MILLIS + 1_500;
 
   /** A JVM is slow at whatever work is new to it, and the next node would be no quicker. */
   private static final long WARM_UP_MILLIS = 20_000;
@@ -62,8 +65,7 @@ final class SlowNodes {
   private final Set<Integer> slow = new TreeSet<>();
   private final long restMillis;
   private long updatedAtMillis;
-  private long swampedMicros;
-  private long noRoomUntilMillis = Long.MIN_VALUE;
+  private long noReliefUntilMillis = Long.MIN_VALUE;
 
   /** Nodes that the map shows as slow start their rest afresh. */
   SlowNodes(ClusterMap map, Pacing pacing, long nowMillis) {
@@ -86,6 +88,7 @@ final class SlowNodes {
     updatedAtMillis = nowMillis;
     long atWork = reports.values().stream().filter(load -> workOf(load) > 0).count();
     double allWork = Math.max(1, reports.values().stream().mapToLong(SlowNodes::workOf).sum());
+    boolean mayRelieve = nowMillis >= noReliefUntilMillis;
     long usualLag = median(reports, Load::lagMicros);
     long usualCommit = median(reports, Load::commitMicros);
     reports.forEach((node, load) -> {
@@ -117,17 +120,16 @@ final class SlowNodes {
         } else if (giver != null) {
           if (harmMicros > historyOf(giver).harmMicros) {
             giveBack(giver, nowMillis);
-            swampedMicros = harmMicros;
-            noRoomUntilMillis = nowMillis + restMillis;
             history.behindMillis = 0;
           }
         } else if (nowMillis >= history.keepsWorkUntilMillis
-            && (nowMillis >= noRoomUntilMillis || harmMicros > swampedMicros)
+            && mayRelieve
             && slow.size() < Math.max(1, atWork / RELIEVED_SHARE_MAX)) {
           history.harmMicros = harmMicros;
           history.sharesBefore = new TreeMap<>();
           reports.forEach((each, its) -> history.sharesBefore.put(each, workOf(its) / allWork));
           relieve(node, nowMillis);
+          noReliefUntilMillis = Math.max(noReliefUntilMillis, nowMillis + TRIAL_MILLIS);
         }
       }
     });
@@ -146,6 +148,7 @@ final class SlowNodes {
   private void giveBack(int node, long nowMillis) {
     History history = historyOf(node);
     history.keepsWorkUntilMillis = nowMillis + (restMillis << history.relapses);
+    noReliefUntilMillis = nowMillis + restMillis;
     slow.remove(node);
   }
 

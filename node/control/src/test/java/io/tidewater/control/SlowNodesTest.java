@@ -85,10 +85,9 @@ class SlowNodesTest {
     assertThat(after(1)).isEmpty();
     List.of(2, 3).forEach(node -> report(node, 1, 4));
     report(1, 30, 40);
-    report(4, 30, 40);
-    assertThat(after(15)).as("there is no room for the work of others either").isEmpty();
-    report(5, 300, 400);
-    assertThat(after(4)).containsExactly(5);
+    report(4, 300, 400);
+    assertThat(after(25)).as("there is no room for the work of others either").isEmpty();
+    assertThat(after(5)).contains(4);
   }
 
   @Test
@@ -97,6 +96,15 @@ class SlowNodesTest {
     report(2, 1_500, 10, 20);
     report(4, 10, 20);
     assertThat(after(20)).containsExactlyInAnyOrder(1, 4);
+  }
+
+  @Test
+  void oneReliefShowsItsEffectBeforeTheNext() {
+    report(1, 30, 40);
+    after(1);
+    report(2, 30, 40);
+    assertThat(after(7)).containsExactly(1);
+    assertThat(after(1)).containsExactlyInAnyOrder(1, 2);
   }
 
   private void relieveTheFirstOfThirty() {
