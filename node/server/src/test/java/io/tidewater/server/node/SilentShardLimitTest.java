@@ -1,5 +1,9 @@
 package io.tidewater.server.node;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.LongStream;
+import java.util.Collections;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
@@ -85,6 +89,32 @@ final class SilentShardLimitTest {
       assertThat(startsInNext(traffic, 1_000)).isLessThanOrEqualTo(52);
     }
     assertThat(startsInNext(traffic, 5_000)).isBetween(225, 252);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 2));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void noRunOfLongPartitionsLetsTheLimitBePassed(long seed) {
+    setPolicy("default", "type0", Policy.EMPTY.withConcurrency(3).withLease(8_000L));
+    Traffic traffic = startWithBacklog(5_000);
+    var random = new Random(seed);
+
+    for (int round = 0; round < 12; round++) {
+      List<Integer> order = new ArrayList<>(NODES);
+      Collections.shuffle(order, random);
+      int side = random.nextInt(2, 4);
+      cluster.world.network().partition(order.subList(0, side), order.subList(side, NODES.size()));
+      cluster.world.runFor(random.nextInt(1_000, 25_000));
+      cluster.world.network().heal();
+      cluster.world.runFor(random.nextInt(3_000));
+    }
+
+    assertThat(traffic.runningPeak).isEqualTo(3);
+    cluster.world.runFor(20_000);
+    assertThat(startsInNext(traffic, 11_000)).isGreaterThanOrEqualTo(6);
   }
 
   private Traffic startWithBacklog(long runMillis) {
