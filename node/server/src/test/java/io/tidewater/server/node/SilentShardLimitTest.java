@@ -1,9 +1,5 @@
 package io.tidewater.server.node;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
-import java.util.Collections;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
@@ -19,12 +15,16 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Limits on seven nodes, while some shard has no majority. */
 final class SilentShardLimitTest {
