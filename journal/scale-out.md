@@ -61,3 +61,72 @@ Clients were made to close leftover connections between the two clusters, and re
 
 1,008 nodes, each held to one core, 21 to a machine of 8 cores. They were ready 47 s after launch. Under the first 38 s of `zone-loss.json`, without its slow downstream, the longest wait was **1.24 s**, from 8.2 s, and enqueue p99 was 39.
 Five calls in turn for the stats of 40,000 types took **3.9, 1.9, 1.1**, 0.95 and 1.0 s, which is no better than before. Nothing was done about those. Sixty nodes on one machine were not run.
+
+## The second sitting
+
+The same tunnel, and this time NTP held the clocks within a millisecond. [three-machines.md](three-machines.md) has the runs on three servers. Servers here have 4 cores, and payloads are small. Generators lost up to 3.7 cores to their neighbours,
+and I dropped the worst two between runs. No run lost a job.
+
+### Thirty nodes against ten clusters of three
+
+Both shapes ran side by side on the same 30 machines, and took the load in turn. The table has enqueue p99 in ms, in steps of 12 s of the calm workload, with 1,200 producers and 12,000 workers. The second pair of runs came after [the mending of the listen queue](real-hour.md).
+
+| Jobs/s | 30 nodes | Ten of 3 | 30 nodes | Ten of 3 |
+|---|---|---|---|---|
+| 27,000 | 16 | 22 | 30 | 39 |
+| 54,000 | 20 | 23 | 25 | 33 |
+| 90,000 | 644 | 30 | 28 | 42 |
+| 135,000 | 846 | 32 | 37 | 58 |
+| 180,000 | 46 | 59 | 43 | 51 |
+| 225,000 | 301 | 40 | 54 | 101 |
+| 270,000 | 1,195, fell behind | 220, with waits of 2 s | 1,084, fell behind | 121 |
+
+In the first column one generator lost 3.5 cores at 90,000 and 135,000, and its tunnel dropped 25,000 packets. At 270,000 the tunnels of all the generators dropped packets for the large cluster, and hardly any for the small ones.
+A producer of the large cluster spreads its jobs over 30 connections, not 3, and the generators' machines used 4.5 cores against 3.5. The servers used 2.5 against 2.2.
+
+| `brownout-short.json`, jobs/s | 30 nodes | Ten of 3 |
+|---|---|---|
+| 45,000 | **32.8** | 18.8, passed |
+| 54,000 | **32.0** | **32.1** |
+| 90,000 | **45.7** | **33.0** |
+
+Every other condition held in all six. **The target of 70% is missed:** the control passed once, and 30 nodes never. In that pair the worst generator lost 1.2 cores in the one run and 0.5 in the other, and like runs differ by more than the shapes do.
+So the machines decide what passes. [The bare program](three-machines.md#the-floor) itself had a p99 of 26 ms or more with 45,000 small jobs a second on three. By the rate at which they keep up, 30 nodes reached 225,000 and the control at least 270,000, which is 83% at most.
+
+One node was frozen for two thirds of every 100 ms at 54,000 jobs a second, in two runs. The first relieved it after 4 s.
+
+| | Before | First 5 s | Next 5 s | Next 15 s | Last 15 s |
+|---|---|---|---|---|---|
+| A generator lost 3.3 cores throughout | 61 | 91 | 72 | 46 | 56 |
+| A generator's tunnel dropped packets in the fourth window | 29 | 65 | 31 | 142 | 30 |
+
+The p99 is back where it was within 10 s, but **not within 25 ms**, where it had not been before either.
+
+### 450,000 jobs a second
+
+Sixty-three servers, since the host took one of 64 away, and 41 generators of 6 or 8 cores, with 3,000 producers and 30,000 workers. **The target is missed.**
+
+| Workload | Jobs/s | Enqueue p99 | Cores that a server's machine used, mean and most | Connections a node, mean and most |
+|---|---|---|---|---|
+| Calm | 135,000 | 35 | 2.0, 2.6 | 4,500, 4,900 |
+| | 270,000 | 48 | 2.3, 2.7 | 4,400, 4,500 |
+| | 360,000 | **1,909** | 2.5, 2.9 | 4,500, 8,100 |
+| | 450,000 | **4,820** | 2.7, 3.2 | 5,800, 18,600 |
+| `brownout-short` | 450,000 | **6,746** (void) | 2.7, 3.1 | 6,200, 11,100 |
+
+The calm run left 365 sends unanswered and 372 jobs unfinished at its deadline. The brownout saved and finished all of its jobs in time, which no earlier try had done.
+
+The servers themselves used 1.2 of their 4 cores, and the tunnel and the kernel 1.5. The nodes that fell behind had lost about half a core more to neighbours, and resent hundreds to thousands of packets a second. Relief then made it worse, and [has been changed since](relieving-slow-nodes.md#not-flapping).
+Connections still grow on a node that has fallen seconds behind, since its clients give it up after 5 s. So the measured limit is about 4,300 jobs a second for each such machine, against 7,500 among 30. Ten times the load would take a hundred of them, which was not tried.
+
+### A thousand processes
+
+1,000 nodes, each held to one core, 25 to a machine of 6 or 8 cores, were ready 52 s after launch. Under the same first load as before, the longest wait was **190 ms**, from 1.24 s, and enqueue p99 was 24 ms. Which change did that was not separated.
+
+Stats for 40,000 types took **3.0, 2.0, 1.6, 1.1 and 1.5 s** in the first five calls, straight after the types were made, and 0.44 to 0.77 s in eight more a quarter of a minute later. Joining the lists by merging, in place of hashing them at each level, came between the sittings.
+So the target of 1 s is met once the code is compiled, and missed before. Even in the later calls the compiler was the busiest thread of the node that was asked.
+
+### Sixty nodes on one machine
+
+`smoke.json` at scale 10 on 25 cores had an enqueue p99 of 1,391 ms, with the servers using 22 cores. Sixty JVMs were each optimising the same code. Without the optimising compiler it passed, with 38 ms, so `bench` and `dev` now start nodes that way when they outnumber the cores.
+Each is one run, beside other work on the same disk.
