@@ -247,7 +247,22 @@ A review of the checks that the rebuild had loosened found five that could hide 
 | `NOTHING_EARLY` and others | 500 ms after a wrong clock, on top of any jumps | 250 ms, and not on top |
 | `EXPIRES_ON_TIME` | A late start after a release or a shared loss | Every first attempt is judged |
 
+At 825edbe4 the first of these caught `lone-loss-spared` at seed 0, and `shared-loss-charged` at seed 33.
+
+### Altered storms
+
+A fault that one seed in 50,000 meets is met in hundreds if the draw is bent towards it. [simulator-altered-storms.patch](simulator-altered-storms.patch), on 825edbe4, does that: run with `-Dhunt=NAME`.
+
+| Name | What it forces | Seeds and failures |
+|---|---|---|
+| `crowd` | The sizes of seed 40180151 | 16 of 24 before the bound on walks; 0 of 9 after |
+| `kill` | Only kills of clients, at the highest load | 1 of 60 before suspects ran in groups; 0 of 100 after |
+| `full` | Small disks and large jobs, with damaged indexes, wipes and partitions | 1 of 1,700, which [the ballast's loan](salvage.md#making-room-without-giving-up-a-copy) mended; 0 of 100 after |
+| `loss` | Only losses of data, restarts and power cuts | 0 of 800 |
+
 ## Still open
 
+- A follower that its shard needs still takes the jobs that are in flight, whether it has room or not. If another program also takes whatever is freed, its log could fill. One in 600 altered storms once stalled so; none of the 1,800 `full` ones did.
+- Seed 9135089 at e0b95316 was refused with live jobs at 24.96% of a 768 KB file system, where the check wants 25%. A node refuses before its log has shrunk to its least. Nothing was changed, and the lowest in those 1,800 storms was 27.7%.
 - No seed has one copy, a salvage, a check on rates, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
 - A truncation or a hole is durable at once, and a move between folders syncs the one that it leaves. A real file system may lose the first two, which only brings finished jobs' bytes back.
