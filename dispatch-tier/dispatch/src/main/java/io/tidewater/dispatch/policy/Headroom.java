@@ -62,7 +62,7 @@ final class Headroom<D extends Demand> {
       case PROVEN -> true;
       case UNTRIED -> free > floor && (free > 1 || flows == 1 || mayTakeLastSlot(flow, now));
       case CATCHING_UP ->
-          free > (flow.conduct.isLong() ? reserve : floor) && running.in(tier) < shares.half();
+          free > ((flow.conduct.isLong() || held(tier) >= shares.assured()) ? reserve : floor) && running.in(tier) < shares.half();
       case LONG -> free > least;
       case TRIAL ->
           free > least && ((assured && flow.conduct.running() == 0) || leavesRoom(flow, tier, now));

@@ -8,10 +8,11 @@ enum Tier {
   PROVEN,
   /** Nothing speaks against it, but it has completed nothing since the slowdown began. */
   UNTRIED,
-  /** The backlogs again, cheapest first, so that a healthy type recovers from a pause. */
-  CATCHING_UP,
   /** It keeps up, with jobs whose slots would not come back in time for quick ones. */
   LONG,
+  /** The backlogs again, cheapest first, so that a healthy type recovers from a pause. */
+  CATCHING_UP,
+  
   /** It has strikes. A few more jobs will tell chance from a slowdown. */
   TRIAL,
   /** Its jobs are on time, but it has more of them than there are slots. */
