@@ -1,6 +1,26 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.buffer.Expiries;
+import io.tidewater.dispatch.buffer.Prefetcher;
+import io.tidewater.dispatch.catalog.Catalog;
+import io.tidewater.dispatch.catalog.Listings;
+import io.tidewater.dispatch.feed.Intake;
+import io.tidewater.dispatch.feed.Sessions;
+import io.tidewater.dispatch.lease.Leases;
+import io.tidewater.dispatch.lease.Outbox;
+import io.tidewater.dispatch.lease.Strays;
 import io.tidewater.dispatch.limits.Limiter;
+import io.tidewater.dispatch.memory.Memory;
+import io.tidewater.dispatch.peers.Balancer;
+import io.tidewater.dispatch.peers.Gossip;
+import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.JobQueue;
+import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.SessionTable;
+import io.tidewater.dispatch.worker.Takers;
+import io.tidewater.dispatch.worker.Workers;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
@@ -168,8 +188,8 @@ public final class Dispatcher implements Component {
     // A shard that has not yet heard that this node is leaving may send a job at any moment.
     return sessions.isAnyInRound()
         || catalog.queues().stream()
-            .flatMap(queue -> queue.types.values().stream())
-            .anyMatch(type -> type.buffered + type.leases > 0 || type.firstSuspect() != null);
+            .flatMap(queue -> queue.types().values().stream())
+            .anyMatch(type -> type.buffered() + type.leases() > 0 || type.firstSuspect() != null);
   }
 
   /** The types that have jobs here or waiting in the log, or had some lately. */
@@ -185,18 +205,18 @@ public final class Dispatcher implements Component {
     Map<String, QueueLoad> loads = new LinkedHashMap<>();
     for (JobQueue queue : catalog.queues()) {
       // Without workers a queue has no such load, but a crowd of shards still sends heartbeats.
-      long rate = Math.max(queue.loadPerSecond, queue.fedBy.cardinality() >= CROWD ? CROWD : 0);
-      boolean active = queue.peers.isActive(self);
-      long slots = active ? queue.pools.values().stream().mapToLong(Pool::slots).sum() : 0;
+      long rate = Math.max(queue.loadPerSecond(), queue.fedBy().cardinality() >= CROWD ? CROWD : 0);
+      boolean active = queue.peers().isActive(self);
+      long slots = active ? queue.pools().values().stream().mapToLong(Pool::slots).sum() : 0;
       if (rate + slots > 0) {
-        loads.put(queue.name, new QueueLoad(rate, active ? queue.smallWorkers() : 0, slots));
+        loads.put(queue.name(), new QueueLoad(rate, active ? queue.smallWorkers() : 0, slots));
       }
     }
     return loads;
   }
 
   private void typeChanged(JobType type, long now) {
-    type.claims.forEach(claim -> claim.pool.controller.withdraw(claim.flow));
+    type.claims().forEach(claim -> claim.pool().controller().withdraw(claim.flow()));
     prefetcher.reconsider(type, now);
     expiries.policyChanged(type);
     agenda.offer(type);

@@ -1,7 +1,19 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.buffer.Prefetcher;
+import io.tidewater.dispatch.lease.Leases;
+import io.tidewater.dispatch.lease.Outbox;
+import io.tidewater.dispatch.lease.Quarantine;
 import io.tidewater.dispatch.policy.Flow;
 import io.tidewater.dispatch.policy.SlotController;
+import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.BufferedJob;
+import io.tidewater.dispatch.state.Claim;
+import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Lease;
+import io.tidewater.dispatch.state.Matcher;
+import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.Taker;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -38,33 +50,33 @@ final class Scheduler {
 
   void run(long now) {
     quarantine.release(now);
-    for (JobType type = agenda.types.poll(); type != null; type = agenda.types.poll()) {
+    for (JobType type = agenda.types().poll(); type != null; type = agenda.types().poll()) {
       type.leaveAgenda();
       quarantine.note(type);
       if (startWhereSlotsAbound(type, now)) {
         agenda.offer(type);
       } else if (type.canStart(now)) {
-        for (Claim claim : type.claims) {
-          claim.pool.controller.offer(claim.flow, now);
-          agenda.wake(claim.pool);
+        for (Claim claim : type.claims()) {
+          claim.pool().controller().offer(claim.flow(), now);
+          agenda.wake(claim.pool());
         }
       }
-      if (type.queue.matcher != null) {
-        type.queue.matcher.offered(type);
+      if (type.queue().matcher() != null) {
+        type.queue().matcher().offered(type);
       }
       noteProbing(type, now);
     }
-    for (Matcher matcher : agenda.matchers) {
+    for (Matcher matcher : agenda.matchers()) {
       matcher.findTypes(pool -> fill(pool, now), now);
     }
-    for (Pool pool = agenda.pools.poll(); pool != null; pool = agenda.pools.poll()) {
+    for (Pool pool = agenda.pools().poll(); pool != null; pool = agenda.pools().poll()) {
       pool.leaveAgenda();
       fill(pool, now);
     }
-    for (Matcher matcher : agenda.matchers) {
+    for (Matcher matcher : agenda.matchers()) {
       matcher.findPools(pool -> fill(pool, now), now);
     }
-    agenda.matchers.removeIf(Matcher::isDone);
+    agenda.matchers().removeIf(Matcher::isDone);
     quarantine.admit(now);
   }
 
@@ -73,18 +85,18 @@ final class Scheduler {
    * share a limit, though, so a limited one starts one job, and true is returned for another turn.
    */
   private boolean startWhereSlotsAbound(JobType type, long now) {
-    int claims = type.claims.size();
-    boolean limited = type.throttle.isLimited();
-    for (int tried = 0; tried < claims && type.buffered > 0; tried++) {
+    int claims = type.claims().size();
+    boolean limited = type.throttle().isLimited();
+    for (int tried = 0; tried < claims && type.buffered() > 0; tried++) {
       Claim claim = type.nextClaim();
-      Pool pool = claim.pool;
-      if (!pool.key.polled()
-          && pool.freeSlots - (limited ? 1 : type.buffered) >= pool.slots() / 4
-          && !pool.controller.hasWaiters()) {
-        pool.controller.review(now);
-        while (pool.freeSlots > 0
+      Pool pool = claim.pool();
+      if (!pool.key().polled()
+          && pool.freeSlots() - (limited ? 1 : type.buffered()) >= pool.slots() / 4
+          && !pool.controller().hasWaiters()) {
+        pool.controller().review(now);
+        while (pool.freeSlots() > 0
             && type.canStart(now)
-            && pool.controller.admits(claim.flow, now)) {
+            && pool.controller().admits(claim.flow(), now)) {
           startOldest(claim, now);
           if (limited) {
             return true;
@@ -96,25 +108,25 @@ final class Scheduler {
   }
 
   private void fill(Pool pool, long now) {
-    pool.slots.count(now);
-    pool.controller.review(now);
-    while (pool.freeSlots > 0) {
-      Flow<Claim> flow = pool.controller.next(now);
+    pool.slotCounts().count(now);
+    pool.controller().review(now);
+    while (pool.freeSlots() > 0) {
+      Flow<Claim> flow = pool.controller().next(now);
       if (flow == null) {
         break;
       }
-      if (pool.key.polled() && !flow.isQuick(now) && sparesPoll(pool)) {
+      if (pool.key().polled() && !flow.isQuick(now) && sparesPoll(pool)) {
         continue;
       }
       startOldest(flow.demand(), now);
-      pool.controller.offer(flow, now);
-      noteProbing(flow.demand().type, now);
+      pool.controller().offer(flow, now);
+      noteProbing(flow.demand().type(), now);
     }
-    if (pool.queue.peers.wide() && pool.controller.backoff() != null) {
-      agenda.backingOff.add(pool);
+    if (pool.queue().peers().wide() && pool.controller().backoff() != null) {
+      agenda.backingOff().add(pool);
     }
-    if (pool.controller.hasWaiters()) {
-      pool.controller.leftWaiting();
+    if (pool.controller().hasWaiters()) {
+      pool.controller().leftWaiting();
       contended.add(pool);
     }
   }
@@ -125,9 +137,12 @@ final class Scheduler {
    */
   private static boolean sparesPoll(Pool pool) {
     Taker poll = pool.nextTaker();
-    boolean othersExist = pool.running > poll.busy || pool.takersWithRoom() > 1;
-    if (poll.busy > 0 && !poll.hasSlowJob && othersExist && pool.controller.hasAssuredShare()) {
-      poll.limitTo(poll.busy);
+    boolean othersExist = pool.running() > poll.busy() || pool.takersWithRoom() > 1;
+    if (poll.busy() > 0
+        && !poll.hasSlowJob()
+        && othersExist
+        && pool.controller().hasAssuredShare()) {
+      poll.limitTo(poll.busy());
       poll.refresh();
       return true;
     }
@@ -136,30 +151,30 @@ final class Scheduler {
   }
 
   private void startOldest(Claim claim, long now) {
-    start(Objects.requireNonNull(claim.type.oldest()), claim, claim.pool.nextTaker(), now);
+    start(Objects.requireNonNull(claim.type().oldest()), claim, claim.pool().nextTaker(), now);
   }
 
   private Lease startAlone(BufferedJob job, Claim claim, Taker taker, long now) {
     Lease lease = start(job, claim, taker, now);
     // A start takes the type out of line, though its other jobs may still be waiting.
-    claim.pool.controller.offer(claim.flow, now);
+    claim.pool().controller().offer(claim.flow(), now);
     return lease;
   }
 
   private Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
-    JobType type = job.type;
+    JobType type = job.type();
     Lease lease = leases.start(job, claim, taker, now);
     type.remove(job);
-    type.backlog.started(job, now);
+    type.backlog().started(job, now);
     outbox.add(lease, job, now);
     prefetcher.consider(type, now);
     return lease;
   }
 
   private void noteProbing(JobType type, long now) {
-    if (type.buffered > 0 && type.breaker.isOpen()) {
+    if (type.buffered() > 0 && type.breaker().isOpen()) {
       probed.add(type);
-      if (type.mayHaveRetriesWaiting() && type.backlog.looksForRetries(now)) {
+      if (type.mayHaveRetriesWaiting() && type.backlog().looksForRetries(now)) {
         prefetcher.consider(type, now);
       }
     }

@@ -1,6 +1,9 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.dispatch.policy.Reason;
+import io.tidewater.dispatch.state.BufferedJob;
+import io.tidewater.dispatch.state.Claim;
+import io.tidewater.dispatch.state.JobType;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
@@ -11,40 +14,40 @@ final class TypeStats {
 
   static DispatchType of(JobType type, long now) {
     double runTime = 0;
-    for (Claim claim : type.claims) {
-      runTime = Math.max(runTime, claim.flow.meanRun());
+    for (Claim claim : type.claims()) {
+      runTime = Math.max(runTime, claim.flow().meanRun());
     }
     BufferedJob oldest = type.oldest();
     return new DispatchType(
-        new TypeName(type.queue.name, type.name),
-        type.buffered,
-        type.running,
+        new TypeName(type.queue().name(), type.name()),
+        type.buffered(),
+        type.running(),
         (long) (runTime / 1_000),
-        oldest == null ? 0 : oldest.relayed.dueAtMillis(),
+        oldest == null ? 0 : oldest.relayed().dueAtMillis(),
         causeOf(type, now));
   }
 
   private static Cause causeOf(JobType type, long now) {
-    if (type.policy.paused()) {
+    if (type.policy().paused()) {
       return Cause.PAUSED;
     }
-    if (type.breaker.isOpen()) {
+    if (type.breaker().isOpen()) {
       return Cause.FAILING;
     }
-    if (type.buffered == 0 && type.backlog.isEmpty()) {
+    if (type.buffered() == 0 && type.backlog().isEmpty()) {
       return Cause.NONE;
     }
     if (!type.hasTakers()) {
       return Cause.NO_WORKERS;
     }
-    Cause limit = type.throttle.cause(now);
+    Cause limit = type.throttle().cause(now);
     if (limit != Cause.NONE) {
       return limit;
     }
-    return type.claims.stream()
-        .filter(claim -> claim.flow.isWaiting())
+    return type.claims().stream()
+        .filter(claim -> claim.flow().isWaiting())
         .findFirst()
-        .map(claim -> causeOf(claim.pool.controller.reasonOf(claim.flow, now)))
+        .map(claim -> causeOf(claim.pool().controller().reasonOf(claim.flow(), now)))
         .orElse(Cause.NONE);
   }
 

@@ -2,6 +2,7 @@ package io.tidewater.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.WorkerRequest;

@@ -2,6 +2,7 @@ package io.tidewater.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.dispatch.state.Nanos;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

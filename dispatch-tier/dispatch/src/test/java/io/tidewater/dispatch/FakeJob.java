@@ -1,6 +1,7 @@
 package io.tidewater.dispatch;
 
 import io.tidewater.bench.plan.Stamp;
+import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.message.RelayMessage.Relayed;

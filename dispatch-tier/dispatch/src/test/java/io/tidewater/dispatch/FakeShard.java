@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;

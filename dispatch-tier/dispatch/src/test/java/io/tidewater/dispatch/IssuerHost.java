@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.log.limits.Issuer;
 import io.tidewater.platform.Network;
 import io.tidewater.platform.Platform;

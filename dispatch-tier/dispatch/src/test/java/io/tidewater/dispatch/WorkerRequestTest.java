@@ -2,6 +2,7 @@ package io.tidewater.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Refusal;

@@ -92,6 +92,12 @@ class ArchitectureTest {
   }
 
   @Test
+  void theDispatchersPartsDependOneWayAndKeepTheirStatePrivate() {
+    slices().matching("io.tidewater.dispatch.(*)").should().beFreeOfCycles().check(CLASSES);
+    assertFieldsArePrivate("io.tidewater.dispatch..");
+  }
+
+  @Test
   void onlyTheWarmUpRunsOnTheInMemoryPlatform() {
     noClasses()
         .that()

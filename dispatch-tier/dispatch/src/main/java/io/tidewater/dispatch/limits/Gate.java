@@ -22,7 +22,7 @@ final class Gate {
 
   private static final long NEVER = Long.MIN_VALUE / 2;
 
-  final Limit.Name name;
+  private final Limit.Name name;
   private final QueuePermits permits;
   private final Set<Throttle> members = new LinkedHashSet<>();
   private final Set<Throttle> waiting = new TreeSet<>(Comparator.comparingLong(Throttle::turn));
@@ -44,6 +44,10 @@ final class Gate {
   Gate(QueuePermits permits, Limit.Name name) {
     this.permits = permits;
     this.name = name;
+  }
+
+  Limit.Name name() {
+    return name;
   }
 
   void setLimit(Limit limit) {
@@ -126,7 +130,7 @@ final class Gate {
       Throttle member = each.next();
       if (member.isOpen(now)) {
         each.remove();
-        member.owner.offer();
+        member.owner().offer();
         room--;
       }
     }
@@ -148,7 +152,7 @@ final class Gate {
 
   /** Gives up its slots if it has no use for them, and returns whether it then holds nothing. */
   boolean closeIfIdle(long now) {
-    waiting.removeIf(member -> !member.owner.hasJobs());
+    waiting.removeIf(member -> !member.owner().hasJobs());
     boolean idle =
         waiting.isEmpty()
             && (running == 0 || !limitsConcurrency())
@@ -164,7 +168,7 @@ final class Gate {
     boolean waits =
         waiting.stream()
             .anyMatch(
-                member -> member.owner.hasTakers() && (!name.shared() || member.hasOwnSlots()));
+                member -> member.owner().hasTakers() && (!name.shared() || member.hasOwnSlots()));
     usedAt = waits ? now : usedAt;
     var want =
         new Want(

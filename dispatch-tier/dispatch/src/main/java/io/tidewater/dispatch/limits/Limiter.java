@@ -107,7 +107,7 @@ public final class Limiter {
 
   private void forgetIfUnused(QueuePermits permits) {
     if (!active.contains(permits) && permits.hasNoGates()) {
-      queues.remove(permits.queue);
+      queues.remove(permits.queue());
     }
   }
 }

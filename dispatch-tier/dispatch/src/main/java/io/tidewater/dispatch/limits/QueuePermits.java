@@ -33,7 +33,7 @@ final class QueuePermits {
       List<Gate> gates,
       List<Want> wants) {}
 
-  final String queue;
+  private final String queue;
   private final Limiter limiter;
   private final long holder;
   private final Map<Limit.Name, Gate> gates = new LinkedHashMap<>();
@@ -60,6 +60,10 @@ final class QueuePermits {
     this.holder = holder;
   }
 
+  String queue() {
+    return queue;
+  }
+
   @Nullable Epoch epoch() {
     return epoch;
   }
@@ -83,7 +87,7 @@ final class QueuePermits {
 
   void forgetIfUnused(Gate gate) {
     if (!gate.hasMembers() && !inUse.contains(gate)) {
-      gates.remove(gate.name);
+      gates.remove(gate.name());
     }
   }
 

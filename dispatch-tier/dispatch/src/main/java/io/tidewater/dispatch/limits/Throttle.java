@@ -22,7 +22,7 @@ public final class Throttle {
   /** A type that a limit has held back this lately is still said to be held by it. */
   private static final long HELD_FOR = TimeUnit.SECONDS.toNanos(1);
 
-  final Owner owner;
+  private final Owner owner;
   private @Nullable QueuePermits permits;
   private List<Gate> gates = List.of();
 
@@ -38,6 +38,10 @@ public final class Throttle {
 
   public Throttle(Owner owner) {
     this.owner = owner;
+  }
+
+  Owner owner() {
+    return owner;
   }
 
   public boolean isLimited() {
@@ -86,9 +90,9 @@ public final class Throttle {
       countedInEpoch -= leaseEpoch == null ? 0 : 1;
       count(-1);
       // Under a shared limit it must wait its turn, though its own limit would let it go on.
-      boolean shares = !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.name.shared());
+      boolean shares = !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.name().shared());
       for (int i = 0; i < gates.size(); i++) {
-        if (gates.get(i).name.shared() == shares) {
+        if (gates.get(i).name().shared() == shares) {
           gates.get(i).wake(now);
         }
       }
@@ -115,7 +119,7 @@ public final class Throttle {
 
   /** A shared limit's slots are of no use to it until it has some of its own limit. */
   boolean hasOwnSlots() {
-    return gates.stream().allMatch(gate -> gate.name.shared() || gate.hasSlots());
+    return gates.stream().allMatch(gate -> gate.name().shared() || gate.hasSlots());
   }
 
   @Nullable QueuePermits permits() {

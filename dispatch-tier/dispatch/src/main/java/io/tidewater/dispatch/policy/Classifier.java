@@ -20,8 +20,8 @@ final class Classifier {
   }
 
   Tier tierOf(Flow<?> flow, long now) {
-    Conduct conduct = flow.conduct;
-    long waited = flow.demand.waitedFor(now);
+    Conduct conduct = flow.conduct();
+    long waited = flow.demand().waitedFor(now);
     boolean behind = waited > BEHIND;
     if (!behind && conduct.hasBeenIdleSince(slowdown.calmAt() - LASTING)) {
       // What was held against it ended with its slowdown.
@@ -58,11 +58,11 @@ final class Classifier {
 
   /** Call while the job still counts as running. Returns whether it was on time. */
   boolean finished(Run<?> run, boolean completed, long now) {
-    Flow<?> flow = run.flow;
-    Conduct conduct = flow.conduct;
+    Flow<?> flow = run.flow();
+    Conduct conduct = flow.conduct();
     long took = run.took(now);
     boolean onTime = !run.isOverdue(now) || slowdown.dwarfs(took, now);
-    boolean behind = run.wasBehind || flow.demand.waitedFor(now) > BEHIND;
+    boolean behind = run.wasBehind() || flow.demand().waitedFor(now) > BEHIND;
     if (behind) {
       watchForOverload(run, completed, onTime, now);
     } else if (onTime && !search.hasFoundOverload()) {
@@ -74,7 +74,7 @@ final class Classifier {
     if (completed && harmless && (!behind || !conduct.hasHabit())) {
       conduct.learn(took, now);
     }
-    conduct.finished(run.startedAt, took, onTime, flow.demand.canStart(now), now);
+    conduct.finished(run.startedAt(), took, onTime, flow.demand().canStart(now), now);
     if (harmless && !behind && conduct.running() == 0) {
       conduct.acquit();
     }
@@ -82,8 +82,8 @@ final class Classifier {
   }
 
   private void watchForOverload(Run<?> run, boolean completed, boolean onTime, long now) {
-    Flow<?> flow = run.flow;
-    Conduct conduct = flow.conduct;
+    Flow<?> flow = run.flow();
+    Conduct conduct = flow.conduct();
     double sluggishRun = SLUGGISH_FACTOR * conduct.habit();
     boolean allSlowed =
         conduct.running() >= JOBS_AVERAGED
@@ -94,16 +94,16 @@ final class Classifier {
     if (allSlowed || (!onTime && telling)) {
       setSluggish(flow, true, now);
     }
-    if (flow.isSluggishSince(run.startedAt)) {
+    if (flow.isSluggishSince(run.startedAt())) {
       boolean answered = completed || run.took(now) <= sluggishRun;
-      search.finished(run.startedAt, run.heldTimeAtStart, answered, now);
+      search.finished(run.startedAt(), run.heldTimeAtStart(), answered, now);
     }
   }
 
   private void setSluggish(Flow<?> flow, boolean sluggish, long now) {
     if (flow.isSluggish() != sluggish) {
       flow.setSluggish(sluggish, now);
-      search.hold(sluggish ? flow.conduct.running() : -flow.conduct.running(), now);
+      search.hold(sluggish ? flow.conduct().running() : -flow.conduct().running(), now);
     }
   }
 }

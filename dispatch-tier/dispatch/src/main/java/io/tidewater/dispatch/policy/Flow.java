@@ -2,12 +2,12 @@ package io.tidewater.dispatch.policy;
 
 /** One type in one pool. It is a handle: only its {@link SlotController} looks inside. */
 public final class Flow<D extends Demand> {
-  final D demand;
-  final long id;
+  private final D demand;
+  private final long id;
 
-  final Conduct conduct = new Conduct();
+  private final Conduct conduct = new Conduct();
 
-  final WaitingFlows.Place place = new WaitingFlows.Place();
+  private final WaitingFlows.Place place = new WaitingFlows.Place();
 
   /** Whether it has been slow since it last caught up, and so may be overloading something. */
   private boolean sluggish;
@@ -20,6 +20,18 @@ public final class Flow<D extends Demand> {
   Flow(D demand, long id) {
     this.demand = demand;
     this.id = id;
+  }
+
+  long id() {
+    return id;
+  }
+
+  Conduct conduct() {
+    return conduct;
+  }
+
+  WaitingFlows.Place place() {
+    return place;
   }
 
   public D demand() {

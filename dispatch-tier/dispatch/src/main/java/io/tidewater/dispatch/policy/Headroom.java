@@ -52,7 +52,7 @@ final class Headroom<D extends Demand> {
     }
     int free = slots.free();
     // A type that has only just come may not be alone for long.
-    boolean isNew = !flow.conduct.hasHabit() && flow.demand.waitedFor(now) < LONG_RUN;
+    boolean isNew = !flow.conduct().hasHabit() && flow.demand().waitedFor(now) < LONG_RUN;
     boolean hasCompany = flows > Math.max(1, waiting.countShared()) || isNew;
     int floor = hasCompany ? shares.floor() : 0;
     int least = hasCompany ? shares.reserve() : 0;
@@ -62,10 +62,12 @@ final class Headroom<D extends Demand> {
       case PROVEN -> true;
       case UNTRIED -> free > floor && (free > 1 || flows == 1 || mayTakeLastSlot(flow, now));
       case CATCHING_UP ->
-          free > ((flow.conduct.isLong() || held(tier) >= shares.assured()) ? reserve : floor) && running.in(tier) < shares.half();
+          free > ((flow.conduct().isLong() || held(tier) >= shares.assured()) ? reserve : floor)
+              && running.in(tier) < shares.half();
       case LONG -> free > least;
       case TRIAL ->
-          free > least && ((assured && flow.conduct.running() == 0) || leavesRoom(flow, tier, now));
+          free > least
+              && ((assured && flow.conduct().running() == 0) || leavesRoom(flow, tier, now));
       case BACKLOG, LIMITED -> free > (assured ? least : reserve);
       case SLOW -> assured ? free > least : free > reserve && leavesRoom(flow, tier, now);
       case HUNG -> free > reserve && leavesRoom(flow, tier, now);
@@ -103,7 +105,7 @@ final class Headroom<D extends Demand> {
     // Slots that will soon come back are as good as free. Its own are the ones in doubt.
     int spare = slots.free() + heldByBacklogs();
     if (tier == Tier.TRIAL && running.areFlowing(now)) {
-      spare += Math.max(0, held(Tier.PROVEN) + held(Tier.LONG) - inSlots(flow.conduct.running()));
+      spare += Math.max(0, held(Tier.PROVEN) + held(Tier.LONG) - inSlots(flow.conduct().running()));
     }
     return spare > roomForTries(flow, tier, now);
   }
@@ -114,7 +116,7 @@ final class Headroom<D extends Demand> {
    * others have had their tries, and only a hung type still leaves room.
    */
   private double roomForTries(Flow<D> flow, Tier tier, long now) {
-    Conduct conduct = flow.conduct;
+    Conduct conduct = flow.conduct();
     int idleTypes = flows - running.flows() - (conduct.running() == 0 ? 1 : 0);
     boolean slowed = conduct.isKnownQuick() && slowdown.isClogged(now);
     // Without a habit its jobs may simply be long, so it is held back less.
@@ -145,12 +147,12 @@ final class Headroom<D extends Demand> {
         running.flows() > shares.half()
             && running.flows() + waiting.countIn(Tier.UNTRIED) > slots.size();
     boolean inUse = onTimeAt >= Math.max(running.mostStartedAt(now), now - MEMORY);
-    return flow.demand.waitedFor(now) > BEHIND && !(crowded && inUse);
+    return flow.demand().waitedFor(now) > BEHIND && !(crowded && inUse);
   }
 
   private boolean hasWaited(Tier tier, long now) {
     Flow<D> first = waiting.first(tier);
-    return first != null && first.demand.waitedFor(now) > NOISE;
+    return first != null && first.demand().waitedFor(now) > NOISE;
   }
 
   private int heldByBacklogs() {

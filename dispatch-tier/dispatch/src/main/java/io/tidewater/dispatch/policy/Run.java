@@ -2,11 +2,11 @@ package io.tidewater.dispatch.policy;
 
 /** One job's hold on a slot. */
 public final class Run<D extends Demand> extends RunningJobs.Link<D> {
-  final Flow<D> flow;
-  final Tier tier;
-  final long startedAt;
-  final boolean wasBehind;
-  final double heldTimeAtStart;
+  private final Flow<D> flow;
+  private final Tier tier;
+  private final long startedAt;
+  private final boolean wasBehind;
+  private final double heldTimeAtStart;
 
   private long heldBackNanos;
 
@@ -16,6 +16,26 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
     this.tier = tier;
     this.startedAt = startedAt;
     this.wasBehind = wasBehind;
+  }
+
+  Flow<D> flow() {
+    return flow;
+  }
+
+  Tier tier() {
+    return tier;
+  }
+
+  long startedAt() {
+    return startedAt;
+  }
+
+  boolean wasBehind() {
+    return wasBehind;
+  }
+
+  double heldTimeAtStart() {
+    return heldTimeAtStart;
   }
 
   /** Its worker kept the outcome for this long, which says nothing about the job. */
@@ -29,6 +49,6 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
 
   /** Whether it has been out for longer than its type's habit explains. */
   public boolean isOverdue(long now) {
-    return took(now) > flow.conduct.overdueAfter();
+    return took(now) > flow.conduct().overdueAfter();
   }
 }

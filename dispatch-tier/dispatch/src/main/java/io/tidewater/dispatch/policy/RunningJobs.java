@@ -93,7 +93,7 @@ final class RunningJobs<D extends Demand> {
     }
     newest = run;
     unvisited = unvisited == null ? run : unvisited;
-    flows += run.flow.conduct.running() == 1 ? 1 : 0;
+    flows += run.flow().conduct().running() == 1 ? 1 : 0;
     tally(run, 1);
   }
 
@@ -112,7 +112,7 @@ final class RunningJobs<D extends Demand> {
     unvisited = unvisited == run ? job.newer : unvisited;
     job.older = null;
     job.newer = null;
-    flows -= run.flow.conduct.running() == 0 ? 1 : 0;
+    flows -= run.flow().conduct().running() == 0 ? 1 : 0;
     finishes++;
     tally(run, -1);
   }
@@ -127,17 +127,17 @@ final class RunningJobs<D extends Demand> {
 
   /** When the running jobs began, but for the stragglers. */
   long mostStartedAt(long now) {
-    return count == 0 ? now : elder().startedAt;
+    return count == 0 ? now : elder().startedAt();
   }
 
   /** That of the type whose job is about as old as most; null if none runs. */
   @Nullable Conduct typicalConduct() {
-    return count == 0 ? null : median().flow.conduct;
+    return count == 0 ? null : median().flow().conduct();
   }
 
   /** Each job is visited once. */
   void visitStartedBefore(long time, Consumer<Run<D>> visitor) {
-    for (; unvisited != null && unvisited.startedAt < time; unvisited = link(unvisited).newer) {
+    for (; unvisited != null && unvisited.startedAt() < time; unvisited = link(unvisited).newer) {
       visitor.accept(unvisited);
     }
   }
@@ -157,6 +157,6 @@ final class RunningJobs<D extends Demand> {
   @SuppressWarnings("EnumOrdinal")
   private void tally(Run<D> run, int change) {
     count += change;
-    byTier[run.tier.ordinal()] += change;
+    byTier[run.tier().ordinal()] += change;
   }
 }

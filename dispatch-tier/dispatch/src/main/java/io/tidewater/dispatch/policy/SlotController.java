@@ -72,17 +72,17 @@ public final class SlotController<D extends Demand> {
       return;
     }
     reviewedAt = now;
-    running.visitStartedBefore(now - LONG_RUN, run -> tellPeers(run.flow, now));
+    running.visitStartedBefore(now - LONG_RUN, run -> tellPeers(run.flow(), now));
     boolean sluggishWait = false;
     int lateOnTrial = 0;
     for (Flow<D> flow : waiting.all()) {
-      if (flow.place.tier() == Tier.TRIAL) {
+      if (flow.place().tier() == Tier.TRIAL) {
         // Its suspicion grows with time.
         place(flow, tierIfReady(flow, now), now);
       } else {
         offer(flow, now);
       }
-      lateOnTrial += flow.place.tier() == Tier.TRIAL && flow.strikes(now) > 0 ? 1 : 0;
+      lateOnTrial += flow.place().tier() == Tier.TRIAL && flow.strikes(now) > 0 ? 1 : 0;
       sluggishWait |= flow.isSluggish() && flow.isWaiting();
     }
     // A few types have a late job by chance in any busy pool.
@@ -148,9 +148,9 @@ public final class SlotController<D extends Demand> {
 
   /** Call before the job leaves the flow's demand, and {@link #offer} the flow afterwards. */
   public Run<D> start(Flow<D> flow, long now) {
-    Tier placed = flow == chosenToCatchUp ? Tier.CATCHING_UP : flow.place.tier();
+    Tier placed = flow == chosenToCatchUp ? Tier.CATCHING_UP : flow.place().tier();
     Tier tier = placed != null ? placed : classifier.tierOf(flow, now);
-    boolean behind = flow.demand.waitedFor(now) > BEHIND;
+    boolean behind = flow.demand().waitedFor(now) > BEHIND;
     var run = new Run<>(flow, tier, now, behind, search.heldTime(now));
     chosenToCatchUp = null;
     waiting.remove(flow);
@@ -158,20 +158,20 @@ public final class SlotController<D extends Demand> {
       waiting.tookItsShare(flow);
     }
     tellPeers(flow, now);
-    flow.conduct.started(now);
+    flow.conduct().started(now);
     running.add(run);
     search.hold(flow.isSluggish() ? 1 : 0, now);
     return run;
   }
 
   public void finish(Run<D> run, boolean completed, long now) {
-    Flow<D> flow = run.flow;
+    Flow<D> flow = run.flow();
     if (classifier.finished(run, completed, now)) {
       headroom.jobWasOnTime(now);
     }
     running.remove(run);
     search.hold(flow.isSluggish() ? -1 : 0, now);
-    waiting.used(flow, now - run.startedAt);
+    waiting.used(flow, now - run.startedAt());
     tellPeers(flow, now);
     if (flow.isWaiting()) {
       place(flow, tierIfReady(flow, now), now);
@@ -218,7 +218,7 @@ public final class SlotController<D extends Demand> {
 
   /** Why the flow is kept waiting. */
   public Reason reasonOf(Flow<D> flow, long now) {
-    Conduct conduct = flow.conduct;
+    Conduct conduct = flow.conduct();
     Tier tier = classifier.tierOf(flow, now);
     if (tier == Tier.LIMITED) {
       return search.hasFoundOverload()
@@ -258,7 +258,7 @@ public final class SlotController<D extends Demand> {
   }
 
   private @Nullable Tier tierIfReady(Flow<D> flow, long now) {
-    return flow.demand.canStart(now) ? classifier.tierOf(flow, now) : null;
+    return flow.demand().canStart(now) ? classifier.tierOf(flow, now) : null;
   }
 
   private void place(Flow<D> flow, @Nullable Tier tier, long now) {

@@ -12,7 +12,7 @@ enum Tier {
   LONG,
   /** The backlogs again, cheapest first, so that a healthy type recovers from a pause. */
   CATCHING_UP,
-  
+
   /** It has strikes. A few more jobs will tell chance from a slowdown. */
   TRIAL,
   /** Its jobs are on time, but it has more of them than there are slots. */

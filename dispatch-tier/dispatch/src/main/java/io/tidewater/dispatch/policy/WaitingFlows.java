@@ -68,30 +68,30 @@ final class WaitingFlows<D extends Demand> {
 
   /** Whether it waits in that tier, and neither time nor more jobs have changed its rank. */
   boolean holds(Flow<D> flow, @Nullable Tier tier, long now) {
-    Place place = flow.place;
+    Place place = flow.place();
     if (tier != place.tier || tier == null) {
       return tier == place.tier;
     }
     return tier == Tier.UNTRIED
-        ? place.rank == -flow.demand.jobs()
+        ? place.rank == -flow.demand().jobs()
         : !tier.isShared() || place.starved == isStarved(flow, now);
   }
 
   void add(Flow<D> flow, Tier tier, long now) {
-    Conduct conduct = flow.conduct;
-    Place place = flow.place;
-    double weight = flow.demand.weight();
+    Conduct conduct = flow.conduct();
+    Place place = flow.place();
+    double weight = flow.demand().weight();
     boolean modest = conduct.running() < shares.assured();
     place.cost = (conduct.running() + 1) * conduct.habit() / weight;
     place.rank = place.cost;
-    place.tieRank = (double) (now - flow.demand.waitedFor(now));
+    place.tieRank = (double) (now - flow.demand().waitedFor(now));
     if (tier == Tier.UNTRIED) {
       // A try does the most good for a busy type, and a recent completion is a good sign.
-      place.rank = -flow.demand.jobs();
+      place.rank = -flow.demand().jobs();
       place.tieRank = (double) -conduct.onTimeAt();
     } else if (tier == Tier.TRIAL) {
       // An old backlog must not push ahead of jobs that can still start in time.
-      boolean old = flow.demand.waitedFor(now) > LASTING;
+      boolean old = flow.demand().waitedFor(now) > LASTING;
       double since = old ? conduct.startedAt() + LASTING : place.tieRank;
       place.rank = since + conduct.suspicion(slowdown.lineLength(now), now) * BEHIND;
     } else if (tier.isShared()) {
@@ -114,41 +114,43 @@ final class WaitingFlows<D extends Demand> {
   }
 
   void remove(Flow<D> flow) {
-    Tier tier = flow.place.tier;
+    Tier tier = flow.place().tier;
     if (tier != null) {
       flowsIn(tier).remove(flow);
       if (tier == Tier.BACKLOG) {
         flowsIn(Tier.CATCHING_UP).remove(flow);
       }
-      flow.place.tier = null;
+      flow.place().tier = null;
       count--;
       countShared -= tier.isShared() ? 1 : 0;
     }
   }
 
   void tookItsShare(Flow<D> flow) {
-    virtualTime = Math.max(virtualTime, flow.place.virtualTime);
+    virtualTime = Math.max(virtualTime, flow.place().virtualTime);
   }
 
   void used(Flow<D> flow, long run) {
-    flow.place.virtualTime += run / flow.demand.weight();
+    flow.place().virtualTime += run / flow.demand().weight();
   }
 
   static int byRank(Flow<?> a, Flow<?> b) {
-    if (a.place.rank != b.place.rank) {
-      return a.place.rank < b.place.rank ? -1 : 1;
+    if (a.place().rank != b.place().rank) {
+      return a.place().rank < b.place().rank ? -1 : 1;
     }
-    int byTie = Double.compare(a.place.tieRank, b.place.tieRank);
-    return byTie != 0 ? byTie : Long.compare(a.id, b.id);
+    int byTie = Double.compare(a.place().tieRank, b.place().tieRank);
+    return byTie != 0 ? byTie : Long.compare(a.id(), b.id());
   }
 
   private static int byCost(Flow<?> a, Flow<?> b) {
-    return a.place.cost != b.place.cost ? Double.compare(a.place.cost, b.place.cost) : byRank(a, b);
+    return a.place().cost != b.place().cost
+        ? Double.compare(a.place().cost, b.place().cost)
+        : byRank(a, b);
   }
 
   /** Such a type goes next, however many slots its long jobs hold. */
   private static boolean isStarved(Flow<?> flow, long now) {
-    return now - flow.conduct.startedAt() > LASTING;
+    return now - flow.conduct().startedAt() > LASTING;
   }
 
   private SortedSet<Flow<D>> flowsIn(Tier tier) {

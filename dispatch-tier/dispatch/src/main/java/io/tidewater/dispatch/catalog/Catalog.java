@@ -1,0 +1,425 @@
+package io.tidewater.dispatch.catalog;
+
+import io.tidewater.dispatch.catalog.TypeEviction.Victims;
+import io.tidewater.dispatch.limits.Limiter;
+import io.tidewater.dispatch.memory.Memory;
+import io.tidewater.dispatch.memory.Memory.Use;
+import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.Claim;
+import io.tidewater.dispatch.state.JobQueue;
+import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Matcher;
+import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Peers;
+import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.Session;
+import io.tidewater.dispatch.state.SessionTable;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Creates queues, types and pools as they are named, pays for them, and forgets the idle. */
+public final class Catalog {
+  /** A type's run time is worth keeping across the gaps between its jobs. */
+  private static final long TYPE_LINGER = 120 * Nanos.SECOND;
+
+  /** Bridges the gap between one poll and the next. */
+  private static final long POOL_LINGER = 5 * Nanos.SECOND;
+
+  /**
+   * A narrow queue with no worker is noted only to explain it, and to call polls from the first.
+   */
+  private static final int WORKERLESS_QUEUES_MAX = 64;
+
+  /** A type with no record calls no worker here, so a wide queue's are asked for again. */
+  private static final long STRANDED_MAX = 10 * Nanos.SECOND;
+
+  static final int TYPE_BYTES = 384 + Claim.BYTES;
+
+  /** Nothing runs until the policies are known. */
+  private static final PolicyInForce UNKNOWN_POLICY =
+      PolicyInForce.of(Policy.EMPTY.withPaused(true));
+
+  private final Memory memory;
+  private final Limiter limiter;
+  private final Agenda agenda;
+  private final SessionTable sessions;
+  private final TypeEviction eviction;
+  private final Listings listings;
+  private final PoolLists lists;
+  private final ObjLongConsumer<JobType> changed;
+  private final Map<String, JobQueue> queues = new LinkedHashMap<>();
+  private final Set<Matcher> matchers = new LinkedHashSet<>();
+  private @Nullable Topology topology;
+  private int workerlessQueues;
+  private long strandedAskedAt;
+
+  /** Calls {@code changed} for a type whose policy, limits or pools change, or that must leave. */
+  public Catalog(
+      Memory memory,
+      SessionTable sessions,
+      Limiter limiter,
+      Agenda agenda,
+      ObjLongConsumer<JobType> changed) {
+    this.memory = memory;
+    this.sessions = sessions;
+    this.limiter = limiter;
+    this.agenda = agenda;
+    this.changed = changed;
+    eviction = new TypeEviction(memory, changed, this::evict);
+    lists = new PoolLists(memory);
+    listings = new Listings(memory, sessions, eviction);
+  }
+
+  public Listings listings() {
+    return listings;
+  }
+
+  public Session sessionAt(int index) {
+    return sessions.at(index);
+  }
+
+  public @Nullable JobType find(TypeName name) {
+    JobQueue queue = queues.get(name.queue());
+    return queue == null ? null : queue.types().get(name.type());
+  }
+
+  public boolean isServed(TypeName name) {
+    JobQueue queue = queues.get(name.queue());
+    return queue != null
+        && queue.isHandled(name.type())
+        && !policyOf(name.queue(), name.type()).paused();
+  }
+
+  public boolean hasIdleWorkerFor(TypeName name) {
+    JobQueue queue = queues.get(name.queue());
+    return queue != null
+        && queue.pools().values().stream()
+            .anyMatch(pool -> pool.hasIdleWorker() && pool.handles(name.type()));
+  }
+
+  /** The types here that the pool handles. */
+  public static List<JobType> typesOf(Pool pool) {
+    return pool.key().types().isEmpty()
+        ? List.copyOf(pool.queue().types().values())
+        : pool.key().types().stream()
+            .distinct()
+            .map(pool.queue().types()::get)
+            .filter(Objects::nonNull)
+            .toList();
+  }
+
+  public Collection<JobQueue> queues() {
+    return queues.values();
+  }
+
+  public @Nullable JobQueue find(String queue) {
+    return queues.get(queue);
+  }
+
+  /** Whether jobs of the queue are being fetched, or wait only for their first permits. */
+  public boolean expectsJobsSoon(JobQueue queue) {
+    return queue.openPulls() > 0 || limiter.awaitsPermits(queue.name());
+  }
+
+  public void forEachType(Consumer<JobType> action) {
+    queues.values().forEach(queue -> queue.types().values().forEach(action));
+  }
+
+  /** Null if memory is short. */
+  public @Nullable JobQueue queue(String name) {
+    JobQueue queue = queues.get(name);
+    if (queue == null && memory.tryRecord(Use.WORKERS, JobQueue.BYTES)) {
+      queue = new JobQueue(name, peersOf(name));
+      queues.put(name, queue);
+    }
+    return queue;
+  }
+
+  /** Null if no record is kept. The session is then asked again when the type may run. */
+  public @Nullable JobType type(Session session, TypeName name, Victims victims, long now) {
+    JobQueue queue = queues.get(name.queue());
+    queue = queue != null ? queue : queueWithoutWorkers(name.queue());
+    if (queue == null) {
+      session.missTypes();
+      return null;
+    }
+    queue.fedBy().set(session.index());
+    JobType type = queue.types().get(name.type());
+    int bytes = TYPE_BYTES + 2 * name.type().length() + session.index() / 64 * 16;
+    if (type != null && bytes <= type.recordBytes()) {
+      type.markNamedAgain();
+      return type;
+    }
+    boolean fits = makeRoom(queue, name.type(), bytes, victims, now);
+    type = queue.types().get(name.type());
+    int moreBytes = bytes - (type == null ? 0 : type.recordBytes());
+    boolean paid =
+        fits
+            ? memory.tryRecord(Use.TYPES, moreBytes)
+            : victims == Victims.ANY && queue.types().isEmpty() && tryBorrow(name, moreBytes);
+    if (!paid) {
+      missed(queue, name.type(), session);
+      return null;
+    }
+    type = type == null ? add(queue, name.type()) : type;
+    type.paidFor(bytes);
+    return type;
+  }
+
+  /**
+   * Running jobs pin their types, perhaps for hours. So a queue with an idle worker and no type may
+   * take a little of the jobs' room, which {@link #tick} wins back.
+   */
+  private boolean tryBorrow(TypeName name, int bytes) {
+    return bytes <= memory.recordRoomBytes(Use.TYPES) + memory.limitBytes() / 32
+        && bytes <= memory.roomBytes()
+        && isServed(name)
+        && hasIdleWorkerFor(name)
+        && memory.tryTake(Use.TYPES, bytes);
+  }
+
+  private @Nullable JobQueue queueWithoutWorkers(String name) {
+    boolean wide = topology != null && topology.widthOf(name) > 1;
+    if (!wide && (workerlessQueues >= WORKERLESS_QUEUES_MAX || memory.isShortOfRecords())) {
+      return null;
+    }
+    workerlessQueues++;
+    return queue(name);
+  }
+
+  private boolean makeRoom(JobQueue queue, String type, int bytes, Victims victims, long now) {
+    boolean paused = policyOf(queue.name(), type).paused();
+    if (paused || !queue.isHandled(type)) {
+      // In a wide queue, only a type that is noted here can call a worker from another dispatcher.
+      return (queue.peers().wide() && !paused)
+          ? eviction.makeRoom(bytes, Victims.IDLE, now)
+          : !memory.isShortOfRecords();
+    }
+    return eviction.makeRoom(bytes, victims, now);
+  }
+
+  /** Jobs of a type that has no record wait at this session's shard. */
+  private void missed(JobQueue queue, String type, Session session) {
+    session.missTypes();
+    if (!policyOf(queue.name(), type).paused()) {
+      if (!queue.isHandled(type)) {
+        queue.missType();
+      }
+      for (Pool pool : queue.pools().values()) {
+        if (pool.handles(type)) {
+          listings.want(queue, pool, session);
+        }
+      }
+    }
+  }
+
+  /** The session's relay has not named all of its waiting types. */
+  public void relist(Session session) {
+    session.missTypes();
+    for (JobQueue queue : queues.values()) {
+      queue.missType();
+      queue.pools().values().forEach(pool -> listings.want(queue, pool, session));
+    }
+  }
+
+  /** Types that were not worth a record may be now. */
+  private void lookAgain(JobQueue queue, @Nullable Pool pool) {
+    for (Session session : sessions.all()) {
+      if (session.missedTypes() && session.inRound() && !session.recalled()) {
+        listings.want(queue, pool, session);
+      }
+    }
+  }
+
+  /** Gives back the room that workers and sessions have come to need. */
+  public void tick(long now) {
+    matchers.forEach(Matcher::tick);
+    eviction.tick(now);
+    eviction.makeRoom(0, Victims.ANY, now);
+  }
+
+  /** For what is worth knowing only while there is room to spare. */
+  public @Nullable JobType spareType(JobQueue queue, String name, long now) {
+    JobType type = queue.types().get(name);
+    int bytes = TYPE_BYTES + 2 * name.length();
+    if (type == null && !memory.isShortOfRecords() && memory.tryRecord(Use.TYPES, bytes)) {
+      type = add(queue, name);
+      type.paidFor(bytes);
+      type.markActive(now);
+    }
+    return type;
+  }
+
+  private JobType add(JobQueue queue, String name) {
+    var type = new JobType(queue, name, policyOf(queue.name(), name), agenda);
+    eviction.add(type);
+    limiter.bind(type.throttle(), queue.name(), name);
+    queue.types().put(name, type);
+    for (Pool pool : queue.pools().values()) {
+      link(type, pool);
+    }
+    return type;
+  }
+
+  /** Null if memory is short. */
+  public @Nullable Pool addPool(JobQueue queue, Pool.Key asked) {
+    Pool.Key key = lists.tryAdd(asked);
+    if (key == null) {
+      return null;
+    }
+    var pool = new Pool(queue, key);
+    if (pool.isSparse() && queue.matcher() == null) {
+      queue.setMatcher(new Matcher(queue, memory, agenda));
+      matchers.add(queue.matcher());
+    }
+    queue.pools().put(key, pool);
+    typesOf(pool).forEach(type -> link(type, pool));
+    lookAgain(queue, pool);
+    return pool;
+  }
+
+  public long bytesToAdd(Pool.Key key) {
+    return lists.bytesToAdd(key);
+  }
+
+  public void topologyChanged(Topology next, long now) {
+    boolean samePolicies =
+        topology != null
+            && topology.map().policies().equals(next.map().policies())
+            && topology.map().defined().limits().equals(next.map().defined().limits());
+    topology = next;
+    limiter.topologyChanged(next);
+    for (JobQueue queue : queues.values()) {
+      Peers before = queue.peers();
+      queue.changePeers(Peers.of(next, queue.name()));
+      if (samePolicies && before.wide() == queue.peers().wide()) {
+        continue;
+      }
+      queue.pools().values().forEach(pool -> lookAgain(queue, pool));
+      for (JobType type : queue.types().values()) {
+        PolicyInForce policy = policyOf(queue.name(), type.name());
+        if (policy.limit() != null || !policy.equals(type.policy())) {
+          type.changePolicy(policy);
+          limiter.bind(type.throttle(), queue.name(), type.name());
+          changed.accept(type, now);
+        }
+      }
+    }
+  }
+
+  public void forgetIdle(long now) {
+    boolean asksForStranded = now - strandedAskedAt >= STRANDED_MAX;
+    strandedAskedAt = asksForStranded ? now : strandedAskedAt;
+    workerlessQueues = 0;
+    for (JobQueue queue : List.copyOf(queues.values())) {
+      if (asksForStranded && queue.takeMissedTypes()) {
+        lookAgain(queue, null);
+      }
+      for (Pool pool : List.copyOf(queue.pools().values())) {
+        if (pool.isUnused() && now - pool.usedAt() > POOL_LINGER) {
+          forget(pool, now);
+        }
+      }
+      long linger = memory.isShortOfRecords() ? 0 : TYPE_LINGER;
+      boolean surplus = !queue.isWanted() && ++workerlessQueues > WORKERLESS_QUEUES_MAX;
+      List<JobType> leaving = new ArrayList<>();
+      for (JobType type : queue.types().values()) {
+        boolean idle =
+            type.isIdle(now) && (type.claims().isEmpty() || now - type.activeAt() > linger);
+        if (idle || (surplus && !type.isPinned(now))) {
+          leaving.add(type);
+        }
+      }
+      leaving.forEach(type -> evict(type, now));
+      forgetIfUnused(queue);
+    }
+  }
+
+  void forgetIfUnused(JobQueue queue) {
+    if (queue.isUnused() && queues.remove(queue.name(), queue)) {
+      listings.forget(queue, null);
+      memory.free(Use.WORKERS, JobQueue.BYTES);
+    }
+  }
+
+  /** Without lingering, as their room is needed. */
+  public void forgetUnusedPools(long now) {
+    for (JobQueue queue : List.copyOf(queues.values())) {
+      List.copyOf(queue.pools().values()).forEach(pool -> forgetIfUnused(pool, now));
+    }
+  }
+
+  public void forgetIfUnused(Pool pool, long now) {
+    if (pool.isUnused()) {
+      forget(pool, now);
+      forgetIfUnused(pool.queue());
+    }
+  }
+
+  private void forget(Pool pool, long now) {
+    pool.queue().pools().remove(pool.key());
+    lists.remove(pool.key());
+    if (pool.queue().matcher() != null) {
+      pool.queue().matcher().forget(pool);
+    }
+    listings.forget(pool.queue(), pool);
+    for (JobType type : typesOf(pool)) {
+      if (type.claims().removeIf(claim -> claim.pool() == pool)) {
+        if (type.claims().isEmpty() && pool.queue().matcher() != null) {
+          pool.queue().pools().values().forEach(other -> link(type, other));
+        }
+        changed.accept(type, now);
+      }
+    }
+    if (pool.isSparse() && pool.queue().pools().values().stream().noneMatch(Pool::isSparse)) {
+      matchers.remove(pool.queue().matcher());
+      pool.queue().setMatcher(null);
+    }
+  }
+
+  private void evict(JobType type, long now) {
+    if (!type.isIdle(now)) {
+      type.setLeaving(true);
+      changed.accept(type, now);
+      BitSet waitsAt = type.backlog().forgetAll();
+      waitsAt.andNot(sessions.lapsed());
+      waitsAt.stream().forEach(index -> missed(type.queue(), type.name(), sessions.at(index)));
+    }
+    type.claims().forEach(Claim::close);
+    if (type.queue().matcher() != null) {
+      type.queue().matcher().forget(type);
+    }
+    type.queue().types().remove(type.name());
+    limiter.unbind(type.throttle());
+    eviction.remove(type);
+    memory.free(Use.TYPES, type.recordBytes());
+  }
+
+  private void link(JobType type, Pool pool) {
+    if ((type.claims().isEmpty() || !pool.isSparse()) && pool.handles(type.name())) {
+      type.claims().add(new Claim(type, pool));
+    }
+  }
+
+  public Peers peersOf(String queue) {
+    return topology == null ? Peers.UNKNOWN : Peers.of(topology, queue);
+  }
+
+  PolicyInForce policyOf(String queue, String type) {
+    return topology == null ? UNKNOWN_POLICY : topology.policyOf(queue, type);
+  }
+}

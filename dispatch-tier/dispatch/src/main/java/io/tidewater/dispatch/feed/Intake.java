@@ -1,0 +1,321 @@
+package io.tidewater.dispatch.feed;
+
+import io.tidewater.dispatch.buffer.Expiries;
+import io.tidewater.dispatch.buffer.Prefetcher;
+import io.tidewater.dispatch.catalog.Catalog;
+import io.tidewater.dispatch.catalog.Listings;
+import io.tidewater.dispatch.catalog.TypeEviction.Victims;
+import io.tidewater.dispatch.lease.Leases;
+import io.tidewater.dispatch.memory.Memory;
+import io.tidewater.dispatch.memory.Memory.Use;
+import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.BufferedJob;
+import io.tidewater.dispatch.state.HeldJob;
+import io.tidewater.dispatch.state.JobQueue;
+import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Lease;
+import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Session;
+import io.tidewater.dispatch.state.SessionTable;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Feed;
+import io.tidewater.protocol.message.RelayMessage.Listed;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Pulled;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import io.tidewater.protocol.message.RelayMessage.Verdict;
+import io.tidewater.protocol.message.RelayMessage.Waiting;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies what a relay feeds, and undoes it when a round ends. */
+public final class Intake {
+  /** Older than a failover would leave the jobs of a healthy type. */
+  private static final long OLD_BACKLOG_MILLIS = 2_500;
+
+  private final Clock clock;
+  private final BitSet lapsed;
+  private final Memory memory;
+  private final Catalog catalog;
+  private final Agenda agenda;
+  private final Leases leases;
+  private final Prefetcher prefetcher;
+  private final Expiries expiries;
+
+  /** Fresh jobs since the last flush. */
+  private final List<BufferedJob> fresh = new ArrayList<>();
+
+  public Intake(
+      Clock clock,
+      Memory memory,
+      SessionTable sessions,
+      Catalog catalog,
+      Agenda agenda,
+      Leases leases,
+      Prefetcher prefetcher,
+      Expiries expiries) {
+    this.clock = clock;
+    lapsed = sessions.lapsed();
+    this.memory = memory;
+    this.catalog = catalog;
+    this.agenda = agenda;
+    this.leases = leases;
+    this.prefetcher = prefetcher;
+    this.expiries = expiries;
+  }
+
+  /** Returns false if the relay sent what was not asked for, so that the round cannot go on. */
+  boolean apply(Session session, Feed feed, long now) {
+    if (lapsed.get(session.index())) {
+      sweepLapsed(now);
+    }
+    for (Verdict verdict : feed.verdicts()) {
+      leases.settle(session, verdict, now);
+    }
+    for (long sequence : feed.dropped()) {
+      forget(session.jobs().get(sequence), now);
+    }
+    for (Relayed relayed : feed.fresh()) {
+      if (!takeFresh(session, relayed, now)) {
+        return false;
+      }
+    }
+    for (Pulled pulled : feed.pulled()) {
+      if (!takePulled(session, pulled, now)) {
+        return false;
+      }
+    }
+    for (long sequence : feed.replaced()) {
+      if (session.jobs().get(sequence) instanceof BufferedJob job) {
+        prefetcher.giveBack(job);
+      }
+    }
+    for (TypeName name : feed.emptied()) {
+      JobType type = catalog.find(name);
+      if (type != null) {
+        type.backlog().emptiedAt(session);
+      }
+    }
+    for (Waiting waiting : feed.waiting()) {
+      // An evicted type's jobs are named again, so without an idle worker two would swap for ever.
+      boolean isUrgent =
+          catalog.find(waiting.name()) == null && catalog.hasIdleWorkerFor(waiting.name());
+      noteWaiting(session, waiting, isUrgent ? Victims.ANY : Victims.IDLE, now);
+    }
+    for (Listed page : feed.listed()) {
+      Listings.PageTaker taker = victims -> takePage(session, page, victims, now);
+      if (!session.recalled() && !catalog.listings().answered(session, page, taker, now)) {
+        return false;
+      }
+    }
+    if (feed.relist() && !session.recalled()) {
+      catalog.relist(session);
+    }
+    if (feed.recall() && !session.recalled()) {
+      recall(session);
+      leases.recordYoung(session, now);
+    }
+    return true;
+  }
+
+  /** Returns what is buffered, and takes no more in this round. */
+  private void recall(Session session) {
+    session.recall();
+    bufferedOf(session).forEach(prefetcher::giveBack);
+    lapse(session);
+  }
+
+  /** Follows the scheduler: fresh jobs that found no slot may be too many. */
+  public void limitFresh(long now) {
+    for (BufferedJob job : fresh) {
+      if (job.type().buffered() > 0 && job.session().inRound()) {
+        prefetcher.limitFresh(job.session(), job.type(), now);
+      }
+    }
+    fresh.clear();
+    prefetcher.trim(now);
+  }
+
+  /** Forgets what is waiting at the shard and what was asked of it. */
+  void forgetBacklog(Session session) {
+    for (Pull pull : List.copyOf(session.openPulls().values())) {
+      closePull(session, pull);
+    }
+    lapse(session);
+  }
+
+  private void lapse(Session session) {
+    lapsed.set(session.index());
+    catalog.listings().forget(session);
+  }
+
+  /**
+   * Completes {@link #forgetBacklog}, and must precede any pull. It looks at every type, so it does
+   * so once for all the sessions that a stall has ended.
+   */
+  public void sweepLapsed(long now) {
+    if (lapsed.isEmpty()) {
+      return;
+    }
+    for (JobQueue queue : catalog.queues()) {
+      queue.fedBy().andNot(lapsed);
+      for (JobType type : queue.types().values()) {
+        type.backlog().forget(lapsed);
+        prefetcher.consider(type, now);
+      }
+    }
+    lapsed.clear();
+  }
+
+  /** The next round's opening will not name them, so the shard will offer them again. */
+  void forgetBuffered(Session session, long now) {
+    bufferedOf(session).forEach(job -> forget(job, now));
+  }
+
+  void forgetAll(Session session, long now) {
+    List.copyOf(session.jobs().values()).forEach(job -> forget(job, now));
+  }
+
+  private void forget(@Nullable HeldJob held, long now) {
+    switch (held) {
+      case null -> {}
+      case Lease lease -> leases.drop(lease, now);
+      case BufferedJob job -> {
+        prefetcher.discard(job);
+        prefetcher.consider(job.type(), now);
+      }
+    }
+  }
+
+  private boolean takeFresh(Session session, Relayed relayed, long now) {
+    int bytes = relayed.job().weightBytes();
+    if (bytes > session.creditBytes()) {
+      return false;
+    }
+    session.countCredit(-bytes);
+    memory.free(Use.CREDIT, bytes);
+    memory.take(Use.BUFFER, bytes);
+    JobType type = catalog.type(session, nameOf(relayed), Victims.ANY, now);
+    BufferedJob job = buffer(session, type, relayed, bytes, false, now, now);
+    if (job != null) {
+      fresh.add(job);
+    }
+    return true;
+  }
+
+  private boolean takePulled(Session session, Pulled pulled, long now) {
+    Pull pull = session.openPulls().get(pulled.name());
+    if (pull == null) {
+      return false;
+    }
+    JobType type = closePull(session, pull);
+    if (!session.recalled()) {
+      type.backlog().answered(session, pull, pulled, type.buffered() == 0);
+    }
+    long wallMillis = clock.wallMillis();
+    int bytesLeft = pull.bytesMax();
+    for (Relayed relayed : pulled.jobs()) {
+      int bytes = relayed.job().weightBytes();
+      bytesLeft -= bytes;
+      if (bytesLeft < 0) {
+        return false;
+      }
+      memory.take(Use.BUFFER, bytes);
+      long waitedMillis = Math.clamp(wallMillis - relayed.dueAtMillis(), 0, Integer.MAX_VALUE);
+      buffer(session, type, relayed, bytes, true, now - waitedMillis * Nanos.MILLI, now);
+    }
+    prefetcher.consider(type, now);
+    return true;
+  }
+
+  private JobType closePull(Session session, Pull pull) {
+    JobType type = Objects.requireNonNull(catalog.find(pull.name()));
+    session.openPulls().remove(pull.name());
+    type.queue().countOpenPulls(-1);
+    type.backlog().close(pull);
+    memory.free(Use.BUFFER, pull.bytesMax());
+    return type;
+  }
+
+  /** Its bytes are already counted as buffered. Null if the job is not kept. */
+  private @Nullable BufferedJob buffer(
+      Session session,
+      @Nullable JobType type,
+      Relayed relayed,
+      int bytes,
+      boolean pulled,
+      long dueAt,
+      long now) {
+    long sequence = relayed.key().sequence();
+    session.noteInflow(bytes);
+
+    if (session.jobs().containsKey(sequence)) {
+      memory.free(Use.BUFFER, bytes);
+      return null;
+    }
+    if (type == null || !type.isServed() || session.recalled()) {
+      memory.free(Use.BUFFER, bytes);
+      session.hold(nameOf(relayed));
+      session.giveBack(sequence);
+      return null;
+    }
+    var job = new BufferedJob(session, type, relayed, bytes, pulled, now, dueAt);
+    session.jobs().put(sequence, job);
+    type.add(job);
+    type.queue().noteJob(bytes);
+    expiries.buffered(job);
+    type.markActive(now);
+    agenda.offer(type);
+    return job;
+  }
+
+  private static TypeName nameOf(Relayed relayed) {
+    return new TypeName(relayed.job().queue(), relayed.job().type());
+  }
+
+  private Listings.Taken takePage(Session session, Listed page, Victims victims, long now) {
+    Listings.Taken taken = Listings.Taken.ALL_KNOWN;
+    for (Waiting waiting : page.waiting()) {
+      boolean wanted = catalog.find(waiting.name()) == null && catalog.isServed(waiting.name());
+      noteWaiting(session, waiting, victims, now);
+      if (wanted && taken != Listings.Taken.SOME_REFUSED) {
+        taken =
+            catalog.find(waiting.name()) == null
+                ? Listings.Taken.SOME_REFUSED
+                : Listings.Taken.ADMITTED;
+      }
+    }
+    return taken;
+  }
+
+  private void noteWaiting(Session session, Waiting waiting, Victims victims, long now) {
+    // The answer to an open pull will say whether any are left.
+    if (session.recalled() || session.openPulls().containsKey(waiting.name())) {
+      return;
+    }
+    JobType type = catalog.type(session, waiting.name(), victims, now);
+    if (type != null) {
+      boolean old = clock.wallMillis() - waiting.oldestDueAtMillis() > OLD_BACKLOG_MILLIS;
+      if (old && type.startedAt() == Nanos.NEVER) {
+        type.claims().forEach(claim -> claim.pool().controller().inherited(claim.flow(), now));
+      }
+      type.backlog().waitsAt(session, waiting.oldestDueAtMillis());
+      type.markActive(now);
+      prefetcher.consider(type, now);
+    }
+  }
+
+  private static List<BufferedJob> bufferedOf(Session session) {
+    List<BufferedJob> buffered = new ArrayList<>();
+    for (HeldJob held : session.jobs().values()) {
+      if (held instanceof BufferedJob job) {
+        buffered.add(job);
+      }
+    }
+    return buffered;
+  }
+}

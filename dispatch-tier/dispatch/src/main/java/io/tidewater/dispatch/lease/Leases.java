@@ -1,0 +1,409 @@
+package io.tidewater.dispatch.lease;
+
+import io.tidewater.dispatch.memory.Memory;
+import io.tidewater.dispatch.memory.Memory.Use;
+import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.Answer;
+import io.tidewater.dispatch.state.BufferedJob;
+import io.tidewater.dispatch.state.Claim;
+import io.tidewater.dispatch.state.HeldJob;
+import io.tidewater.dispatch.state.JobType;
+import io.tidewater.dispatch.state.Lease;
+import io.tidewater.dispatch.state.LongMaps;
+import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.PendingReport;
+import io.tidewater.dispatch.state.Pool;
+import io.tidewater.dispatch.state.Session;
+import io.tidewater.dispatch.state.Taker;
+import io.tidewater.dispatch.state.Worker;
+import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Excerpt;
+import io.tidewater.protocol.Histogram;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Outcome.Status;
+import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.RelayMessage.Verdict;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every lease from its start to its shard's verdict on how it ended. */
+public final class Leases {
+  /** A lease that lasts this long is recorded in the log, and then survives this dispatcher. */
+  private static final long RECORD_AFTER = Nanos.SECOND;
+
+  /** What the lease's own bytes leave room for, when there is no memory for more. */
+  private static final int ERROR_CHARS_PREPAID = 32;
+
+  private final int self;
+  private final Memory memory;
+  private final Agenda agenda;
+  private final Strays strays;
+  private final FaultyWorkers faultyWorkers;
+  private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
+
+  /** Nearly all leases end here, in order of their start, and never need sorting. */
+  private final SequencedSet<Lease> young = new LinkedHashSet<>();
+
+  private final TreeSet<Lease> byDeadline =
+      new TreeSet<>(
+          Comparator.<Lease>comparingLong(lease -> lease.deadline())
+              .thenComparingLong(lease -> lease.token().leaseId()));
+
+  private final Clock clock;
+  private final Histogram waits = new Histogram();
+  private final Histogram runs = new Histogram();
+  private long lastLeaseId;
+  private long lastReportId;
+
+  public Leases(
+      int self, Clock clock, long firstLeaseId, Memory memory, Agenda agenda, Strays strays) {
+    this.self = self;
+    this.clock = clock;
+    this.lastLeaseId = firstLeaseId;
+    this.memory = memory;
+    this.agenda = agenda;
+    this.strays = strays;
+    faultyWorkers = new FaultyWorkers(agenda);
+  }
+
+  public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
+    JobType type = job.type();
+    long id = ++lastLeaseId | (taker.visibilityTimeouts() ? LeaseToken.VISIBILITY_BIT : 0);
+    var token =
+        new LeaseToken(
+            job.key(),
+            job.relayed().attempts() + 1,
+            self,
+            id,
+            0,
+            type.throttle().started(now),
+            job.relayed().job().version());
+    long millis = taker.leaseMillis() > 0 ? taker.leaseMillis() : type.policy().leaseMillis();
+    var lease =
+        new Lease(
+            job,
+            token,
+            claim,
+            claim.pool().controller().start(claim.flow(), now),
+            taker,
+            millis,
+            now);
+    memory.move(Use.BUFFER, Use.LEASES, Lease.BYTES);
+    job.session().jobs().put(job.key().sequence(), lease);
+    byId.put(token.leaseId(), lease);
+    if (lease.deadline() - now <= RECORD_AFTER) {
+      lease.endAt(lease.deadline());
+    }
+    (lease.timed() ? byDeadline : young).add(lease);
+    taker.fillSlot();
+    taker.countLease(lease, 1);
+    type.leaseStarted(now);
+    waits.add(clock.wallMillis() - job.relayed().dueAtMillis(), 1);
+    claim.leaseStarted();
+    if (!job.isRetry()) {
+      type.breaker().firstAttemptStarted(now);
+    }
+    return lease;
+  }
+
+  public NodeStats.LeaseTimes times() {
+    return new NodeStats.LeaseTimes(waits.counts(), runs.counts());
+  }
+
+  public void tick(long now) {
+    while (!young.isEmpty() && now - young.getFirst().startedAt() >= RECORD_AFTER) {
+      Lease lease = young.getFirst();
+      extend(lease, lease.deadline());
+      doubtWorker(lease, Worker.Standing.QUIET);
+      if (lease.run().isOverdue(now)) {
+        faultyWorkers.ran(lease, false, now);
+      }
+    }
+    faultyWorkers.tick(now);
+    while (!byDeadline.isEmpty() && byDeadline.first().deadline() <= now) {
+      Lease lease = byDeadline.first();
+      // A live worker does not renew a lease that already covers the policy's longest run.
+      if (lease.type().policy().maxRunMillis() > lease.lengthMillis()) {
+        doubtWorker(lease, Worker.Standing.SILENT);
+      }
+      lease.type().acquittals().expired(lease);
+      boolean shared = Quarantine.isSharedLoss(lease, now);
+      abandon(lease, now);
+      PendingReport report = report(lease, Outcome.of(lease.token(), Action.EXPIRE));
+      report.setSharedLoss(shared);
+      lease.awaitEnding(report);
+    }
+  }
+
+  public void forEachRunning(Consumer<Lease> action) {
+    byId.values().stream().filter(lease -> lease.running()).forEach(action);
+  }
+
+  public void trim() {
+    LongMaps.trim(byId);
+  }
+
+  /** Takes a worker's outcome, and sets its status in the answer now or after the verdict. */
+  public void receive(Outcome outcome, Answer answer, int index, long now) {
+    Lease lease = find(outcome.lease());
+    PendingReport report = lease == null ? null : apply(lease, outcome, now);
+    if (report == null) {
+      answer.set(index, Status.ELSEWHERE);
+    } else if (report.lease().session().isOutOfTouch(now)) {
+      // The report is kept, and may yet take effect. That matters only if it cannot be repeated.
+      boolean repeatable = outcome.action() == Action.COMPLETE || outcome.action() == Action.EXTEND;
+      answer.set(index, repeatable ? Status.ELSEWHERE : Status.UNKNOWN);
+    } else {
+      report.await(answer, index);
+    }
+  }
+
+  /** Takes an outcome that came by way of its shard, and gives a {@link RelayMessage.Ruling}. */
+  public void rule(Outcome outcome, Consumer<Status> ruling, long now) {
+    if (find(outcome.lease()) == null) {
+      ruling.accept(Status.ELSEWHERE);
+      return;
+    }
+    var answer =
+        new Answer(
+            1,
+            results -> ruling.accept(results.getFirst() == Status.OK ? Status.OK : Status.UNKNOWN));
+    receive(outcome, answer, 0, now);
+  }
+
+  /** A shard that splits offers none of the range's jobs until their leases are in its log. */
+  public void recordYoung(Session session, long now) {
+    for (HeldJob job : session.jobs().values()) {
+      if (job instanceof Lease lease && lease.running() && now - lease.startedAt() < RECORD_AFTER) {
+        record(lease);
+      }
+    }
+  }
+
+  public void releaseIf(Predicate<Lease> test, long now) {
+    for (Lease lease :
+        byId.values().stream().filter(any -> any.running() && test.test(any)).toList()) {
+      apply(lease, Outcome.of(lease.token(), Action.RELEASE), now);
+    }
+  }
+
+  /** Lets a running lease fill a slot of a worker's new subscription. False if it is not here. */
+  public boolean moveTo(Taker taker, LeaseToken token) {
+    Lease lease = find(token);
+    if (lease == null || !lease.running()) {
+      return false;
+    }
+    lease.taker().freeSlot();
+    agenda.refresh(lease.taker());
+    lease.taker().countLease(lease, -1);
+    taker.countLease(lease, 1);
+    lease.moveTo(taker);
+    taker.fillSlot();
+    return true;
+  }
+
+  public void settle(Session session, Verdict verdict, long now) {
+    PendingReport report = session.reports().get(verdict.id());
+    if (report == null) {
+      return;
+    }
+    Lease lease = report.lease();
+    boolean ends = report == lease.ending();
+    Epoch epoch = lease.token().epoch();
+    // An earlier leader may have recorded a report that its successor calls stale.
+    Status refused = report.timesSent() > 1 ? Status.UNKNOWN : Status.ELSEWHERE;
+    close(report, verdict.status() == Status.OK ? Status.OK : refused);
+    if (ends) {
+      if (verdict.status() == Status.OK) {
+        uncount(lease, now);
+      }
+      remove(lease);
+    } else if (verdict.status() == Status.OK) {
+      lease.markRecorded();
+    } else if (lease.running() && !lease.recorded() && epoch != null) {
+      // Its epoch may be over, and then its worker will not start it. Only a count can be sure of
+      // that, so the slot stays taken until the next.
+      lease.uncount();
+      lease.type().throttle().lost(epoch);
+      apply(lease, Outcome.of(lease.token(), Action.RELEASE), now);
+    }
+  }
+
+  /** The shard has taken the job back, or is no longer listening. */
+  public void drop(Lease lease, long now) {
+    if (lease.running()) {
+      abandon(lease, now);
+    }
+    remove(lease);
+  }
+
+  private @Nullable Lease find(LeaseToken token) {
+    Lease lease = byId.get(token.leaseId());
+    return lease != null && lease.token().equals(token) ? lease : null;
+  }
+
+  /** Returns the report whose verdict answers the outcome; null if only the shard can tell. */
+  private @Nullable PendingReport apply(Lease lease, Outcome outcome, long now) {
+    if (!lease.running()) {
+      PendingReport first = lease.ending();
+      boolean shares =
+          first != null
+              && first.outcome().action() == outcome.action()
+              && !lease.session().isOutOfTouch(now);
+      return shares ? payForRepeat(first) : null;
+    }
+    if (outcome.action() == Action.EXTEND) {
+      long millis = outcome.millis() == Outcome.BY_POLICY ? lease.lengthMillis() : outcome.millis();
+      boolean repeat = lease.extension() != null;
+      PendingReport report = extend(lease, now + millis * Nanos.MILLI);
+      return repeat ? payForRepeat(report) : report;
+    }
+    if (outcome.action() != Action.RELEASE) {
+      runs.add((now - lease.startedAt()) / Nanos.MILLI, 1);
+    }
+    judge(lease, outcome.action(), now);
+    if (outcome.action() == Action.COMPLETE) {
+      lease.run().wasHeldBack(Math.clamp(outcome.millis(), 0, Slack.MILLIS_MAX) * Nanos.MILLI);
+    }
+    stop(lease, outcome.action() == Action.COMPLETE, now);
+    uncount(lease, now);
+    lease.taker().freeSlot();
+    agenda.refresh(lease.taker());
+    String error = outcome.error();
+    int errorBytes = error.length() > ERROR_CHARS_PREPAID ? 2 * error.length() : 0;
+    boolean paid = memory.tryTake(Use.LEASES, errorBytes);
+    String kept = paid ? error : Excerpt.of(error, ERROR_CHARS_PREPAID);
+    PendingReport report =
+        report(lease, new Outcome(lease.token(), outcome.action(), kept, outcome.millis()));
+    report.hold(paid ? errorBytes : 0);
+    lease.awaitEnding(report);
+    return report;
+  }
+
+  private @Nullable PendingReport payForRepeat(@Nullable PendingReport report) {
+    if (report == null || !memory.tryTake(Use.LEASES, PendingReport.REPEAT_BYTES)) {
+      return null;
+    }
+    report.hold(PendingReport.REPEAT_BYTES);
+    return report;
+  }
+
+  private PendingReport extend(Lease lease, long deadline) {
+    (lease.timed() ? byDeadline : young).remove(lease);
+    lease.endAt(deadline);
+    byDeadline.add(lease);
+    return record(lease);
+  }
+
+  /** A new extension stands in for an unsettled one, so a lease never has more than one. */
+  private PendingReport record(Lease lease) {
+    PendingReport report = report(lease, Outcome.of(lease.token(), Action.EXTEND));
+    PendingReport earlier = lease.extension();
+    if (earlier != null) {
+      lease.session().reports().remove(earlier.id());
+      report.standInFor(earlier);
+    }
+    lease.awaitExtension(report);
+    return report;
+  }
+
+  private PendingReport report(Lease lease, Outcome outcome) {
+    var report = new PendingReport(++lastReportId, lease, outcome);
+    lease.session().report(report);
+    return report;
+  }
+
+  private static void doubtWorker(Lease lease, Worker.Standing standing) {
+    // One connection may carry the polls of many workers, and a poll is itself a sign of life.
+    if (!lease.taker().pool().key().polled()) {
+      lease.taker().worker().doubt(standing, lease.startedAt());
+    }
+  }
+
+  /** Ends a lease whose worker may still be running the job. */
+  private void abandon(Lease lease, long now) {
+    stop(lease, false, now);
+    // The shard may have extended a limited lease without this dispatcher, so that awaits its word.
+    if (lease.token().epoch() == null) {
+      uncount(lease, now);
+    }
+    lease.taker().freeSlot();
+    strays.add(lease.taker(), lease.token());
+    agenda.refresh(lease.taker());
+  }
+
+  /**
+   * A permanent failure, a release or an SQS hand-back says nothing of the worker, or of the type's
+   * downstream.
+   */
+  private void judge(Lease lease, Action action, long now) {
+    JobType type = lease.type();
+    if (action == Action.COMPLETE) {
+      faultyWorkers.completed(lease, now);
+      type.acquittals().completed(lease, now);
+      if (type.breaker().isOpen()) {
+        agenda.offer(type);
+      }
+      type.breaker().completed();
+    } else if (action == Action.FAIL && !lease.taker().visibilityTimeouts()) {
+      faultyWorkers.ran(lease, false, now);
+      if (lease.token().attempt() == 1) {
+        type.firstAttemptFailed(now);
+        agenda.offer(type);
+      }
+    }
+  }
+
+  private void stop(Lease lease, boolean completed, long now) {
+    (lease.timed() ? byDeadline : young).remove(lease);
+    lease.stop();
+    lease.taker().countLease(lease, -1);
+    lease.type().leaseStopped(now);
+    Pool pool = lease.claim().pool();
+    lease.claim().leaseStopped(now);
+    pool.controller().finish(lease.run(), completed, now);
+    agenda.wake(pool);
+  }
+
+  private static void uncount(Lease lease, long now) {
+    if (lease.uncount()) {
+      lease.type().throttle().ended(lease.token().epoch(), now);
+    }
+  }
+
+  private void remove(Lease lease) {
+    if (lease.counts() && lease.token().epoch() != null) {
+      lease.type().throttle().lost(lease.token().epoch());
+    }
+    giveUp(lease.extension());
+    giveUp(lease.ending());
+    lease.session().jobs().remove(lease.key().sequence());
+    byId.remove(lease.token().leaseId());
+    lease.type().leaseSettled();
+    memory.free(Use.LEASES, Lease.BYTES);
+  }
+
+  private void giveUp(@Nullable PendingReport report) {
+    if (report != null) {
+      close(report, report.timesSent() > 0 ? Status.UNKNOWN : Status.ELSEWHERE);
+    }
+  }
+
+  private void close(PendingReport report, Status status) {
+    Lease lease = report.lease();
+    lease.session().reports().remove(report.id());
+    lease.forget(report);
+    memory.free(Use.LEASES, report.extraBytes());
+    report.answer(status);
+  }
+}

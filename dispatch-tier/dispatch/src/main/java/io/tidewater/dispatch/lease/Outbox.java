@@ -1,0 +1,110 @@
+package io.tidewater.dispatch.lease;
+
+import io.tidewater.dispatch.memory.Memory;
+import io.tidewater.dispatch.memory.Memory.Use;
+import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.BufferedJob;
+import io.tidewater.dispatch.state.Lease;
+import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Taker;
+import io.tidewater.dispatch.state.Worker;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.message.WorkerReply.Deliveries;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gathers a flush's jobs into one message a taker, and counts their bytes until they have left. */
+public final class Outbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
+
+  private static final long STUCK_AFTER = Nanos.SECOND;
+
+  private final Memory memory;
+  private final Agenda agenda;
+  private final List<Taker> filled = new ArrayList<>();
+  private final Set<Worker> sending = new LinkedHashSet<>();
+
+  public Outbox(Memory memory, Agenda agenda) {
+    this.memory = memory;
+    this.agenda = agenda;
+  }
+
+  public void add(Lease lease, BufferedJob job, long now) {
+    Taker taker = lease.taker();
+    Worker worker = taker.worker();
+    if (taker.outbox() == null) {
+      filled.add(taker);
+    }
+    var delivery =
+        new Delivery(
+            lease.token(),
+            job.relayed().job(),
+            lease.lengthMillis(),
+            job.type().policy().maxRunMillis());
+    int bytes = job.weightBytes() - Lease.BYTES;
+    memory.move(Use.BUFFER, Use.UNSENT, bytes);
+    int jobs = taker.addToOutbox(delivery, bytes, job.type().throttle().isLimited());
+    if (worker.unsentBytes() == 0) {
+      sending.add(worker);
+    }
+    worker.queued(bytes, now);
+    if (worker.isClogged()) {
+      worker.takers().values().forEach(Taker::refresh);
+    } else if (jobs % Taker.TURN_JOBS == 0 && !taker.pool().key().polled()) {
+      taker.requeue();
+    } else {
+      taker.refresh();
+    }
+  }
+
+  /** Calls {@code answered} for each poll that got jobs. */
+  public void send(Consumer<Taker> answered, long now) {
+    for (Taker taker : filled) {
+      List<Delivery> jobs = Objects.requireNonNull(taker.outbox());
+      var deliveries = new Deliveries(taker.id(), jobs, Slack.millisOf(taker, jobs));
+      Worker worker = taker.worker();
+      int bytes = taker.outboxBytes();
+      taker.clearOutbox();
+      if (taker.pool().key().polled()) {
+        answered.accept(taker);
+      } else {
+        taker.requeue();
+      }
+      worker.link().send(deliveries, () -> gone(worker, bytes, now));
+    }
+    filled.clear();
+  }
+
+  /** One stuck socket holds little, but many could hold everything. Their leases will expire. */
+  public void closeStuckLinks(long now) {
+    if (memory.bytesOf(Use.UNSENT) < memory.limitBytes() / 4) {
+      return;
+    }
+    for (Worker worker : List.copyOf(sending)) {
+      if (now - worker.drainedAt() > STUCK_AFTER) {
+        LOG.warn(
+            "Closing a worker's connection: it has left {} bytes unread", worker.unsentBytes());
+        sending.remove(worker);
+        worker.link().close();
+      }
+    }
+  }
+
+  private void gone(Worker worker, int bytes, long sentAt) {
+    boolean wasClogged = worker.isClogged();
+    memory.free(Use.UNSENT, bytes);
+    worker.sent(bytes, sentAt);
+    if (worker.unsentBytes() == 0) {
+      sending.remove(worker);
+    }
+    if (wasClogged) {
+      worker.takers().values().forEach(agenda::refresh);
+    }
+  }
+}

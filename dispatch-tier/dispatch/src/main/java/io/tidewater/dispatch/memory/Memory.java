@@ -1,0 +1,118 @@
+package io.tidewater.dispatch.memory;
+
+/**
+ * The byte bound. A job is paid for before it is asked for, and its bytes then only change their
+ * use or are freed, so a full dispatcher still drains.
+ */
+public final class Memory {
+  /** What bytes are held for. */
+  public enum Use {
+    /** Promised to relays for fresh jobs. */
+    CREDIT,
+    /** Jobs that wait here, and pulls that will bring more. */
+    BUFFER,
+    /** Deliveries that a socket has not taken yet. */
+    UNSENT,
+    /** Leases and their outcomes. */
+    LEASES,
+    /** The records of workers, and of the queues, pools and permits that they are served by. */
+    WORKERS,
+    SESSIONS,
+    TYPES
+  }
+
+  private final long limitBytes;
+  private final long[] bytesByUse = new long[Use.values().length];
+  private long usedBytes;
+
+  public Memory(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  public long limitBytes() {
+    return limitBytes;
+  }
+
+  public long usedBytes() {
+    return usedBytes;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public long bytesOf(Use use) {
+    return bytesByUse[use.ordinal()];
+  }
+
+  /** Room for more jobs. The last sixteenth is kept for records and the texts of errors. */
+  public long roomBytes() {
+    return limitBytes - limitBytes / 16 - usedBytes;
+  }
+
+  public long creditBytesMax() {
+    // The second bound leaves room for the largest job at the smallest limit.
+    return Math.max(0, Math.min(bytesForJobs() * 5 / 16, limitBytes * 2 / 3 - recordBytes()));
+  }
+
+  public long bufferBytesMax() {
+    return bytesForJobs() / 2;
+  }
+
+  /** What workers or types may hold. Types have what the others leave, and a little in any case. */
+  public long recordBudgetBytes(Use use) {
+    return use == Use.WORKERS
+        ? limitBytes * 7 / 16
+        : Math.max(
+            limitBytes / 16, limitBytes * 9 / 16 - bytesOf(Use.WORKERS) - bytesOf(Use.SESSIONS));
+  }
+
+  /** Negative for types after workers have come, until some are evicted. */
+  public long recordRoomBytes(Use use) {
+    return recordBudgetBytes(use) - bytesOf(use);
+  }
+
+  /** Whether records that only inform, such as those of idle types, should make way. */
+  public boolean isShortOfRecords() {
+    return recordBytes() > limitBytes * 3 / 8;
+  }
+
+  public boolean tryRecord(Use use, long bytes) {
+    return bytes <= recordRoomBytes(use) && tryTake(use, bytes);
+  }
+
+  public boolean tryTake(Use use, long bytes) {
+    if (bytes > limitBytes - usedBytes) {
+      return false;
+    }
+    add(use, bytes);
+    return true;
+  }
+
+  /** For bytes that the caller knows to be free. */
+  public void take(Use use, long bytes) {
+    if (!tryTake(use, bytes)) {
+      throw new IllegalStateException("dispatch memory would pass its bound");
+    }
+  }
+
+  public void free(Use use, long bytes) {
+    add(use, -bytes);
+  }
+
+  public void move(Use from, Use to, long bytes) {
+    add(from, -bytes);
+    add(to, bytes);
+  }
+
+  private long recordBytes() {
+    return bytesOf(Use.WORKERS) + bytesOf(Use.SESSIONS) + bytesOf(Use.TYPES);
+  }
+
+  private long bytesForJobs() {
+    return limitBytes - recordBytes() - bytesOf(Use.LEASES);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private void add(Use use, long bytes) {
+    bytesByUse[use.ordinal()] += bytes;
+    usedBytes += bytes;
+  }
+}

@@ -1,0 +1,223 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Pulled;
+import java.util.BitSet;
+
+/**
+ * A type's jobs in the log, as far as they are known here, and how many to fetch ahead. It keeps a
+ * bit for each shard and no more, since types times shards can run to millions.
+ */
+public final class Backlog {
+  private static final int WINDOW_JOBS_MIN = 8;
+  private static final int WINDOW_JOBS_MAX = 8_192;
+  private static final int PULL_JOBS_MIN = 4;
+  private static final int PULL_JOBS_MAX = 512;
+  private static final int RETRY_PULL_JOBS = 32;
+  private static final int PULL_BYTES_MAX = 2 << 20;
+
+  /** Pulled jobs that sit here longer than this were fetched too early. */
+  private static final long LEAD = 200 * Nanos.MILLI;
+
+  /** Sessions that have jobs waiting and no pull open. */
+  private final BitSet pullable = new BitSet(0);
+
+  /** Sessions that have jobs waiting, and will say when they have read some from disk. */
+  private final BitSet fetching = new BitSet(0);
+
+  /** Whether shards were told to keep its fresh jobs. A pull ends that, unless it is said again. */
+  private boolean held;
+
+  private int nextSession;
+  private int openPulls;
+  private int retryPullsLeft;
+  private long looksForRetriesAt;
+
+  /** The session whose jobs a look for retries has shown to be oldest, which is pulled next. */
+  private int laggard = -1;
+
+  /** Jobs asked for, plus pulled ones still buffered. */
+  private int aheadJobs;
+
+  private int windowJobs = WINDOW_JOBS_MIN;
+
+  /**
+   * Follows what shards have to give, so that a thin backlog is pulled from many of them at once.
+   */
+  private int pullJobs = PULL_JOBS_MAX;
+
+  /** Zero until one of its jobs has come. */
+  private int meanJobBytes;
+
+  private int nextJobBytes;
+  private long lastSat;
+  private long oldestDueAtMillis;
+
+  public boolean held() {
+    return held;
+  }
+
+  public boolean isEmpty() {
+    return openPulls == 0 && pullable.isEmpty() && fetching.isEmpty();
+  }
+
+  public void hold() {
+    held = true;
+  }
+
+  boolean hasOpenPulls() {
+    return openPulls > 0;
+  }
+
+  public int windowJobs() {
+    return windowJobs;
+  }
+
+  /** That of the shard last heard from, which the others are near. */
+  public long oldestDueAtMillis() {
+    return oldestDueAtMillis;
+  }
+
+  public boolean wantsPull() {
+    return !pullable.isEmpty() && (aheadJobs <= windowJobs / 2 || retryPullsLeft > 0);
+  }
+
+  /** Has the next pulls ask each shard for retries only, unless they have just found none. */
+  public boolean looksForRetries(long now) {
+    if (retryPullsLeft > 0 || now < looksForRetriesAt) {
+      return false;
+    }
+    // What is held here keeps older jobs of other shards waiting.
+    windowJobs = WINDOW_JOBS_MIN;
+    retryPullsLeft = pullable.cardinality();
+    looksForRetriesAt = now + LEAD;
+    return true;
+  }
+
+  public void waitsAt(Session session, long dueAtMillis) {
+    oldestDueAtMillis = isEmpty() ? dueAtMillis : Math.min(oldestDueAtMillis, dueAtMillis);
+    pullable.set(session.index());
+    fetching.clear(session.index());
+  }
+
+  public void forget(BitSet sessions) {
+    pullable.andNot(sessions);
+    fetching.andNot(sessions);
+  }
+
+  public void emptiedAt(Session session) {
+    pullable.clear(session.index());
+    fetching.clear(session.index());
+  }
+
+  /** Returns the indexes of the sessions that had jobs waiting. */
+  public BitSet forgetAll() {
+    BitSet had = (BitSet) pullable.clone();
+    had.or(fetching);
+    pullable.clear();
+    fetching.clear();
+    return had;
+  }
+
+  /**
+   * {@code usualJobBytes} is that of its queue, since a pull holds memory for all that it may
+   * bring.
+   */
+  public Pull nextPull(TypeName type, int usualJobBytes, long bufferBytesMax) {
+    int jobBytes = meanJobBytes > 0 ? meanJobBytes : usualJobBytes;
+    int jobs = retryPullsLeft > 0 ? RETRY_PULL_JOBS : Math.min(windowJobs / 2, pullJobs);
+    long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
+    long bytes = Math.min(bytesMax, jobs * (jobBytes + jobBytes / 4L));
+    long oneJobBytes = Math.max(nextJobBytes, Math.min(jobBytes, bufferBytesMax / 2));
+    return new Pull(type, jobs, (int) Math.max(bytes, oneJobBytes), retryPullsLeft > 0);
+  }
+
+  /** Returns the index of the session to send it to. Shards take turns. */
+  public int open(Pull pull) {
+    if (laggard >= 0 && !pull.retriesOnly()) {
+      nextSession = laggard;
+      laggard = -1;
+    }
+    int index = pullable.nextSetBit(nextSession);
+    if (index < 0) {
+      index = pullable.nextSetBit(0);
+    }
+    pullable.clear(index);
+    nextSession = index + 1;
+    nextJobBytes = 0;
+    retryPullsLeft = Math.max(0, retryPullsLeft - 1);
+    openPulls++;
+    aheadJobs += pull.jobsMax();
+    return index;
+  }
+
+  public void close(Pull pull) {
+    openPulls--;
+    aheadJobs -= pull.jobsMax();
+  }
+
+  /** Call before its jobs are buffered. */
+  public void answered(Session session, Pull pull, Pulled pulled, boolean ranDry) {
+    int got = pulled.jobs().size();
+    fetching.set(session.index(), pulled.fetching());
+    if (pull.retriesOnly()) {
+      pullable.set(session.index(), pulled.more());
+      held &= !isEmpty();
+      nextJobBytes = Math.max(nextJobBytes, pulled.nextBytes());
+      if (pulled.more() && (laggard < 0 || pulled.oldestDueAtMillis() < oldestDueAtMillis)) {
+        laggard = session.index();
+        oldestDueAtMillis = pulled.oldestDueAtMillis();
+      }
+      looksForRetriesAt = got > 0 ? 0 : looksForRetriesAt;
+      return;
+    }
+    if (!pulled.more() || pulled.fetching()) {
+      pullable.clear(session.index());
+      held &= !isEmpty();
+      pullJobs = Math.clamp(pullJobs / 2 + got, PULL_JOBS_MIN, pullJobs);
+      if (!pullable.isEmpty()) {
+        resizeWindow(ranDry && got > 0);
+      }
+      return;
+    }
+    pullJobs = Math.clamp(2L * got, pullJobs, PULL_JOBS_MAX);
+    pullable.set(session.index());
+    nextJobBytes = Math.max(nextJobBytes, pulled.nextBytes());
+    // A shard whose jobs are older than the last one's goes again, so that ages stay level.
+    if (got == 0 || pulled.oldestDueAtMillis() < oldestDueAtMillis) {
+      nextSession = session.index();
+    }
+    oldestDueAtMillis = pulled.oldestDueAtMillis();
+    resizeWindow(ranDry && got > 0);
+  }
+
+  private void resizeWindow(boolean cameLate) {
+    if (lastSat > LEAD) {
+      windowJobs = Math.max(WINDOW_JOBS_MIN, windowJobs * 3 / 4);
+    } else if (cameLate) {
+      windowJobs = Math.min(WINDOW_JOBS_MAX, windowJobs * 2);
+    }
+  }
+
+  void arrived(BufferedJob job) {
+    meanJobBytes += (job.weightBytes() - meanJobBytes) / (meanJobBytes > 0 ? 8 : 1);
+    if (job.pulled()) {
+      aheadJobs++;
+    }
+  }
+
+  void left(BufferedJob job) {
+    if (job.pulled()) {
+      aheadJobs--;
+    }
+  }
+
+  public void started(BufferedJob job, long now) {
+    lastSat = now - job.arrivedAt();
+  }
+
+  public void shrink() {
+    windowJobs = Math.max(WINDOW_JOBS_MIN, windowJobs / 2);
+  }
+}

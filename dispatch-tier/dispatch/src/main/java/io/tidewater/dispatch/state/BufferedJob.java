@@ -1,0 +1,86 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import org.jspecify.annotations.Nullable;
+
+/** A job that waits here for a slot. */
+public final class BufferedJob extends HeldJob {
+  private final Relayed relayed;
+  private final int weightBytes;
+  private final boolean pulled;
+  private final long arrivedAt;
+
+  /** When its wait began, which for a pulled job was in the log. */
+  private final long dueAt;
+
+  private @Nullable BufferedJob older;
+  private @Nullable BufferedJob newer;
+
+  public BufferedJob(
+      Session session,
+      JobType type,
+      Relayed relayed,
+      int weightBytes,
+      boolean pulled,
+      long arrivedAt,
+      long dueAt) {
+    super(session, type, relayed.key());
+    this.relayed = relayed;
+    this.weightBytes = weightBytes;
+    this.pulled = pulled;
+    this.arrivedAt = arrivedAt;
+    this.dueAt = dueAt;
+  }
+
+  public Relayed relayed() {
+    return relayed;
+  }
+
+  public int weightBytes() {
+    return weightBytes;
+  }
+
+  boolean pulled() {
+    return pulled;
+  }
+
+  public long arrivedAt() {
+    return arrivedAt;
+  }
+
+  long dueAt() {
+    return dueAt;
+  }
+
+  @Nullable BufferedJob older() {
+    return older;
+  }
+
+  @Nullable BufferedJob newer() {
+    return newer;
+  }
+
+  public boolean isRetry() {
+    return relayed.attempts() > 0;
+  }
+
+  void linkBetween(@Nullable BufferedJob before, @Nullable BufferedJob after) {
+    join(before, this);
+    join(this, after);
+  }
+
+  void unlink() {
+    join(older, newer);
+    older = null;
+    newer = null;
+  }
+
+  private static void join(@Nullable BufferedJob first, @Nullable BufferedJob second) {
+    if (first != null) {
+      first.newer = second;
+    }
+    if (second != null) {
+      second.older = first;
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.dispatch.policy.Demand;
+import io.tidewater.dispatch.policy.Flow;
+
+/** One type's use of one pool's slots. */
+public final class Claim implements Demand {
+  public static final int BYTES = 280;
+
+  private final JobType type;
+  private final Pool pool;
+  private final Flow<Claim> flow;
+  private int running;
+
+  public Claim(JobType type, Pool pool) {
+    this.type = type;
+    this.pool = pool;
+    flow = pool.controller().open(this);
+  }
+
+  public JobType type() {
+    return type;
+  }
+
+  public Pool pool() {
+    return pool;
+  }
+
+  public Flow<Claim> flow() {
+    return flow;
+  }
+
+  public void leaseStarted() {
+    running++;
+    pool.leaseStarted();
+  }
+
+  public void leaseStopped(long now) {
+    running--;
+    pool.leaseStopped(now);
+  }
+
+  boolean isRunning() {
+    return running > 0;
+  }
+
+  public void close() {
+    pool.controller().close(flow);
+  }
+
+  @Override
+  public boolean canStart(long now) {
+    return type.canStart(now);
+  }
+
+  @Override
+  public long waitedFor(long now) {
+    return type.waitedFor(now);
+  }
+
+  @Override
+  public int jobs() {
+    return type.buffered();
+  }
+
+  @Override
+  public void strikesChanged(int strikes) {
+    type.tellPeers(strikes);
+  }
+
+  @Override
+  public double weight() {
+    return type.policy().weight();
+  }
+}

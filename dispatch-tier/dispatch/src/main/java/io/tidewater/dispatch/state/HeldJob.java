@@ -1,0 +1,28 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.protocol.JobKey;
+
+/** A job that its shard counts as being here, and so will not relay again. */
+public abstract sealed class HeldJob permits BufferedJob, Lease {
+  private final Session session;
+  private final JobType type;
+  private final JobKey key;
+
+  HeldJob(Session session, JobType type, JobKey key) {
+    this.session = session;
+    this.type = type;
+    this.key = key;
+  }
+
+  public Session session() {
+    return session;
+  }
+
+  public JobType type() {
+    return type;
+  }
+
+  public JobKey key() {
+    return key;
+  }
+}

@@ -1,0 +1,183 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.protocol.QueueLoad;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What this dispatcher knows of one queue: its types and its pools of workers. */
+public final class JobQueue {
+  public static final int BYTES = 768;
+
+  private final String name;
+  private final Map<String, JobType> types = new LinkedHashMap<>();
+  private final Map<Pool.Key, Pool> pools = new LinkedHashMap<>();
+
+  /** The indexes of the sessions that have sent something of it in their present rounds. */
+  private final BitSet fedBy = new BitSet(0);
+
+  /** Whether a type that could have called workers from another dispatcher has no record. */
+  private boolean missedStranded;
+
+  /** Null unless it has a sparse pool. */
+  private @Nullable Matcher matcher;
+
+  private Peers peers;
+
+  /** When it last asked its peers for workers. */
+  private long hungryAt = Nanos.NEVER;
+
+  /** Whether its peers have been told that this dispatcher has restarted. */
+  private boolean restartTold;
+
+  private int openPulls;
+
+  private Peers briefed = Peers.UNKNOWN;
+
+  private long starts;
+  private long startsPerSecond;
+
+  /** Starts a second. It does not fall while jobs wait, since a drain will follow. */
+  private long loadPerSecond;
+
+  private int usualJobBytes = 8 << 10;
+
+  public JobQueue(String name, Peers peers) {
+    this.name = name;
+    this.peers = peers;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Map<String, JobType> types() {
+    return types;
+  }
+
+  public Map<Pool.Key, Pool> pools() {
+    return pools;
+  }
+
+  public BitSet fedBy() {
+    return fedBy;
+  }
+
+  public @Nullable Matcher matcher() {
+    return matcher;
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  public long hungryAt() {
+    return hungryAt;
+  }
+
+  public boolean restartTold() {
+    return restartTold;
+  }
+
+  public int openPulls() {
+    return openPulls;
+  }
+
+  public long starts() {
+    return starts;
+  }
+
+  public long startsPerSecond() {
+    return startsPerSecond;
+  }
+
+  public long loadPerSecond() {
+    return loadPerSecond;
+  }
+
+  public void changePeers(Peers next) {
+    if (!peers.equals(next)) {
+      peers = next;
+      fedBy.clear();
+      missType();
+    }
+  }
+
+  /** Whether its peers have changed since the last call. */
+  public boolean takePeersChange() {
+    boolean changed = !peers.equals(briefed);
+    briefed = peers;
+    return changed;
+  }
+
+  /** A type that no worker here handles may have jobs waiting, and has no record. */
+  public void missType() {
+    missedStranded |= peers.wide();
+  }
+
+  /** Whether it has missed a type since the last call. */
+  public boolean takeMissedTypes() {
+    boolean missed = missedStranded;
+    missedStranded = false;
+    return missed;
+  }
+
+  public void askedForWorkers(long now) {
+    hungryAt = now;
+  }
+
+  public void markRestartTold() {
+    restartTold = true;
+  }
+
+  public void countOpenPulls(int change) {
+    openPulls += change;
+  }
+
+  void countStart() {
+    starts++;
+  }
+
+  public int usualJobBytes() {
+    return usualJobBytes;
+  }
+
+  public void noteJob(int weightBytes) {
+    usualJobBytes += (weightBytes - usualJobBytes) / 32;
+  }
+
+  public void measureStarts(long elapsed) {
+    startsPerSecond = starts * Nanos.SECOND / elapsed;
+    starts = 0;
+    boolean contended = pools.values().stream().anyMatch(pool -> pool.controller().hasWaiters());
+    loadPerSecond = Math.max(startsPerSecond, contended ? loadPerSecond : 0);
+  }
+
+  /**
+   * A larger worker may subscribe at every dispatcher, so more of those would not thin them out.
+   */
+  public long smallWorkers() {
+    return pools.values().stream()
+        .flatMap(pool -> pool.takers().stream())
+        .filter(taker -> taker.slots() < QueueLoad.LARGE_WORKER_SLOTS)
+        .count();
+  }
+
+  public boolean isHandled(String type) {
+    return pools.values().stream().anyMatch(pool -> pool.handles(type));
+  }
+
+  /** Whether a worker is here for its jobs, or can be called from another dispatcher. */
+  public boolean isWanted() {
+    return !pools.isEmpty() || peers.wide();
+  }
+
+  public void setMatcher(@Nullable Matcher newMatcher) {
+    matcher = newMatcher;
+  }
+
+  public boolean isUnused() {
+    return types.isEmpty() && pools.isEmpty();
+  }
+}

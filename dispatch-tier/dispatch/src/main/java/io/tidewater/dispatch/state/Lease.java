@@ -1,0 +1,170 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.dispatch.policy.Run;
+import io.tidewater.protocol.LeaseToken;
+import org.jspecify.annotations.Nullable;
+
+/** A job from its start until its shard has recorded how it ended. It holds no payload. */
+public final class Lease extends HeldJob {
+  /** The part of a job's weight that stays behind when its payload leaves. */
+  public static final int BYTES = 256;
+
+  private final LeaseToken token;
+  private final Claim claim;
+
+  /** The number of the subscription or poll that was sent the job. */
+  private final long sentTo;
+
+  private final long startedAt;
+  private final long lengthMillis;
+  private final int sharedLosses;
+  private Taker taker;
+  private long deadline;
+  private boolean running = true;
+
+  /** Whether it still counts against its type's limits. */
+  private boolean counts = true;
+
+  /** Whether its shard has confirmed an extension. */
+  private boolean recorded;
+
+  /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
+  private boolean timed;
+
+  private boolean inGroup;
+
+  private final Run<Claim> run;
+
+  private @Nullable PendingReport extension;
+  private @Nullable PendingReport ending;
+
+  public Lease(
+      BufferedJob job,
+      LeaseToken token,
+      Claim claim,
+      Run<Claim> run,
+      Taker taker,
+      long lengthMillis,
+      long now) {
+    super(job.session(), job.type(), job.key());
+    this.token = token;
+    this.claim = claim;
+    this.run = run;
+    this.taker = taker;
+    sentTo = taker.id();
+    this.lengthMillis = lengthMillis;
+    sharedLosses = job.relayed().sharedLosses();
+    this.startedAt = now;
+    this.deadline = now + lengthMillis * Nanos.MILLI;
+  }
+
+  public LeaseToken token() {
+    return token;
+  }
+
+  public Claim claim() {
+    return claim;
+  }
+
+  public long sentTo() {
+    return sentTo;
+  }
+
+  public long startedAt() {
+    return startedAt;
+  }
+
+  public long lengthMillis() {
+    return lengthMillis;
+  }
+
+  public int sharedLosses() {
+    return sharedLosses;
+  }
+
+  public Taker taker() {
+    return taker;
+  }
+
+  public long deadline() {
+    return deadline;
+  }
+
+  public boolean running() {
+    return running;
+  }
+
+  public boolean counts() {
+    return counts;
+  }
+
+  public boolean recorded() {
+    return recorded;
+  }
+
+  public boolean timed() {
+    return timed;
+  }
+
+  public Run<Claim> run() {
+    return run;
+  }
+
+  public @Nullable PendingReport extension() {
+    return extension;
+  }
+
+  public @Nullable PendingReport ending() {
+    return ending;
+  }
+
+  /** From now on it is ordered by this deadline. */
+  public void endAt(long time) {
+    timed = true;
+    deadline = time;
+  }
+
+  public void moveTo(Taker other) {
+    taker = other;
+  }
+
+  public void stop() {
+    running = false;
+  }
+
+  /** It is a crash suspect's, and has other suspects for company. */
+  public void markInGroup() {
+    inGroup = true;
+  }
+
+  boolean isInGroup() {
+    return inGroup;
+  }
+
+  public void markRecorded() {
+    recorded = true;
+  }
+
+  /** Returns whether it still counted. */
+  public boolean uncount() {
+    boolean was = counts;
+    counts = false;
+    return was;
+  }
+
+  public void awaitExtension(PendingReport report) {
+    extension = report;
+  }
+
+  public void awaitEnding(PendingReport report) {
+    ending = report;
+  }
+
+  public void forget(PendingReport report) {
+    if (report == ending) {
+      ending = null;
+    } else {
+      extension = null;
+    }
+  }
+}

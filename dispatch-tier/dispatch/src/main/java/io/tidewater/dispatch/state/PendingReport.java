@@ -1,0 +1,88 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.RelayMessage.Report;
+import org.jspecify.annotations.Nullable;
+
+/** An outcome that awaits its shard's verdict, and the workers that wait with it. */
+public final class PendingReport {
+  public static final int REPEAT_BYTES = 64;
+
+  private record Waiter(Answer answer, int index, @Nullable Waiter next) {}
+
+  private final long id;
+  private final Lease lease;
+  private final Outcome outcome;
+
+  /** What it holds beyond its lease's bytes. */
+  private int extraBytes;
+
+  /** Whether it is an expiry for which another job may be to blame. */
+  private boolean sharedLoss;
+
+  private int timesSent;
+  private @Nullable Waiter waiters;
+
+  public PendingReport(long id, Lease lease, Outcome outcome) {
+    this.id = id;
+    this.lease = lease;
+    this.outcome = outcome;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public Lease lease() {
+    return lease;
+  }
+
+  public Outcome outcome() {
+    return outcome;
+  }
+
+  public int extraBytes() {
+    return extraBytes;
+  }
+
+  public int timesSent() {
+    return timesSent;
+  }
+
+  /** An extension names the time that remains, however late it is sent. */
+  Report toSend(long now) {
+    timesSent++;
+    if (outcome.action() != Outcome.Action.EXTEND) {
+      return new Report(id, outcome, sharedLoss);
+    }
+    long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
+    return new Report(
+        id, new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis), lease.isInGroup());
+  }
+
+  public void await(Answer answer, int index) {
+    waiters = new Waiter(answer, index, waiters);
+  }
+
+  public void hold(int moreBytes) {
+    extraBytes += moreBytes;
+  }
+
+  public void setSharedLoss(boolean shared) {
+    sharedLoss = shared;
+  }
+
+  /** Takes over its waiters and its memory. */
+  public void standInFor(PendingReport earlier) {
+    extraBytes = earlier.extraBytes;
+    waiters = earlier.waiters;
+    earlier.waiters = null;
+  }
+
+  public void answer(Outcome.Status status) {
+    for (Waiter waiter = waiters; waiter != null; waiter = waiter.next()) {
+      waiter.answer().set(waiter.index(), status);
+    }
+    waiters = null;
+  }
+}

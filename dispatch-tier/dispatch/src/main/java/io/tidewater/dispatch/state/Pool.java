@@ -1,0 +1,197 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.dispatch.policy.SlotController;
+import io.tidewater.protocol.TypeSet;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** The subscriptions, or the polls, of one queue that list the same types. */
+public final class Pool {
+  public static final int BYTES = 1_024;
+
+  /** No types means all. Lists are told apart by their digests. */
+  public record Key(List<String> types, long digest, boolean polled) {
+    public Key(List<String> types, boolean polled) {
+      this(types, WorkerRequest.Poll.digestOf(types), polled);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && digest == key.digest && polled == key.polled;
+    }
+
+    @Override
+    public int hashCode() {
+      return 2 * Long.hashCode(digest) + (polled ? 1 : 0);
+    }
+
+    /** Each name comes with the claim that its type may make. */
+    public long bytes() {
+      long bytes = BYTES;
+      for (String type : types) {
+        bytes += 96 + type.length() + Claim.BYTES;
+      }
+      return bytes;
+    }
+  }
+
+  private final JobQueue queue;
+  private final Key key;
+  private final PoolSlots slots = new PoolSlots(this);
+  private final SlotController<Claim> controller = new SlotController<>(slots);
+
+  /** In order of arrival. */
+  private final SequencedSet<Taker> takers = new LinkedHashSet<>();
+
+  private int running;
+  private int freeSlots;
+  private long usedAt;
+
+  /** Whether the scheduler is to look at it in the next flush. */
+  private boolean woken;
+
+  private final Collection<String> types;
+
+  /** Takers with free slots, longest unserved first, but for those in mid-turn. */
+  private final SequencedSet<Taker> ready = new LinkedHashSet<>();
+
+  /** Likewise, for those whose worker may have frozen. */
+  private final SequencedSet<Taker> doubtful = new LinkedHashSet<>();
+
+  public Pool(JobQueue queue, Key key) {
+    this.queue = queue;
+    this.key = key;
+    this.types = isSparse() ? key.types() : new HashSet<>(key.types());
+  }
+
+  public JobQueue queue() {
+    return queue;
+  }
+
+  public Key key() {
+    return key;
+  }
+
+  public PoolSlots slotCounts() {
+    return slots;
+  }
+
+  public SlotController<Claim> controller() {
+    return controller;
+  }
+
+  public SequencedSet<Taker> takers() {
+    return takers;
+  }
+
+  public int running() {
+    return running;
+  }
+
+  public int freeSlots() {
+    return freeSlots;
+  }
+
+  public long usedAt() {
+    return usedAt;
+  }
+
+  /** Whether it has claims only for the types that its queue's {@link Matcher} brings. */
+  public boolean isSparse() {
+    return key.types() instanceof TypeSet;
+  }
+
+  /** Follows any gain in free slots. */
+  void lookForTypes() {
+    if (queue.matcher() != null && isSparse()) {
+      queue.matcher().slotFreed(this);
+    }
+  }
+
+  public boolean handles(String type) {
+    return types.isEmpty() || types.contains(type);
+  }
+
+  /** For pollers this is an estimate: what they run, and what they are asking for. */
+  public int slots() {
+    return running + freeSlots;
+  }
+
+  /** False if it is on the {@link Agenda} already. */
+  boolean enterAgenda() {
+    boolean was = woken;
+    woken = true;
+    return !was;
+  }
+
+  public void leaveAgenda() {
+    woken = false;
+  }
+
+  void countFreeSlots(int change) {
+    freeSlots += change;
+  }
+
+  void leaseStarted() {
+    running++;
+  }
+
+  void leaseStopped(long now) {
+    running--;
+    usedAt = now;
+  }
+
+  public void remove(Taker taker, long now) {
+    takers.remove(taker);
+    usedAt = now;
+  }
+
+  public boolean hasIdleWorker() {
+    return freeSlots > 0 && !controller.hasWaiters();
+  }
+
+  public boolean isUnused() {
+    return takers.isEmpty() && running == 0;
+  }
+
+  public int takersWithRoom() {
+    return ready.size() + doubtful.size();
+  }
+
+  /** Only while there is a free slot. */
+  public Taker nextTaker() {
+    return ready.isEmpty() ? doubtful.getFirst() : ready.getFirst();
+  }
+
+  /** Those that have been free longest, until their free slots add up to the given number. */
+  public List<Taker> freeTakers(int slots) {
+    List<Taker> found = new ArrayList<>();
+    int lacking = slots;
+    for (var next = ready.iterator(); lacking > 0 && next.hasNext(); ) {
+      Taker taker = next.next();
+      found.add(taker);
+      lacking -= taker.slots() - taker.busy();
+    }
+    return found;
+  }
+
+  void list(Taker taker, boolean isDoubtful) {
+    (isDoubtful ? doubtful : ready).add(taker);
+    lookForTypes();
+  }
+
+  void listFirst(Taker taker) {
+    ready.addFirst(taker);
+  }
+
+  void unlist(Taker taker) {
+    if (!ready.remove(taker)) {
+      doubtful.remove(taker);
+    }
+  }
+}

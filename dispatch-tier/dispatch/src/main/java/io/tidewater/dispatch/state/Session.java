@@ -1,0 +1,303 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.RelayMessage.Beat;
+import io.tidewater.protocol.message.RelayMessage.Demand;
+import io.tidewater.protocol.message.RelayMessage.ListTypes;
+import io.tidewater.protocol.message.RelayMessage.Pull;
+import io.tidewater.protocol.message.RelayMessage.Report;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+
+/** This side of the conversation with one shard, and what it has yet to say. */
+public final class Session {
+  public static final int BYTES = 1_024;
+
+  /** After this much silence, workers are sent to the shard with their outcomes. */
+  private static final long OUT_OF_TOUCH = 3 * Nanos.SECOND;
+
+  private static final long[] NO_SEQUENCES = {};
+
+  private final int shard;
+
+  /** Its place in the {@link SessionTable}, by which types remember where their jobs wait. */
+  private final int index;
+
+  private final Long2ObjectHashMap<HeldJob> jobs = LongMaps.create();
+  private final Long2ObjectHashMap<PendingReport> reports = LongMaps.create();
+  private final Map<TypeName, Pull> openPulls = new LinkedHashMap<>();
+
+  private int relay;
+  private long epoch;
+  private long round = Long.MIN_VALUE;
+  private long openedAt;
+  private long heardAt;
+  private long spokeAt;
+  private long feedNumber;
+  private int openLists;
+
+  private boolean inRound;
+  private boolean closed;
+  private boolean recalled;
+
+  /** Whether jobs may wait at the shard in types that have no record here. */
+  private boolean missedTypes;
+
+  private long creditBytes;
+  private long creditBytesWanted;
+
+  /** Bytes of jobs received lately; it decays. */
+  private long inflowBytes;
+
+  private final List<Session> speakers;
+  private final Set<TypeName> holds = new LinkedHashSet<>();
+  private final LongArrayList returned = new LongArrayList();
+  private final List<PendingReport> unsentReports = new ArrayList<>();
+  private final List<Pull> unsentPulls = new ArrayList<>();
+  private final List<ListTypes> unsentLists = new ArrayList<>();
+  private long demandNumber;
+  private boolean speaking;
+
+  /** The session adds itself to {@code speakers} when it has something to send. */
+  Session(int shard, int index, List<Session> speakers) {
+    this.shard = shard;
+    this.index = index;
+    this.speakers = speakers;
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public int index() {
+    return index;
+  }
+
+  public Long2ObjectHashMap<HeldJob> jobs() {
+    return jobs;
+  }
+
+  public Long2ObjectHashMap<PendingReport> reports() {
+    return reports;
+  }
+
+  public Map<TypeName, Pull> openPulls() {
+    return openPulls;
+  }
+
+  public int relay() {
+    return relay;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long round() {
+    return round;
+  }
+
+  public long openedAt() {
+    return openedAt;
+  }
+
+  public long heardAt() {
+    return heardAt;
+  }
+
+  public long spokeAt() {
+    return spokeAt;
+  }
+
+  public long feedNumber() {
+    return feedNumber;
+  }
+
+  public int openLists() {
+    return openLists;
+  }
+
+  public boolean inRound() {
+    return inRound;
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+
+  public boolean recalled() {
+    return recalled;
+  }
+
+  public boolean missedTypes() {
+    return missedTypes;
+  }
+
+  public long creditBytes() {
+    return creditBytes;
+  }
+
+  public long creditBytesWanted() {
+    return creditBytesWanted;
+  }
+
+  public long inflowBytes() {
+    return inflowBytes;
+  }
+
+  public void startRound(int relay, long epoch, long round, long now) {
+    this.relay = relay;
+    this.epoch = epoch;
+    this.round = round;
+    openedAt = now;
+    heardAt = now;
+    feedNumber = 0;
+    demandNumber = 0;
+    inRound = true;
+    closed = false;
+    recalled = false;
+    missedTypes = false;
+    unsentLists.clear();
+    holds.clear();
+    returned.clear();
+    unsentPulls.clear();
+    unsentReports.clear();
+    unsentReports.addAll(reports.values());
+    unsentReports.sort(Comparator.comparingLong(report -> report.id()));
+    speak();
+  }
+
+  public void leaveRound() {
+    inRound = false;
+  }
+
+  /** The relay has ended the session for good, as of this round. */
+  public void close(long lastRound) {
+    round = lastRound;
+    closed = true;
+  }
+
+  /** Counts a feed, and tells whether it is the next one. */
+  public boolean takeFeed(long number, long now) {
+    heardAt = now;
+    return number == ++feedNumber;
+  }
+
+  public void recall() {
+    recalled = true;
+  }
+
+  public void missTypes() {
+    missedTypes = true;
+  }
+
+  public void countOpenLists(int change) {
+    openLists += change;
+  }
+
+  public void countCredit(long changeBytes) {
+    creditBytes += changeBytes;
+  }
+
+  public void wantCredit(long bytes) {
+    creditBytesWanted = bytes;
+  }
+
+  public void noteInflow(int bytes) {
+    inflowBytes += bytes;
+  }
+
+  public void decayInflow() {
+    inflowBytes -= (inflowBytes + 3) / 4;
+  }
+
+  public boolean isOutOfTouch(long now) {
+    return now - heardAt > OUT_OF_TOUCH;
+  }
+
+  public void hold(TypeName type) {
+    holds.add(type);
+    speak();
+  }
+
+  public void giveBack(long sequence) {
+    if (inRound) {
+      returned.addLong(sequence);
+      speak();
+    }
+  }
+
+  public void report(PendingReport report) {
+    reports.put(report.id(), report);
+    if (inRound) {
+      unsentReports.add(report);
+      speak();
+    }
+  }
+
+  public void pull(Pull pull) {
+    openPulls.put(pull.name(), pull);
+    unsentPulls.add(pull);
+    speak();
+  }
+
+  public void list(ListTypes request) {
+    unsentLists.add(request);
+    speak();
+  }
+
+  /** Has a demand sent at the next flush, even an empty one. */
+  public void speak() {
+    if (!speaking) {
+      speaking = true;
+      speakers.add(this);
+    }
+  }
+
+  public boolean isSpeaking() {
+    return speaking;
+  }
+
+  public Beat nextBeat(long now) {
+    spokeAt = now;
+    return new Beat(shard, round, ++demandNumber);
+  }
+
+  public void spoke() {
+    speaking = false;
+  }
+
+  public Demand nextDemand(long moreCreditBytes, long now) {
+    List<Report> toReport = new ArrayList<>(unsentReports.size());
+    for (PendingReport report : unsentReports) {
+      if (report == report.lease().ending() || report == report.lease().extension()) {
+        toReport.add(report.toSend(now));
+      }
+    }
+    var demand =
+        new Demand(
+            shard,
+            round,
+            ++demandNumber,
+            moreCreditBytes,
+            holds.isEmpty() ? List.of() : List.copyOf(holds),
+            returned.isEmpty() ? NO_SEQUENCES : returned.toLongArray(),
+            toReport,
+            unsentPulls.isEmpty() ? List.of() : List.copyOf(unsentPulls),
+            unsentLists.isEmpty() ? List.of() : List.copyOf(unsentLists));
+    holds.clear();
+    returned.clear();
+    unsentReports.clear();
+    unsentPulls.clear();
+    unsentLists.clear();
+    spokeAt = now;
+    return demand;
+  }
+}

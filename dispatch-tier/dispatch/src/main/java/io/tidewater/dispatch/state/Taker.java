@@ -1,0 +1,264 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.WorkerTag;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A subscription or a waiting poll: slots that a worker offers to one pool. */
+public final class Taker {
+  static final int BYTES = 256;
+
+  /** A subscription takes this many jobs in a row, and then another has its turn. */
+  public static final int TURN_JOBS = 64;
+
+  /** From this rate a turn is too brief for anyone to see the load as uneven. */
+  private static final long BRISK_STARTS_PER_SECOND = 5_000;
+
+  private final Worker worker;
+  private final long id;
+  private final Pool pool;
+  private final long admittedAt;
+
+  /** Zero leaves it to each type's policy. */
+  private long leaseMillis;
+
+  /** Null for one that is not listed. */
+  private @Nullable WorkerTag tag;
+
+  /** Null but for a poll that has a tag. */
+  private @Nullable Poller poller;
+
+  private int slots;
+  private int busy;
+  private boolean ended;
+  private boolean visibilityTimeouts;
+
+  private boolean lostBatch;
+
+  /** Whether a poll has been given a job that may take long. */
+  private boolean hasSlowJob;
+
+  /** When a poll's wait ends, and how far that may be put off for jobs that are on their way. */
+  private long deadline;
+
+  private long deadlineMax;
+
+  /** Breaks ties between deadlines. */
+  private final long serial;
+
+  /** Jobs given to it in this flush. */
+  private @Nullable List<Delivery> outbox;
+
+  private int outboxBytes;
+
+  /** Whether one of those counts against a limit on concurrency for as long as it is unreported. */
+  private boolean hasLimitedJob;
+
+  private int jobsInTurn;
+  private int offeredSlots;
+
+  public Taker(Worker worker, long id, Pool pool, long serial, long now) {
+    admittedAt = now;
+    this.worker = worker;
+    this.id = id;
+    this.pool = pool;
+    this.serial = serial;
+  }
+
+  public Worker worker() {
+    return worker;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public Pool pool() {
+    return pool;
+  }
+
+  public long admittedAt() {
+    return admittedAt;
+  }
+
+  public long leaseMillis() {
+    return leaseMillis;
+  }
+
+  public @Nullable WorkerTag tag() {
+    return tag;
+  }
+
+  public @Nullable Poller poller() {
+    return poller;
+  }
+
+  public int slots() {
+    return slots;
+  }
+
+  public int busy() {
+    return busy;
+  }
+
+  public boolean ended() {
+    return ended;
+  }
+
+  public boolean visibilityTimeouts() {
+    return visibilityTimeouts;
+  }
+
+  public boolean hasSlowJob() {
+    return hasSlowJob;
+  }
+
+  public long deadline() {
+    return deadline;
+  }
+
+  public long deadlineMax() {
+    return deadlineMax;
+  }
+
+  public long serial() {
+    return serial;
+  }
+
+  public @Nullable List<Delivery> outbox() {
+    return outbox;
+  }
+
+  public int outboxBytes() {
+    return outboxBytes;
+  }
+
+  public boolean hasLimitedJob() {
+    return hasLimitedJob;
+  }
+
+  public static int bytesWith(@Nullable WorkerTag tag) {
+    return BYTES + (tag == null ? 0 : tag.bytes());
+  }
+
+  public void countLease(Lease lease, int change) {
+    worker.countLeases(change);
+    if (poller != null) {
+      poller.count(lease, change);
+    }
+  }
+
+  public void identify(@Nullable WorkerTag newTag, @Nullable Poller owner) {
+    tag = newTag;
+    poller = owner;
+    if (owner != null) {
+      owner.waits(this);
+    }
+  }
+
+  public void take(WorkerRequest.Subscribe request) {
+    slots = request.slots();
+    leaseMillis = request.leaseMillis();
+  }
+
+  public void take(WorkerRequest.Poll request, long waitEndsAt, long waitEndsAtLatest) {
+    slots = request.max();
+    leaseMillis = request.leaseMillis();
+    visibilityTimeouts = request.visibilityTimeouts();
+    deadline = waitEndsAt;
+    deadlineMax = waitEndsAtLatest;
+  }
+
+  public void waitUntil(long time) {
+    deadline = time;
+  }
+
+  /** Gives a poll fewer jobs than it asked for. */
+  public void limitTo(int jobs) {
+    slots = jobs;
+  }
+
+  public void markSlowJob() {
+    hasSlowJob = true;
+  }
+
+  /** Notes that one of a poll's leases is expiring, and tells whether others were lost with it. */
+  public boolean losesInCompany() {
+    lostBatch |= busy > 1;
+    return lostBatch;
+  }
+
+  public void fillSlot() {
+    busy++;
+  }
+
+  public void freeSlot() {
+    busy--;
+  }
+
+  public void end() {
+    if (poller != null) {
+      poller.ended(this);
+    }
+    ended = true;
+    refresh();
+  }
+
+  /** Returns how many jobs it has been given in this flush. */
+  public int addToOutbox(Delivery job, int bytes, boolean limited) {
+    if (outbox == null) {
+      outbox = new ArrayList<>(4);
+      jobsInTurn = jobsInTurn < TURN_JOBS ? jobsInTurn : 0;
+    }
+    outbox.add(job);
+    outboxBytes += bytes;
+    hasLimitedJob |= limited;
+    jobsInTurn++;
+    return outbox.size();
+  }
+
+  public void clearOutbox() {
+    outbox = null;
+    outboxBytes = 0;
+    hasLimitedJob = false;
+  }
+
+  /** Tells the pool of a change in its free slots. It loses no place in line. */
+  public void refresh() {
+    int free =
+        ended || !worker.takesJobs() || (poller != null && !poller.takesJobs())
+            ? 0
+            : Math.max(0, (worker.health().isFaulty() ? 1 : slots) - busy);
+    if (free > 0 && offeredSlots == 0) {
+      pool.list(this, worker.isDoubtful());
+    } else if (free == 0 && offeredSlots > 0) {
+      pool.unlist(this);
+    }
+    if (free > offeredSlots && 4 * free >= 3 * slots && keepsItsTurn()) {
+      pool.listFirst(this);
+    }
+    pool.countFreeSlots(free - offeredSlots);
+    offeredSlots = free;
+  }
+
+  /** Refilling a worker that has just emptied lets its confirmations share the delivery's write. */
+  private boolean keepsItsTurn() {
+    return jobsInTurn > 0
+        && jobsInTurn < TURN_JOBS
+        && pool.queue().startsPerSecond() >= BRISK_STARTS_PER_SECOND
+        && !worker.isDoubtful();
+  }
+
+  /** Likewise, but goes to the back. */
+  public void requeue() {
+    if (offeredSlots > 0) {
+      pool.unlist(this);
+      pool.countFreeSlots(-offeredSlots);
+      offeredSlots = 0;
+    }
+    refresh();
+  }
+}

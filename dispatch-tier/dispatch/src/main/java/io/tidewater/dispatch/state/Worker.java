@@ -1,0 +1,160 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.dispatch.policy.WorkerHealth;
+import io.tidewater.protocol.message.Link;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One connection that has asked for jobs, and how far it can be trusted with more. */
+public final class Worker {
+  public static final int BYTES = 256;
+
+  /** How it has behaved since it was last heard from. */
+  public enum Standing {
+    HEARD,
+    /** It has had a job for a second. It gets more only if nobody else is free. */
+    QUIET,
+    /** It let a lease expire, and gets no more. */
+    SILENT
+  }
+
+  private final Link link;
+  private final WorkerHealth health;
+  private final Map<Long, Taker> takers = new LinkedHashMap<>(2);
+
+  /**
+   * Leases that are not running here but still fill one of its slots, by ID: they expired, were
+   * dropped, or came from another dispatcher. Only the worker's report frees the slot.
+   */
+  private final Map<Long, Taker> strays = new LinkedHashMap<>(0);
+
+  private Standing standing = Standing.HEARD;
+  private long heardAt;
+
+  private boolean resting;
+
+  /** When {@code FaultyWorkers} is to warn of it, if it is still faulty. */
+  private long warnAt;
+
+  /** Whether {@code Quarantine} has it to itself. */
+  private boolean setAside;
+
+  /** Leases that it was given here, and that are still running. */
+  private int leases;
+
+  /** When it last lost a lease while it had others open. */
+  private long lostBatchAt = Nanos.NEVER;
+
+  private long unsentBytes;
+
+  /** When its socket last took a delivery, or had none to take. */
+  private long drainedAt;
+
+  private final long unsentBytesMax;
+
+  public Worker(Link link, long serial, long unsentBytesMax) {
+    health = new WorkerHealth(serial);
+    this.link = link;
+    this.unsentBytesMax = unsentBytesMax;
+  }
+
+  public Link link() {
+    return link;
+  }
+
+  public WorkerHealth health() {
+    return health;
+  }
+
+  public Map<Long, Taker> takers() {
+    return takers;
+  }
+
+  public Map<Long, Taker> strays() {
+    return strays;
+  }
+
+  public long warnAt() {
+    return warnAt;
+  }
+
+  public boolean setAside() {
+    return setAside;
+  }
+
+  public int leases() {
+    return leases;
+  }
+
+  public long unsentBytes() {
+    return unsentBytes;
+  }
+
+  public long drainedAt() {
+    return drainedAt;
+  }
+
+  /** Returns whether it had been in doubt. */
+  public boolean hear(long now) {
+    boolean was = isDoubtful();
+    heardAt = now;
+    standing = Standing.HEARD;
+    return was;
+  }
+
+  void countLeases(int change) {
+    leases += change;
+  }
+
+  /** Notes that a lease is expiring, and tells whether others were lost with it. */
+  public boolean losesInCompany(Lease lease, long now) {
+    if (leases > 1) {
+      lostBatchAt = now;
+    }
+    return lostBatchAt >= lease.startedAt();
+  }
+
+  public void setAside(boolean aside) {
+    setAside = aside;
+  }
+
+  /** Follows its health. Returns whether it rests now. */
+  public boolean updateRest(long now) {
+    resting = health.isResting(now);
+    return resting;
+  }
+
+  public void warnFrom(long time) {
+    warnAt = time;
+  }
+
+  public void queued(int bytes, long now) {
+    drainedAt = unsentBytes == 0 ? now : drainedAt;
+    unsentBytes += bytes;
+  }
+
+  public void sent(int bytes, long sentAt) {
+    unsentBytes -= bytes;
+    drainedAt = Math.max(drainedAt, sentAt);
+  }
+
+  public boolean isClogged() {
+    return unsentBytes >= unsentBytesMax;
+  }
+
+  public boolean takesJobs() {
+    return !setAside && !resting && standing != Standing.SILENT && !isClogged();
+  }
+
+  public boolean isDoubtful() {
+    return standing != Standing.HEARD;
+  }
+
+  /** Lowers its standing if it has said nothing since the given time. */
+  public void doubt(Standing lower, long since) {
+    if (heardAt <= since && standing.compareTo(lower) < 0) {
+      standing = lower;
+      takers.values().forEach(Taker::requeue);
+    }
+  }
+}
