@@ -42,7 +42,23 @@ At first the drain yielded once enqueues waited 5 ms on average. That cut the dr
 in different sittings, the enqueue p99 was 58 ms with 5 ms and 57 ms with 20, while the drain reached 122,000 and 141,000 jobs a second. So it is 20 ms: the governor prevents starvation, and does not cure tails.
 One short run of `bench depth` with 20 ms, on a busy machine, drained 70,000 a second, so its rate is not shown to be back.
 
+## A smaller queue for light senders
+
+On five cores the flood still left the others a p99 of 205 to 261 ms from send to start. Their median enqueue took 35 ms, which is the window's own target, and each node's G1 paused a hundred times for over 20 ms.
+Five clusters ran at once, on five cores each, with one run for each row:
+
+| Nodes | The others' p99, ms | The flood took, s |
+|---|---|---|
+| G1 with `MaxTenuringThreshold=1` | 186 | 42 |
+| ZGC | 172 | 45 |
+| **G1, with 5 ms of queueing and a least window of 64 KB** | 130 | 45 |
+| The same, with `MaxTenuringThreshold=1` | 127 | 46 |
+| The same, with ZGC | 84 | 46 |
+
+The smaller window is in. Only nodes of four cores and 1 GB of heap use ZGC. It was not given to smaller ones, as it has no compressed pointers, and their memory bounds were measured with G1.
+A flood's first request looks light, so it used to put itself under the tight target for 10 s. That mark now ends when its sender turns out heavy.
+
 ## What is left
 
-With five million 40-byte jobs flat out on five cores, the others' p99 from send to start is 147 ms, where the aim was 100. A crowd of light senders is not slowed by the window, as each keeps its 64 KB.
+With five million 40-byte jobs flat out on five cores, the others' p99 from send to start is 130 ms on nodes of 1 GB, where the aim was 100. A crowd of light senders is not slowed by the window, as each keeps its 64 KB.
 That took a limit of another kind, and fair queueing in place of turns ([past-capacity.md](past-capacity.md)).

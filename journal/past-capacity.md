@@ -42,3 +42,6 @@ All figures here are from `PastCapacityTest`'s model of three nodes, whose capac
 - A held producer also sent 16 small batches to each shard, and receiving them took the CPU that had been freed. It now sends two once the oldest has waited 250 ms. In one seed that raised the first 20 s from 484 jobs a second to 671.
 - The model had not shown the collapse because a batch of any size cost it one event. It now charges for each job, and has the server's real line of senders.
 - On one core the JIT compiler is a large part of the load for a minute: the same nodes managed 8,000 jobs a second after 30 s and 30,000 after 70. The script therefore warms them up on the whole machine.
+- That was not enough. An overload takes branches that the compiler had left out, and it then used half of the core for most of the minute, so that warm nodes completed about half of their capacity.
+  Nodes with under four cores now compile every branch at once (`PerMethodTrapLimit=0`). In one run that cut the compiler's share to about a quarter, and they completed 13,000 to 20,000 a second, against a capacity of 18,400 without the flags.
+- Under overload the control group took work off a node that lagged 126 ms, and gave it to two that lagged 30. Its return was then a second disturbance. No node is relieved now while the median lag is over 20 ms.

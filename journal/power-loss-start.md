@@ -34,9 +34,29 @@ With each node held to four cores after its restart, in alternate runs:
 
 The gap is sampled every 250 ms, so 0.3 s means none. Without the limit of four cores, the first save came at 9.1 s and 8.1 s before this change, and at 6.3 s after it.
 
+## Starting sooner
+
+`scripts/power-cut` repeats that run through the launcher. One node with a log of 260 MB in the page cache, on four quiet cores, took 3.7 s to listen:
+
+| Step | Seconds |
+|---|---|
+| The launcher's first JVM | 0.3 |
+| The JVM commits and touches 2 GB of heap | 2.0 |
+| Parsing options, and the first foreign call | 0.4 |
+| Unpacking RocksDB | 0.2 |
+| Building the codec, and reading the node's identity | 0.3 |
+| Netty, the ports and the index | 0.2 |
+| The write-ahead log | 0.2 |
+
+With an initial heap of 256 MB it was 2.1 s. So the heap now starts small, and a thread grows it once the node listens, which is while its shards wait for peers and elect leaders. The rehearsal starts then too, and the codec is built beside the unpacking.
+
+I first grew the heap from the first line of `main`, to hide it behind the start. That gained nothing: three nodes listened 3.9 to 4.2 s after their start, against 3.7 to 4.0 before, and in a profiled run the other steps took up to three times as long beside it.
+
+After listening, 1.2 s pass until every shard saves jobs: about 0.6 s for peers' answers and elections, and the rest for clients' back-off and cold code.
+
 ## What is left
 
-**The aim is missed**, by the 3 s that a JVM takes before it reads anything. The second stall did not appear here at either commit, so nothing shows that it is gone. It was seen on separate machines, after one node had returned with an empty disk.
+**The aim is missed.** The cut, 2 s to listen and 1.2 s to serve already pass it, with no time for a log that is not in the cache. The second stall did not appear here at either commit, so nothing shows that it is gone. It was seen on separate machines, after one node had returned with an empty disk.
 Jobs that stay unfinished pin up to half of the log, and that part is still read.
 
 | Tried or weighed | Outcome |
@@ -44,4 +64,3 @@ Jobs that stay unfinished pin up to half of the log, and that part is still read
 | A class archive for the launcher's JVM | 0.1 s less. Not kept |
 | That archive for the node's JVM | No change, as it does not fit that JVM's flags |
 | No pre-touching of the heap | 0.25 s less. Not kept, since the node would pay it under load |
-| A smaller initial heap | Not tried, for the same reason |

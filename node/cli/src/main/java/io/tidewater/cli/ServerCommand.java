@@ -1,8 +1,10 @@
 package io.tidewater.cli;
 
 import io.tidewater.control.CannotServeException;
+import io.tidewater.server.HeapGrowth;
 import io.tidewater.server.Server;
 import io.tidewater.server.ServerConfig;
+import io.tidewater.server.node.Node;
 import io.tidewater.server.storage.DataDirectory;
 import java.io.IOException;
 import java.security.Security;
@@ -52,14 +54,18 @@ final class ServerCommand implements Callable<Integer> {
       return 0;
     }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+    // Building it takes as long as opening the data directory and its native library.
+    Thread.ofPlatform().daemon().name("codec").start(Node::codec);
     DataDirectory.keepNewFilesPrivate();
-    WarmUp.startIfAffordable();
     Server server;
     try {
       server = Server.start(config);
     } catch (CannotServeException e) {
       return explain(e);
     }
+    // Beside the start itself, these two made it twice as slow.
+    HeapGrowth.start();
+    WarmUp.startIfAffordable();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {

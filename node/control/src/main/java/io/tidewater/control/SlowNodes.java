@@ -28,6 +28,10 @@ final class SlowNodes {
   private static final long LAG_MICROS_MIN = 3_000;
 
   private static final long COMMIT_MICROS_MIN = 10_000;
+
+  /** A node that lags this much holds its own senders back, and has no room for another's work. */
+  private static final long FULL_LAG_MICROS = 20_000;
+
   private static final int TIMES_THE_MEDIAN = 2;
 
   /** A collection or a burst of compiling is over sooner. */
@@ -124,6 +128,7 @@ final class SlowNodes {
           }
         } else if (nowMillis >= history.keepsWorkUntilMillis
             && mayRelieve
+            && usualLag < FULL_LAG_MICROS
             && slow.size() < Math.max(1, atWork / RELIEVED_SHARE_MAX)) {
           history.harmMicros = harmMicros;
           history.sharesBefore = new TreeMap<>();

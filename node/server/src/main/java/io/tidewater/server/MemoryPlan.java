@@ -88,7 +88,8 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
 
   /** The options for a JVM that is to run a node within this plan, on so many cores. */
   public List<String> jvmFlags(int cores) {
-    return Stream.of(collectorFlags(cores), nativeFlags(cores), commonFlags(cores))
+    return Stream.of(
+            collectorFlags(cores), compilerFlags(cores), nativeFlags(cores), commonFlags(cores))
         .flatMap(List::stream)
         .toList();
   }
@@ -96,11 +97,13 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
   /** G1 stops to copy buffered payloads. ZGC does not, but needs cores and heap to spare. */
   private List<String> collectorFlags(int cores) {
     if (cores >= 4 && heapBytes >= 1024 * MIB) {
-      // A heap that grows as load rises stalls on its new pages, so the usual part is touched
-      // first.
-      String usual = Math.max(1024, heapBytes * 2 / 3 / MIB) + "m";
+      long usualMib = Math.max(1024, heapBytes * 2 / 3 / MIB);
       return List.of(
-          "-XX:+UseZGC", "-Xms" + usual, "-XX:SoftMaxHeapSize=" + usual, "-XX:+AlwaysPreTouch");
+          "-XX:+UseZGC",
+          "-Xms128m",
+          "-XX:SoftMaxHeapSize=" + usualMib + "m",
+          "-D" + HeapGrowth.PROPERTY + "=" + usualMib * MIB,
+          "-XX:-ZUncommit");
     }
     return List.of(
         "-XX:+UseG1GC",
@@ -109,6 +112,16 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
         "-XX:+UseTransparentHugePages",
         // Payloads of 1 MiB must not each take a region of their own.
         "-XX:G1HeapRegionSize=4m");
+  }
+
+  /**
+   * The compiler leaves out branches that have not been taken, and starts again when one is. An
+   * overload takes many, just when a small node has no core to spare.
+   */
+  private static List<String> compilerFlags(int cores) {
+    return cores >= 4
+        ? List.of()
+        : List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
   }
 
   /** Keeps the JVM's own memory within its allowance, however many cores the machine has. */

@@ -60,6 +60,7 @@ public final class EnqueueTurns {
   private long presentTurn;
 
   private long lastSenderId;
+  private long lastLightId;
   private long period = 1;
   private int senders;
   private long savedJobs;
@@ -142,7 +143,11 @@ public final class EnqueueTurns {
       waitingBytes += bytes;
       if (startedBytes + waitingBytes > OWN_BYTES) {
         heavyUntilNanos = now + HEAVY_FOR_NANOS;
+        if (lastLightId == id) {
+          window.forgetLightSender(now);
+        }
       } else if (now - heavyUntilNanos >= 0) {
+        lastLightId = id;
         window.servedLightSender(now);
       }
       if (line == null) {

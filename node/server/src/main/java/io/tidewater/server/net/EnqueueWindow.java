@@ -7,10 +7,10 @@ import java.util.Arrays;
  * what it takes when nothing waits. More would add only delay, for every sender.
  */
 final class EnqueueWindow {
-  private static final long BYTES_MIN = 256 << 10;
+  private static final long BYTES_MIN = 64 << 10;
 
   /** The delay that is allowed beyond twice the unloaded time, while light senders share it. */
-  private static final long SHARED_QUEUEING_NANOS = 20_000_000;
+  private static final long SHARED_QUEUEING_NANOS = 5_000_000;
 
   /** Among heavy senders alone it matters more that a slow sync costs no throughput. */
   private static final long QUEUEING_NANOS = 250_000_000;
@@ -42,6 +42,11 @@ final class EnqueueWindow {
 
   void servedLightSender(long nowNanos) {
     sharedUntilNanos = nowNanos + SHARED_FOR_NANOS;
+  }
+
+  /** The last sender that seemed light was only starting. */
+  void forgetLightSender(long nowNanos) {
+    sharedUntilNanos = nowNanos;
   }
 
   /** While the drain has a surplus, delay is for the drain to cure, and not for the senders. */
