@@ -21,7 +21,7 @@ the window, some 20,000 jobs in all. As rounds grow longer, a slot turns over le
 No rate is guessed: completions clock the intake, as acknowledgements do in TCP. A node that keeps up holds nobody, however much it lags, because its jobs finish as fast as they come.
 Growth of the backlog gets what CPU is left. Its rate halves while the shortage lasts and doubles when it ends, until the limit is lifted. So a slow downstream never slows an enqueue while CPU is free.
 
-A shortage is a queue that stands: every sample of a worker's path for 300 ms took over 20 ms. The average would count pauses and noisy neighbours. A dispatcher in a shortage tells the nodes that it shares shards with.
+A shortage is a queue that stands: every sample of a worker's path for 300 ms took longer than the dispatcher can bear. The average would count pauses and noisy neighbours. A dispatcher in a shortage tells the nodes that it shares shards with.
 
 Senders now wait in one order, by start-time fair queueing, so one that sends little goes next even while all others are held. That replaced both ways around the line.
 
@@ -40,6 +40,9 @@ All figures here are from `PastCapacityTest`'s model of three nodes, whose capac
 - A held producer probed each node after every 100 ms of quiet, and then asked a witness. That was a quarter of the model's events. It now waits longer by half of the time that the node has been heard to hold it, less 200 ms, and by a second at most.
   A node that dies while it answers promptly is found as soon as before.
 - A held producer also sent 16 small batches to each shard, and receiving them took the CPU that had been freed. It now sends two once the oldest has waited 250 ms. In one seed that raised the first 20 s from 484 jobs a second to 671.
+- At first any standing lag of 20 ms was a shortage. In a total stall of the downstream, on a host that stole CPU, that held enqueues for 25 s, and could not have helped one delivery. The lag must now also be a quarter of the time that jobs run,
+  and either idle a quarter of the slots or reach 50 ms. With 100 ms, two seeds of three made over 1,200 new connections. A node at which no job finishes bears any lag.
+  The table above was measured before this, and the three seeds now complete 950 to 993 a second.
 - The model had not shown the collapse because a batch of any size cost it one event. It now charges for each job, and has the server's real line of senders.
 - On one core the JIT compiler is a large part of the load for a minute: the same nodes managed 8,000 jobs a second after 30 s and 30,000 after 70. The script therefore warms them up on the whole machine.
 - That was not enough. An overload takes branches that the compiler had left out, and it then used half of the core for most of the minute, so that warm nodes completed about half of their capacity.

@@ -2,7 +2,7 @@ package io.tidewater.server.node;
 
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Topology;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -11,7 +11,6 @@ import java.util.function.Supplier;
  * delays before it were pauses or bursts.
  */
 final class CpuShortage {
-  private static final long LAG_NANOS_BORNE = 20_000_000;
   private static final long STANDING_MILLIS = 300;
   private static final long NOTICE_GAP_MILLIS = 100;
   private static final long NOTICE_LASTS_MILLIS = 250;
@@ -19,15 +18,15 @@ final class CpuShortage {
 
   private final Platform platform;
   private final Supplier<Topology> topology;
-  private final BooleanSupplier isDispatching;
+  private final LongSupplier lagNanosBorne;
   private long laggingSinceMillis = NOT_LAGGING;
   private long shortUntilMillis;
   private long nextNoticeMillis;
 
-  CpuShortage(Platform platform, Supplier<Topology> topology, BooleanSupplier isDispatching) {
+  CpuShortage(Platform platform, Supplier<Topology> topology, LongSupplier lagNanosBorne) {
     this.platform = platform;
     this.topology = topology;
-    this.isDispatching = isDispatching;
+    this.lagNanosBorne = lagNanosBorne;
     shortUntilMillis = now();
     nextNoticeMillis = now();
   }
@@ -35,7 +34,7 @@ final class CpuShortage {
   /** A sample of how long a worker's message waits for this node's threads. */
   void lagged(long nanos) {
     laggingSinceMillis =
-        nanos <= LAG_NANOS_BORNE ? NOT_LAGGING : Math.min(laggingSinceMillis, now());
+        nanos <= lagNanosBorne.getAsLong() ? NOT_LAGGING : Math.min(laggingSinceMillis, now());
   }
 
   void peerIsShort() {
@@ -47,7 +46,7 @@ final class CpuShortage {
   }
 
   void tick() {
-    if (isShortHere() && now() >= nextNoticeMillis && isDispatching.getAsBoolean()) {
+    if (isShortHere() && now() >= nextNoticeMillis) {
       nextNoticeMillis = now() + NOTICE_GAP_MILLIS;
       int self = platform.self();
       topology.get().map().shards().stream()

@@ -24,12 +24,14 @@ import java.util.Map;
  */
 public final class DispatchSide implements Side {
   private final Dispatcher dispatcher;
+  private final LagTolerance lagTolerance;
   private final boolean takesWorkers;
   private long mapVersion;
   private boolean retired;
 
   DispatchSide(Platform platform, NodeSettings settings) {
     dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
+    lagTolerance = new LagTolerance(platform.clock(), dispatcher);
     takesWorkers = settings.dispatch();
   }
 
@@ -73,6 +75,7 @@ public final class DispatchSide implements Side {
   @Override
   public synchronized void tick() {
     dispatcher.tick();
+    lagTolerance.tick();
   }
 
   @Override
@@ -93,6 +96,10 @@ public final class DispatchSide implements Side {
   synchronized void topologyChanged(Topology topology) {
     mapVersion = topology.map().version();
     dispatcher.topologyChanged(topology);
+  }
+
+  long lagNanosBorne() {
+    return lagTolerance.nanos();
   }
 
   synchronized long usedBytes() {

@@ -105,7 +105,7 @@ public final class Node implements Side {
     witness = new Witness(platform, control::topology);
     router = new Router(platform, control::topology, witness);
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
-    shortage = new CpuShortage(platform, control::topology, dispatcher::holdsJobs);
+    shortage = new CpuShortage(platform, control::topology, dispatcher::lagNanosBorne);
     stop =
         new GracefulStop(
             platform.clock(), consensus, () -> hasOtherDispatcher() && !dispatcher.retireIfIdle());

@@ -21,6 +21,10 @@ final class CostlyNode implements Program {
   private static final int FOLLOWER_BYTES_A_MICRO = 2;
 
   final Node node;
+
+  /** Lag that no holding back of senders cures. */
+  long neighbourLagNanos;
+
   private final Host<?> host;
   private final EnqueueTurns turns;
   private final Map<Link, Producer> producers = new HashMap<>();
@@ -55,7 +59,7 @@ final class CostlyNode implements Program {
 
   @Override
   public void lagged(long nanos) {
-    node.lagged(nanos);
+    node.lagged(nanos + neighbourLagNanos);
   }
 
   @Override

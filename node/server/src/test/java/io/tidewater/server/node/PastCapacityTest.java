@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose work takes time, under many producers that each send little. */
 class PastCapacityTest {
@@ -56,6 +57,27 @@ class PastCapacityTest {
     world.runFor(20_000);
     assertThat(traffic.enqueueMillis).hasSizeGreaterThan(20 * inLimits * 99 / 100);
     assertThat(Traffic.percentile(traffic.enqueueMillis, 0.99)).isLessThanOrEqualTo(usualMillis);
+  }
+
+  @ParameterizedTest(name = "jobs of {0} ms")
+  @ValueSource(longs = {6_000, 600_000})
+  void aLagThatIsSmallBesideSlowJobsSlowsNoEnqueue(long runMillis) {
+    World world = new World(1);
+    Traffic traffic = start(world, 3);
+    for (int id = 1; id <= 3; id++) {
+      var node = (CostlyNode) Objects.requireNonNull(world.host(id)).program();
+      node.neighbourLagNanos = 200_000_000;
+    }
+    traffic.runMillis = runMillis;
+    traffic.setRate(100);
+    world.runFor(2_000);
+
+    traffic.setRate(350);
+    traffic.enqueueMillis.clear();
+    world.runFor(20_000);
+    assertThat(traffic.unstarted).hasSizeGreaterThan(1_000);
+    assertThat(traffic.enqueueMillis).hasSizeGreaterThan(20 * 350 * 99 / 100);
+    assertThat(Traffic.percentile(traffic.enqueueMillis, 0.99)).isLessThan(100);
   }
 
   private static Traffic start(World world, int nodes) {
