@@ -162,6 +162,61 @@ Separate machines are three nodes and a client of 4 cores each, judged with 100 
 In the failed run at 48807363, 41 look-ups showed a lease up to 105 ms short. All three dispatchers were about 90 ms short from the first second, before any fault. Measured afterwards, that cluster's clocks were
 53, 96 and 119 ms behind its client's, so the machines had drifted past the 100 ms that the run allowed. We did not judge it again with a wider allowance. Measure the clocks before such a run.
 
+## A second review of the checks
+
+Several checks had been loosened after they failed, five of them in `chaos` by its own author. Someone who wrote neither the code nor those checks judged each against the design and the manual, at 607fc568.
+
+| Rule of `chaos` | Was the old rule wrong? | What the new one let through, and no longer does |
+|---|---|---|
+| A lease that expires beside others of its batch may be free | Yes. Only a job's own failure is charged | Nothing |
+| The batch is judged when its first lease ends | Yes | A short lease that was reported in time set that moment, and so spared a long one that later expired alone. Leases are now compared in pairs |
+| A job may pass its last attempt in a fault | Yes. A fault can hide an SQS receive | Any stall since the enqueue would do. The fault must now fall between the last two attempts |
+| The earlier of two leases of one attempt may prevail | Yes. It is not late while it has time left | It could prevail after its end too |
+| An overtaken reply is judged in reverse | Yes | The next run was then compared with the wrong lease, and no fault was needed |
+
+`ChaosCommandTest` waived six rules. Four of them need no calm, or could be given a case, and are owed again. It still waives the four rules that have cases only while calm, since a busy machine never is.
+A waived rule is judged on any case that it has.
+
+| Elsewhere | Finding | Since |
+|---|---|---|
+| Simulator, `ATTEMPTS_EXACT` | It took the dispatcher's word for whether a loss was shared, so it could not fail | Derived from the history |
+| Simulator, `DRAINS_ON_A_FULL_DISK` | It excused any node that was down, and limited jobs of healthy shards, which promise 2 does not | Both excuses are gone |
+| Simulator, `NO_NEEDLESS_RERUN` | Right to excuse a delivery that never starts, but one loss of a dispatcher switched the guard off for good | Tightened |
+| Simulator, a wrong clock | It allowed 500 ms, where the manual says 250 | 250 ms |
+| Simulator, larger dispatchers with 16 queues | Sound. They are still far below the least that a server takes | Kept |
+| `LimitFailoverTest` | Its 3 s were already back at 1 s. But it had lost wide queues, one-way partitions and the issuer's return | Restored |
+| `IsolationTest` | Three seeds of five, smoke's limit, shorter pauses and the dropped brownout all hid misses | Restored, but one limit of `brownout` at 0.02 is a known miss and is reported as skipped |
+| `SharingTest`, `EnqueueTurnsTest`, `PastCapacityTest`, `UnreachableNodeTest` | The first bounds were right | Restored |
+
+One rule was loosened again, because the product changed. Unnamed pollers are now grouped by address, so a lease that expires beside a long job there may be free. In return a Java process's leases must be spared together.
+
+### Telling drift from a short lease
+
+The failed run above compared a time from the cluster with the client's clock. A wider tolerance would have hidden short leases as well. But every job has its time of enqueue, which the cluster read between the start of the send and its reply.
+The check now takes the tightest of each 200 such readings, and shifts cluster times by no more than they prove, which on one machine is nothing. The tolerance is unchanged, and now covers only the differences among nodes.
+The same readings make a rule of their own, `one-clock`. With 40 ms planted in one node, the check measured 37.
+
+### Promises that had no rule
+
+Listing the promises afresh gave five new rules, `prompt`, `one-clock`, `crash-isolation`, `listing` and `sqs-redrive`, and three faults, `rejoin`, `reset` and `drain`. `limits-hold` had allowed half as much again as a rate, and now allows what the manual does.
+Each has pairs of histories in `VerdictTest`. These bugs were also planted in real nodes, all in one build of 88225cbf:
+
+| Bug | Caught by | Broken cases, seed 95247 |
+|---|---|---|
+| A tenth of the probe jobs are held for 1.1 s | `prompt` | 14 of 190 |
+| One node's cluster time is 40 ms ahead | `one-clock`, and the rules about time | 10 of 24 |
+| A page of waiting jobs skips one | `listing` | 10 of 1,048 |
+| A message is moved one receive late | `sqs-redrive` | 1,067 of 2,629 |
+| A named worker's polls are not counted together | `crash-isolation` had no case in three runs on a busy machine, and said so | |
+
+Two things in the new checks were wrong at first.
+
+- After `stale` the load sent another outcome, and one was confirmed. It was the same failure again, whose unanswered first try had ended the lease, and the guarantees allow that. The load now sends a different outcome, and the rule is as it was.
+- `prompt` excused a job while older ones still waited. It passed two runs at 98022a54 in which whole queues stood still for 4 to 8 s, and only the table of times showed it. A backlog now counts only while it is being delivered, and those runs fail in 14 and 60 cases.
+
+We first blamed that standstill on the failovers and then on a recent change to them, and bisecting on a busy machine told nothing. The history did: a stall ended at the moment that a crash suspect of *another* queue started in the same client.
+Jobs that were merely late had become suspects, and emptying a worker for one stopped every subscription of its connection.
+
 ## Runs of 0.1.0 and after
 
 
@@ -333,7 +388,8 @@ A client that suspects a node behind a detour now tries the direct way at once, 
 
 ## Still open
 
-- The HTTP pollers give no `worker`, so the charging of a named poller's lost leases is not checked.
+- A lease of an unnamed poller that expires beside a long job at its address may cost an attempt or none, and the check takes either.
+- No Java worker crashes in the load, and no queue is wide.
 - Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
   which is more than the 2 KB a pair that the guarantees ask for.
 - `refusal` and `available` do not know of another load's jobs, so they fail whenever that load fills the quota. Whether live payloads filled half of it at each such refusal is unchecked.
