@@ -108,11 +108,19 @@ final class Puller {
   private void enter() {
     lane.awaitTurn(() -> {
       if (metered) {
-        relay.drainMeter().admit(jobsMax(), this::startReading);
+        relay.drainMeter().admit(jobsMax(), this::enterWindow);
       } else {
-        startReading();
+        enterWindow();
       }
     });
+  }
+
+  private void enterWindow() {
+    if (prompt) {
+      startReading();
+    } else {
+      relay.pullWindow().admit(jobsMax(), this::startReading);
+    }
   }
 
   private int jobsMax() {
@@ -280,6 +288,9 @@ final class Puller {
 
   private void reply(Session to, Map<Long, Job> loaded) {
     lane.countLoading(-1);
+    if (!prompt) {
+      relay.pullWindow().leave(jobsMax());
+    }
     if (relay.isStopped() || !to.isInRound(round)) {
       return;
     }

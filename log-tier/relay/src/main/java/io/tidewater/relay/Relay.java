@@ -45,6 +45,7 @@ final class Relay implements ShardLeader.Listener {
   private final Peeks peeks;
   private final Lanes lanes;
   private final DrainMeter drainMeter;
+  private final PullWindow pullWindow = new PullWindow();
   private final InFlight inFlight;
   private final Lister lister;
   private long scanAtMillis;
@@ -246,6 +247,7 @@ final class Relay implements ShardLeader.Listener {
   }
 
   void flush() {
+    pullWindow.serve();
     rerouteIfChanged();
     lanes.flush();
     sessions.flush();
@@ -269,6 +271,10 @@ final class Relay implements ShardLeader.Listener {
 
   DrainMeter drainMeter() {
     return drainMeter;
+  }
+
+  PullWindow pullWindow() {
+    return pullWindow;
   }
 
   InFlight inFlight() {
