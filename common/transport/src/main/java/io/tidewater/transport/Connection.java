@@ -34,7 +34,7 @@ public final class Connection implements Link {
   private final Settings settings;
   private final Opening opening;
   private final Outbound outbound;
-  private final Pulse pulse;
+  private final Keepalive keepalive;
   private final ReadSizes readSizes = new ReadSizes();
   private volatile @Nullable Receiver receiver;
   private volatile @Nullable Channel channel;
@@ -54,7 +54,7 @@ public final class Connection implements Link {
     this.receiver = receiver;
     frameBytesMax = settings.frameBytesMax();
     outbound = new Outbound(settings.codec());
-    pulse = new Pulse(this, home, settings);
+    keepalive = new Keepalive(this, home, settings);
   }
 
   @Override
@@ -156,8 +156,8 @@ public final class Connection implements Link {
         outbound.writeStraightTo(socket);
       }
     }
-    attached.pipeline().addLast(new Inbound(this, settings.codec(), pulse, unfinished));
-    pulse.arm();
+    attached.pipeline().addLast(new Inbound(this, settings.codec(), keepalive, unfinished));
+    keepalive.arm();
     if (ended) {
       attached.close();
     }
@@ -165,7 +165,7 @@ public final class Connection implements Link {
 
   /** Runs the check twice a second while a handshake or a sign of life is overdue. */
   void whileUnanswered(Runnable check) {
-    pulse.whileUnanswered(check);
+    keepalive.whileUnanswered(check);
   }
 
   /** Ends it from any thread. */
@@ -296,7 +296,7 @@ public final class Connection implements Link {
   private void applyReading() {
     if (open) {
       Objects.requireNonNull(channel).config().setAutoRead(reading);
-      pulse.setPaused(!reading);
+      keepalive.setPaused(!reading);
     }
   }
 
@@ -325,7 +325,7 @@ public final class Connection implements Link {
       if (ended && receiver != null) {
         outbound.discard();
       } else if (open && outbound.writeTo(Objects.requireNonNull(channel))) {
-        pulse.wrote();
+        keepalive.wrote();
         moveIfMisplaced();
       }
     } catch (IOException e) {

@@ -17,22 +17,22 @@ import java.util.List;
 final class Inbound extends ChannelInboundHandlerAdapter {
   private final Connection connection;
   private final Codec<Message> codec;
-  private final Pulse pulse;
+  private final Keepalive keepalive;
   private final Unfinished unfinished;
   private List<Message> batch = new ArrayList<>();
   private int batchBytes;
 
-  Inbound(Connection connection, Codec<Message> codec, Pulse pulse, Unfinished unfinished) {
+  Inbound(Connection connection, Codec<Message> codec, Keepalive keepalive, Unfinished unfinished) {
     this.unfinished = unfinished;
     this.connection = connection;
     this.codec = codec;
-    this.pulse = pulse;
+    this.keepalive = keepalive;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
-    pulse.heard();
+    keepalive.heard();
     try {
       if (unfinished.exists()) {
         unfinished.takeFrom(in, connection.frameBytesMax());
@@ -45,7 +45,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
       }
       deliver();
       if (unfinished.exists()) {
-        pulse.frameIncomplete();
+        keepalive.frameIncomplete();
         connection.incomplete(
             Frames.pendingBytes(unfinished.bytes()), Frames.pendingTag(unfinished.bytes()));
       }
@@ -102,7 +102,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
   private void read(ByteBuf body) throws TransportException {
     int bytes = Frames.HEADER_BYTES + body.readableBytes();
     byte kind = body.readByte();
-    pulse.frameComplete(kind != Frames.BEAT);
+    keepalive.frameComplete(kind != Frames.BEAT);
     if (Frames.holdsMessage(kind) && connection.isOpen()) {
       int start = body.readerIndex();
       try {

@@ -9,7 +9,7 @@ import io.tidewater.transport.TransportException.Kind;
  *
  * <p>It counts ticks rather than elapsed time, so a pause of this process blames nobody else.
  */
-final class Pulse {
+final class Keepalive {
   private static final long TICK_MILLIS = 500;
 
   /** Ticks fall on a common grid, so that a thread's thousands of connections share wake-ups. */
@@ -32,7 +32,7 @@ final class Pulse {
   private int frameTicks = NOT_COUNTING;
   private int handshakeTicks;
 
-  Pulse(Connection connection, Home home, Settings settings) {
+  Keepalive(Connection connection, Home home, Settings settings) {
     this.connection = connection;
     this.home = home;
     this.settings = settings;
