@@ -217,7 +217,7 @@ Twelve of 100,000 seeds failed, none of them on `NO_SAVED_JOB_LOST`. They had si
 | 50531767 | A needless rerun | A stopping node found its dispatcher idle and said farewell. A shard's new leader, 1 ms short of hearing that, then opened a round and fed it. Finding it idle now also closes it | `InheritedJobsTest` |
 | 50524992, 50534566 | The quota passed by 3% and 24% | Set-aside files were deleted without a sync of their folder. A catch-up used their room, and a power cut brought them back | `OldFilesTest` |
 | 50494403 | A false report that a majority had lost data | The same for the mark of a log that had been moved aside. It came back, and was read as a lost end of the new log, twice | `WalDamageTest` |
-| 50403919, 50432045, 50492706 | No leader for good | A node with a damaged identity and map was taken for a founder, which may join only through its control group's leader. Its peers could elect none without it | `MembershipTest` |
+| 50403919, 50432045, 50492706 | No leader for good | A node with a damaged identity and map was taken for a founder, which may join only through its control group's leader. Its peers could elect none without it | `ForgottenClusterTest` |
 | 50501366 | A full node's log stuck for all its shards | A follower that was still fetching state reported room, and so made a majority with room. Only the full follower could acknowledge, and was forced to take job after job | `HandoverTest` |
 | 50384035, 50423168; 40272017 at 2bf055e5 | Jobs left after a minute | Other jobs had a turn after each crash suspect, so each cost a whole emptying of the only worker: 11 suspects of 2.2 s took 5.5 s each. An emptied worker now runs suspects for 5 s in a row | `LeaseTest` |
 | 50444506, 50482530 | A majority had lost data | It had. The model judged a rolled-back node by the latest map of the nodes that were up, which was as old as its own, and destroyed a second copy | |

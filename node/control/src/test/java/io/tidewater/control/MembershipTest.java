@@ -142,20 +142,6 @@ class MembershipTest {
     assertThat(cluster.node(2).shards).hasSize(3);
   }
 
-  @Test
-  void aNodeThatHasForgottenItsClusterJoinsPeersThatHaveNoLeader() {
-    TestCluster cluster = TestCluster.founded(1, 3);
-    cluster.world.runFor(100);
-    List.of(1, 2, 3).forEach(machine -> cluster.machine(machine).crash());
-    Drive drive = cluster.machine(2).drive();
-    drive.garble("control/identity", 9);
-    drive.garble("control/map", 9);
-    drive.delete("control/state");
-    List.of(1, 2, 3).forEach(machine -> cluster.machine(machine).start());
-    cluster.awaitSteady();
-    assertThat(cluster.node(2).shards).hasSize(3);
-  }
-
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(SEEDS)
   void aDeadMemberOfTheControlGroupIsReplacedUnasked(long seed) {
