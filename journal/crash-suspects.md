@@ -45,7 +45,7 @@ The same run then left only the poisoned job dead. Only giving suspects to a pol
 
 ## Pollers without a name
 
-Those, and the Java client's leases by hand, were still judged by the batch. In `WorkerCrashTest` that made dead letters of 7 of 19 good jobs. A Java client already names its process, so it now counts as a named poller.
+Those, and the Java client's leases by hand, were still judged by the batch. In `WorkerCrashTest` that made dead letters of 7 of 19 good jobs. A Java client already names its process.
 An unnamed HTTP poller has only its address, which may be one process or a whole fleet behind a proxy.
 
 | Option | Against it |
@@ -57,6 +57,9 @@ An unnamed HTTP poller has only its address, which may be one process or a whole
 
 Suspects still get a poll each at first, since two deploys can make suspects of all a fleet's long jobs. From the fourth loss an address runs one at a time, which separates the culprit from the rest, and other open leases no longer excuse it.
 A job that is killed in the last second of its lease, by one that has just started, is still charged.
+
+At first a Java process counted as a named poller, and suspects went to any worker. The chaos check, whose pollers are often late but never crash, then had 361 runs of suspects in 65 s instead of 99.
+Each could empty a subscribed worker, and with it the idle slots of that client's other queues, which broke promise 5. Leases by hand are now treated like an address, and no subscribed worker is emptied for a type that has pollers.
 
 ## When the dispatcher is lost too
 

@@ -358,7 +358,7 @@ class SalvageTest {
   }
 
   @ParameterizedTest(name = "{0}% of the way, with kept segments: {1}")
-  @CsvSource({"30, true", "50, false", "90, false"})
+  @CsvSource({"30, true", "50, true", "90, true", "50, false", "90, false"})
   void theLeadersDiskMayBeLostWhileOldFilesMakeWay(int percent, boolean keeps) {
     LogCluster cluster = withAReplicaSetAsideThatTheShardNeeds(keeps);
     long unfinished = cluster.unfinishedOn(1);

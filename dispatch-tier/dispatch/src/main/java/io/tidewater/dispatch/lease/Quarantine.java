@@ -164,11 +164,13 @@ public final class Quarantine {
       return;
     }
     for (JobType type : List.copyOf(waiting)) {
+      // Emptying a subscribed worker holds up all of its queues, and a poll holds up none.
+      boolean polled = type.claims().stream().anyMatch(claim -> isPolled(claim, now));
       for (Claim claim : type.claims()) {
         if (claim.pool().key().polled()) {
           fillPolls(claim, now);
           openPollerWard(claim, now);
-        } else {
+        } else if (!polled) {
           openWard(claim, now);
         }
       }
@@ -176,6 +178,11 @@ public final class Quarantine {
     wards.forEach(ward -> startIfEmpty(ward, now));
     pollerWards.forEach(ward -> startIfEmpty(ward, now));
     waiting.removeIf(type -> type.firstSuspect() == null);
+  }
+
+  private static boolean isPolled(Claim claim, long now) {
+    return claim.pool().key().polled()
+        && (!claim.pool().takers().isEmpty() || now - claim.pool().usedAt() <= BETWEEN_POLLS);
   }
 
   private void fillPolls(Claim claim, long now) {

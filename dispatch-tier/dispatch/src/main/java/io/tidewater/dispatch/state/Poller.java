@@ -7,7 +7,8 @@ import java.util.Set;
 /**
  * A process that polls. It runs the jobs of many polls at once, and a gateway's connection carries
  * the polls of many workers, so only its name tells which jobs crash together. The unnamed ones at
- * an address count as one, though they may be a whole fleet behind a proxy.
+ * an address count as one, though they may be a whole fleet behind a proxy. A Java process that
+ * leases by hand may serve a fleet too, and is treated as unnamed.
  */
 public final class Poller {
   /** A whole fleet's jobs may be lost a few times, and must not queue up at its one address. */

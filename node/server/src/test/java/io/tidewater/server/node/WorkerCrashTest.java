@@ -62,7 +62,7 @@ class WorkerCrashTest {
 
   /** Such a worker polls whenever a slot is free, so its jobs of many polls run together. */
   @ParameterizedTest(name = "named {0}, at {1}")
-  @CsvSource({"process, host, 3", "process, '', 3", "'', host, 5"})
+  @CsvSource({"process, host, 3", "process, '', 5", "'', host, 5"})
   void aPollerLosesOnlyTheJobThatCrashesIt(String name, String address, int crashesMax) {
     enqueueTwenty(List.of());
     for (int life = 0; life < 60; life++) {
@@ -100,6 +100,33 @@ class WorkerCrashTest {
     }
 
     assertThat(cluster.lookUp(POISON).getFirst().state()).isEqualTo(JobView.State.DEAD);
+  }
+
+  @Test
+  void aSubscribedWorkerIsNotEmptiedForSuspectsThatPollersCanRun() {
+    enqueueTwenty(List.of());
+    WorkerTag tag = WorkerTag.ofPoller(SmallCluster.QUEUE, "", "host", 1);
+    Connection poller = cluster.host(dispatcher()).connect(_ -> {});
+    for (int loss = 0; loss < 2; loss++) {
+      Connection doomed = cluster.host(dispatcher()).connect(_ -> {});
+      doomed.send(new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 64, LEASE_MILLIS, List.of()));
+      cluster.world.runFor(500);
+      doomed.close();
+      cluster.world.runFor(LEASE_MILLIS + 1_000);
+    }
+
+    poller.send(poll(2, tag));
+    cluster.world.runFor(100);
+    List<Message> replies = new ArrayList<>();
+    cluster
+        .host(dispatcher())
+        .connect(replies::add)
+        .send(new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 8, LEASE_MILLIS, List.of()));
+    cluster.world.runFor(100);
+    cluster.enqueue("fresh");
+    cluster.world.runFor(100);
+
+    assertThat(deliveriesIn(replies)).map(job -> job.job().id()).containsExactly("fresh");
   }
 
   private static WorkerRequest.Poll poll(long id, WorkerTag tag) {
