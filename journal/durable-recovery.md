@@ -51,4 +51,4 @@ The simulated index can die between a write and its sync, go on in the next life
 A new fault aims a power cut at the moments after a restart. `recovery-not-synced` is the planted bug. `RocksIndexTest` cuts a real log short between two lives, and watches the writes and syncs of a start.
 
 The first real-process check cut the power at the first sync of an index log after a restart. The cure made that sync part of the start, so the check passed without reaching anything.
-`scripts/power-cuts` counts syncs by kind of file instead, and has 28 places to cut. Its first round loses 80 of 18,900 jobs at ff5f4c3.
+`scripts/power-cuts` counts syncs by kind of file instead, and has 28 places to cut. Its first round loses 80 of 18,900 jobs at ff5f4c3. With the cure, one run of all 28 lost none.

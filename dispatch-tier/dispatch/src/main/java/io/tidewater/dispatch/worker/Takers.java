@@ -143,7 +143,8 @@ public final class Takers {
       pollers.values().removeIf(poller -> poller.isAway() && !poller.isSetAside());
       prunePollersAt = 2 * pollers.size();
     }
-    return pollers.computeIfAbsent(tag.id(), _ -> new Poller(!tag.name().isEmpty() && !tag.address().isEmpty()));
+    return pollers.computeIfAbsent(
+        tag.id(), _ -> new Poller(!tag.name().isEmpty() && !tag.address().isEmpty()));
   }
 
   public void end(Taker taker, long now) {

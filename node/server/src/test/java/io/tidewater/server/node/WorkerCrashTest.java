@@ -109,7 +109,9 @@ class WorkerCrashTest {
     Connection poller = cluster.host(dispatcher()).connect(_ -> {});
     for (int loss = 0; loss < 2; loss++) {
       Connection doomed = cluster.host(dispatcher()).connect(_ -> {});
-      doomed.send(new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 64, LEASE_MILLIS, List.of()));
+      doomed.send(
+          new WorkerRequest.Subscribe(
+              1, SmallCluster.QUEUE, List.of(), 64, LEASE_MILLIS, List.of()));
       cluster.world.runFor(500);
       doomed.close();
       cluster.world.runFor(LEASE_MILLIS + 1_000);
@@ -121,7 +123,9 @@ class WorkerCrashTest {
     cluster
         .host(dispatcher())
         .connect(replies::add)
-        .send(new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 8, LEASE_MILLIS, List.of()));
+        .send(
+            new WorkerRequest.Subscribe(
+                1, SmallCluster.QUEUE, List.of(), 8, LEASE_MILLIS, List.of()));
     cluster.world.runFor(100);
     cluster.enqueue("fresh");
     cluster.world.runFor(100);
