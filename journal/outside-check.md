@@ -188,7 +188,7 @@ A waived rule is judged on any case that it has.
 | `IsolationTest` | Three seeds of five, smoke's limit, shorter pauses and the dropped brownout all hid misses | Restored, but one limit of `brownout` at 0.02 is a known miss and is reported as skipped |
 | `SharingTest`, `EnqueueTurnsTest`, `PastCapacityTest`, `UnreachableNodeTest` | The first bounds were right | Restored |
 
-One rule was loosened again, because the product changed. Unnamed pollers are now grouped by address, so a lease that expires beside a long job there may be free. In return a Java process's leases must be spared together.
+One rule was loosened again, because the product changed. Unnamed pollers are now grouped by address, and Java leases by process, so a lease that expires beside a long job there may be free. In return it must be free if that job is lost too.
 
 ### Telling drift from a short lease
 

@@ -20,6 +20,9 @@ record Charges(History history, Verdict verdict, Faults faults) {
   /** After so many losses in company, a job is charged regardless. */
   private static final int SHARED_LOSSES_MAX = 8;
 
+  /** The same, for company that only shares its address. */
+  private static final int LOSSES_AT_ADDRESS_MAX = 4;
+
   /** A dispatcher that is later than this in ending a lease has stalled, and that is not calm. */
   private static final long NOTICED_WITHIN = Faults.SECOND / 4;
 
@@ -46,7 +49,9 @@ record Charges(History history, Verdict verdict, Faults faults) {
               "a job that had twice been lost in company did not run alone",
               id);
         }
-        boolean spared = i < SHARED_LOSSES_MAX && wasLostInCompany(run);
+        boolean spared =
+            (i < SHARED_LOSSES_MAX && wasLostInCompany(run))
+                || (i < LOSSES_AT_ADDRESS_MAX && wasLostBesideOlder(run));
         if (!isLast) {
           checkCost(id, run, spared, job.runs.get(i + 1).delivery().attempt());
         } else if (spared) {
@@ -100,11 +105,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
             .confirmed(Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE)
             .mapToLong(Report::end)
             .reduce(other.endsBy() + NOTICED_WITHIN, Math::min);
-    // At an address, only a lease that has been out for a while is company.
-    long silence =
-        Company.isSameProcess(run, other)
-            ? 0
-            : Math.min(Faults.SECOND, 1_000 * run.delivery().leaseMillis() / 4);
+    long silence = Company.isSameProcess(run, other) ? 0 : silenceFor(run);
     return other.delivery().start() <= run.endsBy() + NOTICED_WITHIN
         && endedBy >= Math.max(expiry, run.delivery().start())
         && endedBy >= other.delivery().start() + silence;
@@ -118,6 +119,24 @@ record Charges(History history, Verdict verdict, Faults faults) {
                 other.reports().isEmpty()
                     && ranTogether(run, other)
                     && faults.isCalm(other.delivery().start(), other.delivery().end()));
+  }
+
+  /** Whether another lease at its address had surely been out for long when this one expired. */
+  private boolean wasLostBesideOlder(Run run) {
+    return run.reports().isEmpty()
+        && run.delivery().via() != Via.SQS
+        && history.company.near(run).stream()
+            .anyMatch(other ->
+                other.reports().isEmpty()
+                    && other.delivery().dispatcher() == run.delivery().dispatcher()
+                    && other.delivery().end() + silenceFor(run) < faults.deadline(run, false)
+                    && faults.deadline(other, false) > run.endsBy() + NOTICED_WITHIN
+                    && faults.isCalm(other.delivery().start(), other.delivery().end()));
+  }
+
+  /** At an address, only a lease that has been out for this long is company. */
+  private static long silenceFor(Run run) {
+    return Math.min(Faults.SECOND, 1_000 * run.delivery().leaseMillis() / 4);
   }
 
   private boolean ranTogether(Run run, Run other) {

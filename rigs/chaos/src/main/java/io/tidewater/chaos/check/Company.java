@@ -45,11 +45,13 @@ final class Company {
         .toList();
   }
 
-  /** Of two leases that are near. An address may be many processes, but a reply goes to one. */
+  /**
+   * Of two leases that are near. An address or a Java process may serve a fleet, but a reply goes
+   * to one.
+   */
   static boolean isSameProcess(Run run, Run other) {
     Delivery held = run.delivery();
-    return held.via() == Via.JAVA
-        || held.worker() != Delivery.UNNAMED
+    return held.worker() != Delivery.UNNAMED
         || (held.start() == other.delivery().start() && held.end() == other.delivery().end());
   }
 }
