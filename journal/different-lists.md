@@ -27,3 +27,6 @@ Three smaller things would have undone it:
 ## Measurements
 
 `DifferentListsTest` has 3,000 workers with random lists at a dispatcher of 30 MiB. Every job starts within a second, and a backlog of one type keeps the workers that list it busy without holding other types up.
+
+On three real nodes of 512 MB, 3,000 HTTP polls each listed its own 3,990 of 4,000 types. None was refused in three runs, and no node passed 470 MB in the two that measured it. In the calmest run all of 1,000 jobs were handed out within a second of being saved.
+In the other two the machine had three times more work than cores, and only 948 and 916 were handed out within 4 s. Why the rest waited was not traced. Java workers with such lists were run only in the model.

@@ -60,5 +60,5 @@ A flood's first request looks light, so it used to put itself under the tight ta
 
 ## What is left
 
-With five million 40-byte jobs flat out on five cores, the others' p99 from send to start is 130 ms on nodes of 1 GB, where the aim was 100. A crowd of light senders is not slowed by the window, as each keeps its 64 KB.
+With five million 40-byte jobs flat out on five cores, the others' p99 from send to start is 111 ms on nodes of 1 GB in one run at 97b7328d, where the aim was 100. A crowd of light senders is not slowed by the window, as each keeps its 64 KB.
 That took a limit of another kind, and fair queueing in place of turns ([past-capacity.md](past-capacity.md)).

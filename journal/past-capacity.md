@@ -48,3 +48,24 @@ All figures here are from `PastCapacityTest`'s model of three nodes, whose capac
 - That was not enough. An overload takes branches that the compiler had left out, and it then used half of the core for most of the minute, so that warm nodes completed about half of their capacity.
   Nodes with under four cores now compile every branch at once (`PerMethodTrapLimit=0`). In one run that cut the compiler's share to about a quarter, and they completed 13,000 to 20,000 a second, against a capacity of 18,400 without the flags.
 - Under overload the control group took work off a node that lagged 126 ms, and gave it to two that lagged 30. Its return was then a second disturbance. No node is relieved now while the median lag is over 20 ms.
+
+## On real processes
+
+`scripts/past-capacity` on virtual machines, with one run for each figure. A row's capacity comes from a run of its own, which in the last two rows was on another machine.
+A held producer's batches are larger, which is why the nodes can complete more than they could keep up with.
+
+| Commit | Cores for three nodes | Capacity, jobs/s | Offered for a minute | Completed | Afterwards |
+|---|---|---|---|---|---|
+| e6d4816a | 1 | 13,878 | About 28,000 | 23,366 (168%) | The backlog cleared in 15 s, and every enqueue and wait was then under 100 ms |
+| 97b7328d | 1 | 12,000 | 36,000 | 15,416 (128%) | Not cleared 80 s later |
+| 97b7328d | 3 | 52,470 | 90,000 | 47,511 (91%) | The backlog cleared in 62 s, and the same then held |
+
+The first row is from before the compiler's flags, so these runs do not show that the flags help. On a busier machine e6d4816a completed only about half of 18,400 a second, as told above.
+
+## What is left
+
+- **Enqueues that time out are still carried out.** In the second row the senders' line grew past their timeout. Each job then reached the node just before its sender gave up on it, so it was saved, run and sent again. The client should not send a job whose time is nearly over.
+- Thirty nodes were not measured at twice their capacity. The model of twelve holds its rate for a minute, but made 2,224 new connections in it, when relief still moved work.
+- Requests that a node passes on to another leader take no turn and need no credit.
+- A node that only keeps the log does not hold senders for its own lag.
+- Where some types are slow and the others quick, a lag that stands at 50 ms for other reasons still counts as a shortage, and holds senders until it ends.

@@ -54,9 +54,18 @@ I first grew the heap from the first line of `main`, to hide it behind the start
 
 After listening, 1.2 s pass until every shard saves jobs: about 0.6 s for peers' answers and elections, and the rest for clients' back-off and cold code.
 
+With 9,000 jobs/s of 5 KB, four cores a node and one disk for all, in one run each, in seconds from the cut:
+
+| Commit | All listen | Every shard saves jobs | The held-back jobs are saved |
+|---|---|---|---|
+| e6d4816a | 6.8 | 8.0 | 11 |
+| 97b7328d | 5.0 | 6.6 | 10 |
+
+Neither had a second stall. Beside two other clusters on the same disk 97b7328d took 8.0 s, and while the host stole about a sixth of the CPU or more, 13.6 and 13.8 s with nearly the same code.
+
 ## What is left
 
-**The aim is missed.** The cut, 2 s to listen and 1.2 s to serve already pass it, with no time for a log that is not in the cache. The second stall did not appear here at either commit, so nothing shows that it is gone. It was seen on separate machines, after one node had returned with an empty disk.
+**The aim is missed.** The cut, 3 s to listen and 1.5 s to serve pass it. The second stall did not appear here at either commit, so nothing shows that it is gone. It was seen on separate machines, after one node had returned with an empty disk.
 Jobs that stay unfinished pin up to half of the log, and that part is still read.
 
 | Tried or weighed | Outcome |
