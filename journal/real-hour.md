@@ -26,3 +26,23 @@ and the slow start of a crowd in [scale-out.md](scale-out.md). `AcceptBatches` m
 At minute 47 I restarted all three servers with that one change. Node 2 then caught up on 20 minutes and some 20 million jobs in about 5 minutes. But the generators had millions of sends open by then, older than their client's timeout, and sent each again whenever that passed.
 The servers saved 68,000 jobs a second where 45,000 were offered, while the generators heard almost no answers for seconds on end. My reading, not traced, is that a request which has waited out nearly all its time in the client is sent, saved, and given up before its answer comes.
 One server also lost 2 to 3 cores to its neighbours. The backlog stayed at 40 million while 100,000 jobs a second were completed, and I stopped the run at minute 72. **Its jobs were never checked off.** The nodes stayed under 3.3 GB with 44 million jobs.
+
+## Half the hour, on the mended code
+
+There was time only for a run of half the length, on d51efb33 with that change, and on other machines of the same size. Node 2 was killed at minute 12 and started a minute later. **None of its 103.8 million jobs was lost, damaged or late,** and 208 ran twice. It failed on latency.
+
+| Minutes | CPU a job, us | Resident, GB | Least heap, MB | Backlog, millions | Enqueue p99, ms | Healthy wait p99, ms |
+|---|---|---|---|---|---|---|
+| 1 to 6 | 118 | 2.3 to 2.4 | 440 to 520 | 3.2 | **97** | 78 |
+| 6 to 11 | 115 | 2.3 to 2.4 | 460 to 560 | 6.4 | **31** | 39 |
+| 11 to 16, with the kill | 123 | 2.3 to 2.4 | 510 to 630 | 9.7 | **119** | **211** |
+| 16 to 21 | 129 | 2.4 | 490 to 610 | 12.9 | **54** | 89 |
+| 21 to 26 | 130 | 2.4 | 440 to 580 | 16.2 | **38** | 71 |
+| 26 to 31 | 136 | 2.4 | 540 | 19.4 | **36** | 67 |
+| The recovery | 164 | 2.5 to 2.6 | 470 to 700 | 0 | **206** | **235** |
+
+- The kill held up enqueues for about half a second, as the first generator saw it, and the node led a shard again 5 s after its port opened. The backlog drained at the database's full rate, with 97,000 jobs completed a second.
+- Memory is flat.
+- **A job's cost is not:** it rose by 18% from the second window to the last, and by 11% in the first run's 26 sound minutes. What grows was not measured. In a profile of the first run at 41 million jobs, the log thread's commonest frame was the probing of the ID tables' filters, with 39 samples and none of the rest far behind.
+- Enqueue p99 missed 25 ms throughout. [A bare program](three-machines.md#the-floor) missed it on the same machines too, with 26 to 114.
+- **Healthy types were not always in limits.** They missed around the kill and in the recovery, and the worst type's p99 was 1,349 ms. From the node's return on, some job of `previews` often waited for seconds. Each dispatcher then had up to 300 of the 700 slow types on trial. Whether that is the cause was not traced.

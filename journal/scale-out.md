@@ -129,4 +129,5 @@ So the target of 1 s is met once the code is compiled, and missed before. Even i
 ### Sixty nodes on one machine
 
 `smoke.json` at scale 10 on 25 cores had an enqueue p99 of 1,391 ms, with the servers using 22 cores. Sixty JVMs were each optimising the same code. Without the optimising compiler it passed, with 38 ms, so `bench` and `dev` now start nodes that way when they outnumber the cores.
-Each is one run, beside other work on the same disk.
+**That pass did not repeat.** Two later runs were void, with 1,879 and 1,457 ms. The host stole up to a fifth of the first, and in both the machine was nearly full while the servers got only 12 to 14 cores, where the pass took 19.
+On idle virtual machines of 8 cores, 19 nodes at scale 3.2 are the same load for each core. Three runs had 54, 74 and 76 ms, of which the last two were void by the generator's lag, against 879 ms with the optimising compiler. So the change holds, but the test has no room to spare.
