@@ -215,7 +215,22 @@ Two things in the new checks were wrong at first.
 - `prompt` excused a job while older ones still waited. It passed two runs at 98022a54 in which whole queues stood still for 4 to 8 s, and only the table of times showed it. A backlog now counts only while it is being delivered, and those runs fail in 14 and 60 cases.
 
 We first blamed that standstill on the failovers and then on a recent change to them, and bisecting on a busy machine told nothing. The history did: a stall ended at the moment that a crash suspect of *another* queue started in the same client.
-Jobs that were merely late had become suspects, and emptying a worker for one stopped every subscription of its connection.
+Jobs that were merely late had become suspects, and emptying a worker for one stopped every subscription of its connection. Since bb257fd4 that happens only for a type that has no pollers.
+
+### Runs on the shared machine
+
+Its load was 35 to 115, so these were short and had few calm moments.
+
+| Commit | Seeds | Faults | Sends | Verdict |
+|---|---|---|---|---|
+| 8be124de | 523985 | 5 | 61,111 | **Failed**, starved on seven shared cores: `available`, `detour`, the second outcome above, and 29 jobs whose completion the load gave up on after 90 s. It now keeps trying |
+| 6f0b6828, 88225cbf | 60455, 963622, 182871, 883441 | 15 | 94,202 | Passed |
+| 98022a54 | 475237, 851258 | 10 | 50,499 | **Failed** `prompt`, as above |
+| 22fcefc8, f243e55d, a8596628 | 67464, 528310, 577640 | 9 | 27,483 | No rule broken. One had no calm |
+| 77e2fefb | 589698 | 2 | 61,925 | **Failed**, starved, with nodes taking a minute to start: `available`, and `refusal` as below. Nothing was lost |
+| d9840177 | 834557, 569135, 254091 | 6 | 30,420 | No rule broken. Two had no case of `crash-isolation` |
+
+A run of 607fc568 and three for the bisection were starved too. The first was stopped by hand, and of the others we read only the times.
 
 ## Runs of 0.1.0 and after
 
@@ -389,6 +404,8 @@ A client that suspects a node behind a detour now tries the direct way at once, 
 ## Still open
 
 - A lease of an unnamed poller that expires beside a long job at its address may cost an attempt or none, and the check takes either.
+- A Java enqueue that could not be sent for a whole minute ends as not saved, with the code `unavailable`. That is true, but the public names call a timeout unknown and allow a refusal only for quota, so `refusal` fails on it.
+- Where a type has only subscribed workers, emptying one for a crash suspect still stops its client's other queues for 5 s or more, against promise 5. The load has no such suspects.
 - No Java worker crashes in the load, and no queue is wide.
 - Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
   which is more than the 2 KB a pair that the guarantees ask for.
