@@ -64,3 +64,14 @@ Shares of one core on three nodes while 90,000 jobs a second drain, from a profi
 | Readers going to sleep and waking | 11 | 6 | The reads of one round share a task |
 
 We had guessed that pulls were of three or four jobs, and that their number was the cost. They average over fifteen, and most of a read is the system call and the copy.
+
+## Collapses at scale 1.5
+
+With a stall of 18 s at scale 1.5, most runs fell seconds behind some way into the recovery, on a machine with idle cores. The first guess was a full log. On a machine whose host took a third of the CPU,
+a checkpoint did wait up to 1.2 s, twice, for the reads that had begun before it, and the log grew to 73% full. So a shard now reads at most 4,096 jobs of its backlog at a time (`PullWindow`).
+That bounds the queue that a checkpoint waits behind, but no gain from it was measured, and it was not the cause: in six more runs, three with it and three without, the log never passed 56%.
+
+The second guess was slow new pages of the cache. Six runs split the log's writes into copy and sync, half of them with every large write passing the cache by, as before. Two of each three collapsed.
+In each collapse the device's own mean time for a write rose from about 0.25 ms to 4 ms or more, and it took about 450 MB/s where 555 were needed. Nearly all of those writes were direct, and under 2% of the CPU was stolen.
+It came after 12 to 20 GB had been written to new blocks, so we suppose that the host's cache was full. A long stall on such a disk is limited to about scale 1.2, although a short fill runs at three times that.
+Giving emptied segments back to the log, so that it writes over old blocks, might help late in a drain, and is built only for those that are still in its ring.

@@ -127,3 +127,6 @@ The same command as above, on 25 cores of a busy machine, one run each. The firs
 |---|---|---|---|
 | Single reads at will | 96,700 | About 700,000 | 0.97 |
 | Single reads that rest | 113,000 | About 310,000 | 0.99 |
+
+Three later runs on an otherwise idle machine were far apart. They drained 45,400, 79,100 and 130,400 jobs a second, and wrote 1.14, 1.37 and 1.02 bytes a byte from fill to drain. The first took only 31,000 arrivals a second.
+We did not trace them. That kind of machine's disk [slows down](backlog-tails.md#collapses-at-scale-15) after 12 to 20 GB, and a slow drain beside arrivals nears the quota of 10 GB, where kept segments are copied. So both targets were met in three runs of five.
