@@ -1,5 +1,7 @@
 # Sharing worker slots by feedback
 
+This entry is about the first controller, which has since been [rebuilt](slot-controller-rebuilt.md).
+
 [The lanes](slot-policy.md) kept healthy types going while a downstream slowed politely in a large fleet. A new user's first try was different: one
 `LOCK TABLE`, one worker of 16 slots, and 3 of 350 healthy jobs started within a second. The lanes also did nothing for a downstream that collapses or is down, or for a
 broken worker. And their test ran one seed.
