@@ -262,6 +262,8 @@ A fault that one seed in 50,000 meets is met in hundreds if the draw is bent tow
 
 ## Still open
 
+- **Seed 20076 of the `full` storms fails at d9840177.** A node lost its index three times and had no room to start, so 8 of 11 shards waited for it. A limited job of a healthy shard waited too, as [limits](limits.md) need shards with over half of the hashes. The check does not excuse that.
+- Slow suspects still clear slowly on a lone worker. Seed 50423168 failed again at b39ae40c. With only the groups added it passes, but its last slow job starts 51 s into the 60 allowed, and no group there had more than six jobs.
 - A follower that its shard needs still takes the jobs that are in flight, whether it has room or not. If another program also takes whatever is freed, its log could fill. One in 600 altered storms once stalled so; none of the 1,800 `full` ones did.
 - Seed 9135089 at e0b95316 was refused with live jobs at 24.96% of a 768 KB file system, where the check wants 25%. A node refuses before its log has shrunk to its least. Nothing was changed, and the lowest in those 1,800 storms was 27.7%.
 - No seed has one copy, a salvage, a check on rates, or so many failures that a shard forgets endings. Tests of single modules and chaos runs cover those.
