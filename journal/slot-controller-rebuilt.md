@@ -38,6 +38,7 @@ Tried and dropped, mostly on workloads cut down to their onset:
 - Counting any waiting trial as a slowdown. `swelling` failed every seed. Counting none let slow types be forgiven in `busy-fleet`. Now only those with a late job count.
 - Catching up ahead of long jobs. In `long-healthy` the recovery's backlogs kept healthy jobs waiting 529 ms. We first blamed another change, as the cut-down workload had no recovery.
 - Doubling the search's step on its second move in one direction. It swung about the knee, and got 63% of a collapsing database.
+- Ordering untried types by cost while the pool is not clogged. `swelling` rose to 29 of 30, but the worst type of `busy-fleet` went from about 70 to 490 ms. It was run on nothing else, and deserves another look.
 
 ## Results
 
