@@ -61,6 +61,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Must a finished job be written three times? | [trailing-follower](trailing-follower.md) |
 | Are survivors copied, or segments kept? | [spilling](spilling.md) |
 | How is a backlog written only once? | [write-once](write-once.md) |
+| Why did keeping segments seem to slow enqueues? | [backlog-tails](backlog-tails.md) |
 | How does a spill not hold up the log? | [spill-latency](spill-latency.md) |
 | Why is a deep backlog cheap? | [depth](depth.md) |
 | How is a new ID found to be new? | [id-lookups](id-lookups.md) |
@@ -92,9 +93,11 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 |---|---|
 | How are senders held back without a refusal? | [back-pressure](back-pressure.md) |
 | How does a flood delay only itself? | [enqueue-turns](enqueue-turns.md) |
+| How does a cluster past its capacity go on finishing jobs? | [past-capacity](past-capacity.md) |
 | How does a client tell a busy node from a dead one? | [busy-or-dead](busy-or-dead.md) |
 | How does a node tell a slow peer from a lost one? | [slow-nodes](slow-nodes.md) |
 | How can there be any number of queues and types? | [many-names](many-names.md) |
+| What if every worker lists different types? | [different-lists](different-lists.md) |
 | What if a dispatcher has more records than room? | [full-dispatcher](full-dispatcher.md) |
 | What did `--memory` not count? | [memory-bound](memory-bound.md) |
 | How is the memory of HTTP requests bounded? | [http-memory](http-memory.md) |
@@ -105,6 +108,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Question | Entry |
 |---|---|
 | How are worker slots shared by feedback? | [slot-controller](slot-controller.md) |
+| How was that controller made simpler? | [slot-controller-rebuilt](slot-controller-rebuilt.md) |
 | How were they shared before, and why did the first adaptive try lose? | [slot-policy](slot-policy.md) |
 | Which types did the earlier policy starve? | [starved-types](starved-types.md) |
 
@@ -119,12 +123,15 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How is work taken off a slow node? | [relieving-slow-nodes](relieving-slow-nodes.md) |
 | How was scale first measured? | [scale](scale.md) |
 | What happened at ten times the load? | [scale-out](scale-out.md) |
+| Where does an enqueue's time go on three machines? | [three-machines](three-machines.md) |
+| What happened in a brownout of a full hour? | [real-hour](real-hour.md) |
 
 ## Interfaces
 
 | Question | Entry |
 |---|---|
 | One client for a gateway, or one for each event loop? | [gateway-clients](gateway-clients.md) |
+| Why were the Node.js and Python workers slow? | [slow-pollers](slow-pollers.md) |
 | How does a bulk operation keep no state on a node? | [bulk-operations-over-http](bulk-operations-over-http.md) |
 | Where do SQS and Tidewater disagree? | [sqs-mapping](sqs-mapping.md) |
 | How does an SQS message return for ever? | [sqs-hand-back](sqs-hand-back.md) |
@@ -136,6 +143,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What has the simulator found? | [simulator](simulator.md) |
 | What have checks from outside found? | [outside-check](outside-check.md) |
 | Can the load generator be believed? | [load-generator](load-generator.md) |
+| What do the features cost a job that uses none? | [unused-features](unused-features.md) |
 | How are other queues measured fairly? | [peers](peers.md) |
 | What was measured up to ff5f4c3? | [figures-at-ff5f4c3](figures-at-ff5f4c3.md) |
 | What did the runs for 0.2.0 show? | [closing-runs](closing-runs.md) |

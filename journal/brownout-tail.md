@@ -17,7 +17,7 @@ Three records on one time line, in a copy of the workload with a stall of 8 or 3
 |---|---|---|
 | The disk | With copying, no sync took over 12 ms in a run whose p99 was 29 | Not the cause |
 | The collector, or locks | No allocation stall, and one wait of 3.5 ms on the log thread in 30 s | Not the cause |
-| Spills | With kept segments, every 4 s all three nodes spilled all three shards within 300 ms, in rounds of 20 to 40 ms. The stall's own p99 was 36 | A cause; see [write-once](write-once.md) |
+| Spills | With kept segments, every 4 s all three nodes spilled all three shards within 300 ms, in rounds of 20 to 40 ms. The stall's own p99 was 36 | A cause; see [backlog-tails](backlog-tails.md) |
 | Cold code | 110 deoptimisations in the first half second of the drain. One first call of a record's `equals` held the log thread for 50 ms. The compiler took 1.4 cores through the stall | A cause |
 | The drain's first second | 4,000 types pulled at once. A node pulled 39,000 jobs a second while its workers finished 30,000, and the log thread waited for a core for 15 to 25% of the time | A cause |
 
@@ -46,7 +46,7 @@ Alternating on an idle machine at scale 1.5, in a copy of the workload with a st
 | In the recovery of the database | 2,550, 74, 65 | 73, 56, 62 |
 
 That is a gain at the onset, within much noise. The same sitting showed something worse, which the governor neither caused nor cured. In two runs of three on each side, and late in a third, enqueues fell seconds behind
-in the recovery while a third of the machine was idle. Checkpoints were waiting behind the drain's reads, so the log filled; [write-once](write-once.md) has that.
+in the recovery while a third of the machine was idle. We first blamed checkpoints that waited behind the drain's reads. It was the disk, which slows to about 450 MB/s after 12 to 20 GB of new blocks, where that scale needs 555 ([backlog-tails](backlog-tails.md)).
 
 ## What did not help
 

@@ -120,11 +120,6 @@ final class ServerOptions {
   @Option(names = "--insecure", description = "Listen beyond loopback without TLS and tokens.")
   private boolean insecure;
 
-  /** Nodes always keep segments. It is accepted so that a node that was given it still starts. */
-  @Option(names = "--keep-segments", hidden = true)
-  @SuppressWarnings("UnusedVariable")
-  private boolean keepSegments;
-
   /** The file supplies defaults, which picocli applies once it has seen every flag. */
   @Option(
       names = "--config",
