@@ -522,7 +522,9 @@ public final class Drive implements Disk {
     /** Peers would mend the damage that this does under the other name, and so hide it. */
     private void checkNotLinked() {
       if (Collections.frequency(files.values(), file) > 1) {
-        throw new IllegalStateException(name + " is cleared or cut while it has another name");
+        List<String> names =
+            files.keySet().stream().filter(each -> file.equals(files.get(each))).toList();
+        throw new IllegalStateException(name + " is cleared or cut while it is all of " + names);
       }
     }
 

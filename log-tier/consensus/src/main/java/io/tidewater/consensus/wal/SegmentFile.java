@@ -22,6 +22,9 @@ final class SegmentFile {
   private volatile long size;
   private volatile boolean givenAway;
 
+  /** It may then also be among set-aside files, so losing one name does not free it. */
+  private volatile boolean wasLinkedAtStart;
+
   SegmentFile(Disk disk, int number) {
     this(disk, FOLDER, number);
   }
@@ -54,14 +57,15 @@ final class SegmentFile {
   }
 
   void takeBack() {
-    givenAway = false;
+    givenAway = wasLinkedAtStart;
   }
 
   void open() throws IOException {
     if (file == null) {
       DiskFile opened = disk.open(name());
       size = opened.size();
-      givenAway = size > 0 && disk.isLinked(name());
+      wasLinkedAtStart = size > 0 && disk.isLinked(name());
+      givenAway = wasLinkedAtStart;
       file = opened;
     }
   }
