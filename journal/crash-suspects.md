@@ -61,6 +61,15 @@ A job that is killed in the last second of its lease, by one that has just start
 At first a Java process counted as a named poller, and suspects went to any worker. The chaos check, whose pollers are often late but never crash, then had 361 runs of suspects in 65 s instead of 99.
 Each could empty a subscribed worker, and with it the idle slots of that client's other queues, which broke promise 5. Leases by hand are now treated like an address, and no subscribed worker is emptied for a type that has pollers.
 
+### Suspects starved other types
+
+At 28d546dd, in the chaos check at 1,500 sends a second, 2,305 instant jobs still waited 2.5 minutes after the load had stopped, with 3,100 late jobs of another type. `SuspectPollsTest` shows two causes in the model.
+
+- The first type with suspects took every poll until it had none left, so another type's suspects never ran. Now the type whose suspects hold the fewest polls goes first. The stats gave no cause for the wait, which points to this one.
+- Suspects took each poll that the controller had left free, so free polls never added up to the reserve that a backlog must leave. With 64 pollers, 18,547 of 19,200 jobs of 100 ms still waited after 20 s. With suspects held to a quarter of the polls while others wait, all were done within 12 s.
+
+Jobs that are merely late at a live unnamed poller still become suspects, and drain at one to a poll. A later poll from the address does not clear them, because a restarted process, or another behind the same proxy, polls from there too.
+
 ## When the dispatcher is lost too
 
 Such a lease used to cost an attempt, unless it was the last. It now counts as a shared loss, so it is charged only once the job has been sent to run alone.

@@ -4,6 +4,7 @@ import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
@@ -12,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A well-behaved worker. It subscribes, or polls again each time its last batch is done. */
 final class FakeWorker {
@@ -29,6 +31,7 @@ final class FakeWorker {
   private final List<String> types;
   private final int slots;
   private final boolean polls;
+  private final @Nullable WorkerTag tag;
   private final Handler handler;
   private final FakeLink[] links;
   private final Set<LeaseToken> leases = new LinkedHashSet<>();
@@ -41,6 +44,18 @@ final class FakeWorker {
   }
 
   FakeWorker(Rig rig, String queue, List<String> types, int slots, boolean polls, Handler handler) {
+    this(rig, queue, types, slots, polls, null, handler);
+  }
+
+  FakeWorker(
+      Rig rig,
+      String queue,
+      List<String> types,
+      int slots,
+      boolean polls,
+      @Nullable WorkerTag tag,
+      Handler handler) {
+    this.tag = tag;
     this.queue = queue;
     this.rig = rig;
     this.types = types;
@@ -74,7 +89,8 @@ final class FakeWorker {
     linkTo(node)
         .request(
             polls
-                ? new WorkerRequest.Poll(lastAsk, queue, types, slots, 20_000, 3_600_000)
+                ? new WorkerRequest.Poll(
+                    lastAsk, queue, types, slots, 20_000, 3_600_000, false, 0, tag)
                 : new WorkerRequest.Subscribe(
                     lastAsk, queue, types, slots, 3_600_000, List.copyOf(leases)));
   }

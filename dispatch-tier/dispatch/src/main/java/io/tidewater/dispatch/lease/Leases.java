@@ -109,7 +109,7 @@ public final class Leases {
     taker.countLease(lease, 1);
     type.leaseStarted(now);
     waits.add(clock.wallMillis() - job.relayed().dueAtMillis(), 1);
-    claim.leaseStarted();
+    claim.leaseStarted(lease);
     if (!job.isRetry()) {
       type.breaker().firstAttemptStarted(now);
     }
@@ -370,7 +370,7 @@ public final class Leases {
     lease.taker().countLease(lease, -1);
     lease.type().leaseStopped(now);
     Pool pool = lease.claim().pool();
-    lease.claim().leaseStopped(now);
+    lease.claim().leaseStopped(lease, now);
     pool.controller().finish(lease.run(), completed, now);
     agenda.wake(pool);
   }

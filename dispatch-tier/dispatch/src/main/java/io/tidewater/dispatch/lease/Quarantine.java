@@ -7,11 +7,13 @@ import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Poller;
+import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -33,6 +35,9 @@ public final class Quarantine {
 
   /** A poller that has been away for longer than this is gone. */
   private static final long BETWEEN_POLLS = Nanos.SECOND;
+
+  private static final Comparator<JobType> BY_POLLS_HELD =
+      Comparator.comparingInt(type -> type.claims().stream().mapToInt(Claim::suspectPolls).sum());
 
   public interface Starter {
     Lease start(BufferedJob job, Claim claim, Taker taker, long now);
@@ -163,7 +168,10 @@ public final class Quarantine {
     if (waiting.isEmpty()) {
       return;
     }
-    for (JobType type : List.copyOf(waiting)) {
+    // These go first, or the suspects that any poll will do for would leave them none.
+    pollerWards.forEach(ward -> startIfEmpty(ward, now));
+    // A type whose suspects hold their polls for long must not keep out one whose are quick.
+    for (JobType type : waiting.stream().sorted(BY_POLLS_HELD).toList()) {
       // Emptying a subscribed worker holds up all of its queues, and a poll holds up none.
       boolean polled = type.claims().stream().anyMatch(claim -> isPolled(claim, now));
       for (Claim claim : type.claims()) {
@@ -194,12 +202,19 @@ public final class Quarantine {
               .filter(any -> any.poller() == null || (mayShareAddress && !any.poller().isNamed()))
               .findFirst()
               .orElse(null);
-      if (poll == null) {
+      if (poll == null || hasUsedShare(claim.pool())) {
         return;
       }
       poll.limitTo(1);
       starter.start(job, claim, poll, now);
+      waiting.addLast(claim.type());
     }
+  }
+
+  /** A type may be waiting for free polls to add up, which they never do if suspects take each. */
+  private static boolean hasUsedShare(Pool pool) {
+    return pool.controller().hasWaiters()
+        && pool.suspectPolls() >= Math.max(1, pool.slotCounts().size() / WORKERS_PER_WARD);
   }
 
   private void openPollerWard(Claim claim, long now) {
@@ -236,6 +251,7 @@ public final class Quarantine {
       ward.until = now + holdFor(job);
       ward.turnEndsAt = Math.min(ward.turnEndsAt, now + HOLD);
       ward.lease = starter.start(job, ward.claim, poll, now);
+      waiting.addLast(ward.claim.type());
     }
   }
 
@@ -304,6 +320,7 @@ public final class Quarantine {
       return null;
     }
     return waiting.stream()
+        .sorted(BY_POLLS_HELD)
         .flatMap(type -> type.claims().stream())
         .filter(claim -> claim.pool() == last.claim().pool() && next(claim, now) != null)
         .findFirst()

@@ -2,6 +2,7 @@ package io.tidewater.dispatch.state;
 
 import io.tidewater.dispatch.policy.Demand;
 import io.tidewater.dispatch.policy.Flow;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
 
 /** One type's use of one pool's slots. */
 public final class Claim implements Demand {
@@ -11,6 +12,7 @@ public final class Claim implements Demand {
   private final Pool pool;
   private final Flow<Claim> flow;
   private int running;
+  private int suspectPolls;
 
   public Claim(JobType type, Pool pool) {
     this.type = type;
@@ -30,14 +32,28 @@ public final class Claim implements Demand {
     return flow;
   }
 
-  public void leaseStarted() {
+  public void leaseStarted(Lease lease) {
     running++;
+    countSuspectPoll(lease, 1);
     pool.leaseStarted();
   }
 
-  public void leaseStopped(long now) {
+  public void leaseStopped(Lease lease, long now) {
     running--;
+    countSuspectPoll(lease, -1);
     pool.leaseStopped(now);
+  }
+
+  /** How many polls brought a crash suspect that is still running. */
+  public int suspectPolls() {
+    return suspectPolls;
+  }
+
+  private void countSuspectPoll(Lease lease, int change) {
+    if (pool.key().polled() && lease.sharedLosses() >= Relayed.LOSSES_TO_RUN_ALONE) {
+      suspectPolls += change;
+      pool.countSuspectPolls(change);
+    }
   }
 
   boolean isRunning() {

@@ -49,6 +49,7 @@ public final class Pool {
   private final SequencedSet<Taker> takers = new LinkedHashSet<>();
 
   private int running;
+  private int suspectPolls;
   private int freeSlots;
   private long usedAt;
 
@@ -93,6 +94,10 @@ public final class Pool {
     return running;
   }
 
+  public int suspectPolls() {
+    return suspectPolls;
+  }
+
   public int freeSlots() {
     return freeSlots;
   }
@@ -135,6 +140,10 @@ public final class Pool {
 
   void countFreeSlots(int change) {
     freeSlots += change;
+  }
+
+  void countSuspectPolls(int change) {
+    suspectPolls += change;
   }
 
   void leaseStarted() {
