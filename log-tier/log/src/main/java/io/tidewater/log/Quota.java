@@ -40,6 +40,7 @@ final class Quota implements Space, SpaceAdmission {
   private long measureAtMillis = Long.MIN_VALUE;
   private Room room = Room.RECLAIMING;
   private long walBytesAtMeasure;
+  private long setAsideBytesAtMeasure;
   private long statusBytes;
 
   /** All that {@link Usage#statusBytes} has ever fallen, which the index may have gained. */
@@ -75,6 +76,7 @@ final class Quota implements Space, SpaceAdmission {
     this.salvage = salvage;
     measured = measure();
     walBytesAtMeasure = consensus.walBytes();
+    setAsideBytesAtMeasure = salvage.diskBytes();
     if (salvage.diskBytes() == 0) {
       ballast.want(ballastBytes());
     } else {
@@ -96,6 +98,7 @@ final class Quota implements Space, SpaceAdmission {
       long fileBytes = usage.get().fileBytes();
       long walBytes = consensus.walBytes();
       long flushedSoFar = flushedBytes;
+      long setAsideBytes = salvage.diskBytes();
       platform
           .background()
           .run(
@@ -108,6 +111,7 @@ final class Quota implements Space, SpaceAdmission {
                 fileBytesAtMeasure = Math.min(fileBytes, usage.get().fileBytes());
                 walBytesAtMeasure = Math.min(walBytes, consensus.walBytes());
                 flushedBytesAtMeasure = flushedSoFar;
+                setAsideBytesAtMeasure = setAsideBytes;
                 measureAtMillis = platform.clock().monotonicMillis() + MEASURE_EVERY_MILLIS;
                 levelBallast();
               });
@@ -220,10 +224,15 @@ final class Quota implements Space, SpaceAdmission {
     if (used.hotMemoryBytes() > 2 * sizes.memoryBytes() && !full) {
       room = Room.OVERRUN;
     } else if (full) {
-      room = reclaimable ? Room.RECLAIMING : Room.EXHAUSTED;
+      room = reclaimable || releasedBytes() > -freeBytes ? Room.RECLAIMING : Room.EXHAUSTED;
     } else {
       room = hasMemory ? Room.AVAILABLE : Room.RECLAIMING;
     }
+  }
+
+  /** Set-aside files that are gone or going, but whose room has not been measured yet. */
+  private long releasedBytes() {
+    return setAsideBytesAtMeasure - (salvage.isDeletingAll() ? 0 : salvage.diskBytes());
   }
 
   /** The most that the write-ahead log may come to take. */

@@ -330,6 +330,30 @@ class SalvageTest {
     assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(QUOTA_BYTES);
   }
 
+  @Test
+  void aNodeDoesNotRefuseJobsForOldFilesThatItHasJustDeleted() throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    Host<LogNode> host = cluster.host(3);
+    cluster.enqueueBacklog("a-job-of-two-kilobytes-", 500);
+    List.of(1, 2).forEach(peer -> cluster.world.network().cut(peer, 3));
+    loseIndex(host);
+    host.drive().setCapacityBytes(QUOTA_BYTES / 2);
+    host.start();
+    cluster.world.runFor(500);
+    host.crash();
+    int leftBytes = (int) (QUOTA_BYTES / 2 - host.drive().usedBytes());
+    host.drive().open("damaged/1/more").write(0, ByteBuffer.allocate(leftBytes * 9 / 10));
+    host.start();
+    cluster.world.runFor(500);
+    assertThat(host.program().log.roomBytes()).isZero();
+
+    cluster.world.network().heal();
+    cluster.world.await("the old files go", () -> !hasSetAside(host), 3_000);
+    cluster.world.runFor(20);
+
+    assertThat(cluster.world.runUntil(() -> host.program().log.roomBytes() == 0, 1_000)).isFalse();
+  }
+
   /** Node 2 has too small a disk for most jobs, and node 3 has no room beside its old files. */
   private LogCluster withAReplicaSetAsideThatTheShardNeeds(boolean keeps) {
     LogCluster cluster = cluster(1, 1, 2, 3);

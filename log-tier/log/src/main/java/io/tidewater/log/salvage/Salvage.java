@@ -83,6 +83,14 @@ public final class Salvage {
     return size.bytes() > 0 && platform.clock().monotonicMillis() - startMillis < ANSWER_MILLIS;
   }
 
+  /**
+   * Whether every shard has released its files, and they go in a moment. A full disk can hold that
+   * up for good, so the hope ends with {@link #expectsRoomSoon}.
+   */
+  public boolean isDeletingAll() {
+    return expectsRoomSoon() && pending.stream().allMatch(ShardSalvage::isReleased);
+  }
+
   /** Whether jobs are on their way from set-aside files, which go as the jobs are saved. */
   public boolean isRunning() {
     return pending.stream().anyMatch(ShardSalvage::isSalvaging);

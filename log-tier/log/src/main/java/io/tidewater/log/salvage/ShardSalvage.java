@@ -60,6 +60,10 @@ final class ShardSalvage {
     return stage == Stage.DONE;
   }
 
+  boolean isReleased() {
+    return stage == Stage.DELETING || stage == Stage.DONE;
+  }
+
   /** Nothing but the index was lost, so every job of the shard can come back from here. */
   boolean awaitsEmptyShard() {
     return stage == Stage.ASKING && files.hasEveryJob();
