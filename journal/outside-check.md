@@ -207,7 +207,7 @@ Each has pairs of histories in `VerdictTest`. These bugs were also planted in re
 | One node's cluster time is 40 ms ahead | `one-clock`, and the rules about time | 10 of 24 |
 | A page of waiting jobs skips one | `listing` | 10 of 1,048 |
 | A message is moved one receive late | `sqs-redrive` | 1,067 of 2,629 |
-| A named worker's polls are not counted together | `crash-isolation` had no case in three runs on a busy machine, and said so | |
+| A named worker's polls are not counted together | `crash-isolation`, in a fourth run on a quiet machine. Three on a busy one had no case, and said so | 5 of 6 |
 
 Two things in the new checks were wrong at first.
 
@@ -231,6 +231,33 @@ Its load was 35 to 115, so these were short and had few calm moments.
 | d9840177 | 834557, 569135, 254091 | 6 | 30,420 | No rule broken. Two had no case of `crash-isolation` |
 
 A run of 607fc568 and three for the bisection were starved too. The first was stopped by hand, and of the others we read only the times.
+
+## The closing check
+
+Every run had a fresh seed, and none was repeated or judged again. Separate machines are nodes of 4 cores and a client of 8, judged with 100 ms for clocks. Five such clusters met the same 16 faults side by side in 400 s:
+six power cuts, two of them to every node and two just after a kill, four partitions, a pause, a wipe, an old disk, a graceful restart, lost packets and a slow disk. One clock was an hour ahead for the last third.
+The runs on one machine had 8 cores and all 24 faults.
+
+### At 28d546dd
+
+No job was lost, damaged or made twice. All 20 runs of the 19 cases passed, and [13 of 100,000 seeds failed](simulator.md#seeds-run).
+
+| Where | Seed and options | Sends | Verdict |
+|---|---|---|---|
+| Separate | 137813 and 95494, `--rate 750` | 641,539 | Both passed |
+| Separate | 26507, `--rate 500`, five nodes | 214,170 | Passed |
+| Separate | 778224, `--rate 750`, beside `busy.json --scale 0.4` | 322,743 | **Failed** `prompt`, in 360 of 24,118 cases. `bench` passed with 473,054 jobs |
+| Separate | 325598, `--rate 1500` | | Still draining after 19 minutes, as below |
+| One machine | 275093, 310577 and 580710, at 150, 300 and 1,000; 85357, at 300 on five nodes | 807,128 | All passed |
+| One machine, starved | 575277, `--rate 600` | 351,546 | **Failed** `old-disk`, in 2 of 16,629 cases, and had no calm |
+
+- **`prompt`.** All four queues of one Java client got no job for 8 s, until the next fault began. That started 5.5 s after a node was ready again from a power cut, and the other client was served throughout.
+  It looks like the worker that is emptied for a suspect, above, but we did not prove that.
+- **`old-disk`.** In `lost-majority` the surviving node handed out two jobs 1.03 and 1.14 s into the outage, where the rule allows 1 s. That was 0.47 and 0.57 s after it had stopped leading, and the guarantees give
+  a dispatcher that is cut off 600 ms. No emptied node served anything. The rule may be short, and we left it alone.
+- **A slow drain, which breaks no rule.** Jobs that are merely late at unnamed pollers become crash suspects, and run one to a poll. The drain took over 100 s at 750 sends a second. At 1,500 it cleared about three jobs a second,
+  and 2,305 instant jobs of another type waited behind them beside idle workers.
+- Cluster time was from 17 ms behind the client's clock to 26 ms ahead, and differed among nodes by up to 26 ms.
 
 ## Runs of 0.1.0 and after
 

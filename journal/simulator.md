@@ -199,6 +199,7 @@ A seed costs 0.12 to 0.3 s of a core, by machine. Each row is one commit and fre
 | 70fa5d9 | 30,000,000 to 30,099,999 | 1: a passed-on request that the network repeated after its leader's restart (`RepeatedAfterRestartTest`) |
 | 2bf055e5 | 50,000 from 40,000,000 up | 6 |
 | 48807363 | 100,000 | 12 |
+| 28d546dd | 73,000,000 to 73,099,999 | 13. A file with a second name was cleared or cut: 73030186, 73068613, 73087020, 73093798, 73099145. `CLUSTER_RECOVERS`: 73012853, 73018021, 73055483, 73080006, 73089234. `DRAINS_ON_A_FULL_DISK`: 73065956. `ONE_JOB_A_TICK`: 73036755. `REFUSED_ONLY_AT_QUOTA`: 73080303 |
 
 The run at 70fa5d9 simulated 465 hours, in 20 minutes on 24 cores. In it 2 seeds gave a split larger disks, 2,913 turned the beacons' worker away, and none excused a shard from draining.
 
