@@ -247,7 +247,7 @@ No job was lost, damaged or made twice. All 20 runs of the 19 cases passed, and 
 | Separate | 137813 and 95494, `--rate 750` | 641,539 | Both passed |
 | Separate | 26507, `--rate 500`, five nodes | 214,170 | Passed |
 | Separate | 778224, `--rate 750`, beside `busy.json --scale 0.4` | 322,743 | **Failed** `prompt`, in 360 of 24,118 cases. `bench` passed with 473,054 jobs |
-| Separate | 325598, `--rate 1500` | | Still draining after 19 minutes, as below |
+| Separate | 325598, `--rate 1500` | 640,038 | **Failed** `sqs-redrive`, for 96 messages. Its drain took 20 minutes |
 | One machine | 275093, 310577 and 580710, at 150, 300 and 1,000; 85357, at 300 on five nodes | 807,128 | All passed |
 | One machine, starved | 575277, `--rate 600` | 351,546 | **Failed** `old-disk`, in 2 of 16,629 cases, and had no calm |
 
@@ -257,6 +257,8 @@ No job was lost, damaged or made twice. All 20 runs of the 19 cases passed, and 
   a dispatcher that is cut off 600 ms. No emptied node served anything. The rule may be short, and we left it alone.
 - **A slow drain, which breaks no rule.** Jobs that are merely late at unnamed pollers become crash suspects, and run one to a poll. The drain took over 100 s at 750 sends a second. At 1,500 it cleared about three jobs a second,
   and 2,305 instant jobs of another type waited behind them beside idle workers.
+- **`sqs-redrive`.** With no fault in force, messages that had been handed back did not return for about 72 s, while fresh ones came at once. The load gave up after a minute, and the 96 were still in their queue afterwards.
+  We guess that the suspects of another queue had filled the dispatcher's 8 MB.
 - Cluster time was from 17 ms behind the client's clock to 26 ms ahead, and differed among nodes by up to 26 ms.
 
 ## Runs of 0.1.0 and after
