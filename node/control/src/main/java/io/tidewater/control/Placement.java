@@ -26,6 +26,7 @@ final class Placement {
 
   private final Draft draft;
   private final Survey survey;
+  private final double bytesPerCopy;
   private final Map<Integer, Double> loads = new HashMap<>();
   private final Map<Integer, Integer> copiesUnderWay = new HashMap<>();
   private final Comparator<Integer> byLoad =
@@ -54,6 +55,7 @@ final class Placement {
         }
       }
     }
+    bytesPerCopy = bytesPerCopy(loads, survey);
     for (Member member : draft.members()) {
       if (member.log() && isAvailable(member.id())) {
         candidatesByZone
@@ -105,14 +107,24 @@ final class Placement {
     return crowding(draft.member(node).zone(), others);
   }
 
-  /** Estimated from the disk use of a node that holds the shard. */
+  /**
+   * Estimated from the disk use of all the nodes that hold shards. One node's would not do: part of
+   * it is no shard's, so a shard that has a node to itself would seem no smaller after a split.
+   */
   long bytesOf(Shard shard) {
-    for (int node : shard.target()) {
-      if (survey.isResponsive(node)) {
-        return (long) (survey.node(node).diskBytes() * Math.min(1, shareOf(shard) / loadOf(node)));
+    return (long) (bytesPerCopy * shareOf(shard));
+  }
+
+  private static double bytesPerCopy(Map<Integer, Double> loads, Survey survey) {
+    double bytes = 0;
+    double copies = 0;
+    for (Map.Entry<Integer, Double> load : loads.entrySet()) {
+      if (load.getValue() > ROUNDING && survey.isResponsive(load.getKey())) {
+        bytes += survey.node(load.getKey()).diskBytes();
+        copies += load.getValue();
       }
     }
-    return 0;
+    return copies == 0 ? 0 : bytes / copies;
   }
 
   /** The part of its quota that a responsive node would use with that many bytes more. */

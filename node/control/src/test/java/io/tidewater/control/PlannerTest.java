@@ -236,6 +236,17 @@ class PlannerTest {
   }
 
   @Test
+  void aShardIsNotSplitAgainAndAgainForBytesThatStayOnItsNodes() {
+    PlannedCluster cluster = PlannedCluster.founded(3, 1);
+    IntStream.rangeClosed(1, 3).forEach(node -> cluster.diskBytes.put(node, 1_800L << 30));
+    cluster.add(4, 6);
+    cluster.settle();
+    assertThat(cluster.map.shards()).hasSizeLessThanOrEqualTo(12);
+    assertThat(cluster.map.shards()).allMatch(shard -> Placement.shareOf(shard) > 0.05);
+    assertThat(cluster.map.coversAllHashes()).isTrue();
+  }
+
+  @Test
   void aShardIsNotSplitOntoFileSystemsThatCannotHoldItsHalf() {
     PlannedCluster cluster = PlannedCluster.founded(3, 1);
     IntStream.rangeClosed(1, 3).forEach(node -> cluster.diskBytes.put(node, 1_800L << 30));
