@@ -84,17 +84,22 @@ public final class Issuer {
   }
 
   public void receive(int from, LeasesCounted counted) {
-    QueueAccount account = accounts.get(counted.queue());
+    QueueAccount account = openAccountFor(counted.queue());
     if (account != null) {
       account.receive(from, counted);
     }
   }
 
   public void receive(CountRefused refused) {
-    QueueAccount account = accounts.get(refused.queue());
+    QueueAccount account = openAccountFor(refused.queue());
     if (account != null) {
       account.receive(refused);
     }
+  }
+
+  /** A stand-in that has been overtaken yields here too, as a new count would hide that it was. */
+  private @Nullable QueueAccount openAccountFor(String queue) {
+    return accounts.containsKey(queue) ? accountFor(queue, false) : null;
   }
 
   /** Null if this shard is not the queue's issuer, and is not to become it. */
