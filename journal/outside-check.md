@@ -261,6 +261,28 @@ No job was lost, damaged or made twice. All 20 runs of the 19 cases passed, and 
   We guess that the suspects of another queue had filled the dispatcher's 8 MB.
 - Cluster time was from 17 ms behind the client's clock to 26 ms ahead, and differed among nodes by up to 26 ms.
 
+### At 355b9391
+
+This commit mends the causes of twelve of those seeds, and keeps one type's suspects from taking every poll. No job was lost, damaged or made twice, but **promise 5 failed on four of the five clusters**.
+They met nine faults in 240 s: four power cuts, one of them to every node just after a kill, two partitions, a pause, a wipe and a slow disk, with one clock an hour ahead for the last 100 s.
+All 20 runs of the cases passed, as did the twelve seeds. Seed 73036755 still fails, and so did 4 of 83,750 fresh ones.
+
+| Where | Seed and options | Sends | Verdict |
+|---|---|---|---|
+| Separate | 862787, `--rate 750` | 192,765 | **Failed** `prompt`: 132 of 15,944 jobs, for up to 3.5 s |
+| Separate | 66531, `--rate 750` | 190,180 | **Failed** `prompt`: 191 of 15,498, for up to 12.1 s |
+| Separate | 805063, `--rate 750`, beside `busy.json --scale 0.4` | 192,579 | **Failed** `prompt`: 170 of 16,189, for up to 5.0 s. `bench` passed |
+| Separate | 704477, `--rate 1500` | 376,915 | **Failed** `prompt`: 174 of 29,963, for up to 5.7 s. Its drain took 9 minutes |
+| Separate | 551380, `--rate 500`, five nodes | 126,391 | Passed |
+| One machine | 467727, 134381 and 49752, at 150, 300 and 600; 823169, at 300 on five nodes | 602,221 | All passed |
+| One machine | 683643, `--rate 1000` | | No verdict. It was still draining when the machines were given up |
+
+We read the first three failures. Each is one standstill, which began 1 to 14 s after a fault had ended. It hit only queues of one Java client, always including the one that has late jobs.
+That fits a subscribed worker being emptied for a suspect, but no run proves it. One of five longer runs failed so at 28d546dd, so the last change may have made it more likely.
+
+In seed 73036755 nothing is unfinished, and 239 dead letters lie on the three small disks that hold every shard. The manual lets ticks wait at the quota, and the run deletes dead letters only after it has demanded every tick.
+So the check is probably wrong, though we did not show that the ticks come once there is room. It is unchanged, and the seed counts as failed.
+
 ## Runs of 0.1.0 and after
 
 
@@ -434,7 +456,7 @@ A client that suspects a node behind a detour now tries the direct way at once, 
 
 - A lease of an unnamed poller that expires beside a long job at its address may cost an attempt or none, and the check takes either.
 - A Java enqueue that could not be sent for a whole minute ends as not saved, with the code `unavailable`. That is true, but the public names call a timeout unknown and allow a refusal only for quota, so `refusal` fails on it.
-- Where a type has only subscribed workers, emptying one for a crash suspect still stops its client's other queues for 5 s or more, against promise 5. The load has no such suspects.
+- Where a type has only subscribed workers, emptying one for a crash suspect still stops its client's other queues for 5 s or more, against promise 5. The closing check suggests that it also happens to a type with pollers, soon after a fault.
 - No Java worker crashes in the load, and no queue is wide.
 - Seed 3004617 at fc8a93a, the only failure of those 24,000, offers a job after 1.8 s with no fault. Its dispatcher runs out of memory with 64 KB for nine shards and three queues,
   which is more than the 2 KB a pair that the guarantees ask for.
