@@ -58,3 +58,56 @@ These used fdd77ebd with copying, at scale 1, with at most 0.4% stolen. The load
 
 `long-jobs` missed its limit of 700 so narrowly that we repeated its seed, on the final code (48807363) and on ff5f4c3 at the same time, at a load of about 25. Both passed, with backlogs of 648 and 535.
 So the margin there has shrunk.
+
+## The second closing, at 28d546dd
+
+These followed [the work on the brownout's tail](brownout-tail.md) and on [kept segments](backlog-tails.md), which had become the default. No run lost a job.
+
+`brownout.json` at scale 1, in this order on one otherwise idle machine. The columns are as above.
+
+| Seed | Build | Verdict | Enqueue p99, p99.9 | Waits | CPU a job, µs | Stolen, % | Seconds with an enqueue over 60 ms |
+|---|---|---|---|---|---|---|---|
+| 99101 | ff5f4c3 | Void | **10,462**, **12,544** | **673**, **21,142** | 153 | 23.6 | 139 |
+| | 28d546dd | Void | **5,886**, **7,247** | **7,507**, **10,525** | 121 | 14.7 | 93 |
+| 99102 | ff5f4c3 | Void | **10,531**, **12,903** | **15,910**, **20,129** | 154 | 11.5 | 75 |
+| | 28d546dd | Failed | **26**, 44 | 23, 397 | 109 | 0.8 | 6 |
+| 99103 | ff5f4c3 | Failed | **275**, **887** | 26, 56 | 162 | 1.8 | 17 |
+| | 28d546dd | Failed | **47**, **897** | 26, 532 | 124 | 0.2 | 4 |
+
+The slow seconds have left the start of the recovery, and what remains comes in its second half: seconds 182 to 188 in one run, and 195 to 197 in the other, where one enqueue took 1.8 s. That was not traced.
+The disk is the first suspect, as emptied segments are then deleted. The worst healthy type waits seven to ten times as long as under the old slot policy, though within its limit.
+
+`brownout-short.json` at scale 1, likewise. Each build ran its own generator.
+
+| Seed | Build | Verdict | Enqueue p99, p99.9 | Waits | CPU a job, µs | Stolen, % |
+|---|---|---|---|---|---|---|
+| 99201 | 3f843b5 | Void | **1,472**, **1,872** | **2,002**, **3,529** | 200 | 4.4 |
+| | 28d546dd | Passed | 21.5, 30 | 28, 560 | 144 | 1.1 |
+| 99202 | 3f843b5 | Failed | **115**, **195** | 77, 137 | 175 | 0.5 |
+| | 28d546dd | Passed | 17, 24 | 21, 562 | 129 | 0.0 |
+| 99203 | 3f843b5 | Failed | **228**, **375** | 55, 197 | 167 | 0.1 |
+| | 28d546dd | Passed | 18, 34 | 22, 562 | 135 | 0.2 |
+
+The worst type's 560 ms is the same on every seed, so it is probably the half second for which a type on trial waits for its running job.
+
+On our own machine, with other work going on:
+
+| Workload, scale | Seed | Stolen, % | Verdict | Enqueue p99, ms | Other misses |
+|---|---|---|---|---|---|
+| `brownout-short`, 1, at d9a929bd on 25 cores | 88003 | About 1 | Passed | 22 | |
+| `brownout`, 1.25 | 99301 | 5.7 | Failed | **174** | p99.9 |
+| `many-types`, 1 | 99302 | 0.5 | Failed | **42** | The worst type waited 1,148 ms |
+| `brownout-short`, 1 | 77201 | 3.2 | Failed | **38.5** | |
+| `tails`, 1 | 99303 | 2.1 | Passed | p99.9 of 13 to 32 in its six windows | |
+| `delays`, 1, at 737c2ca5 on 25 cores | 31278 | | Failed | 11 | Delayed jobs of healthy types waited up to 3 s as the reminders fell due |
+
+Beside Kafka, there too, the figures are those of [docs/performance.md](../docs/performance.md#beside-kafka). At 134,740 jobs/s Tidewater fell behind, and finished 113,600 a second.
+
+With the last fixes, at 355b9391, and nothing else running on that machine:
+
+| Workload | Seed | Stolen, % | Verdict | Enqueue p99, ms | The worst type's wait, ms |
+|---|---|---|---|---|---|
+| `brownout-short` | 99401 | 2.4 | Failed | **35.7** | 566 |
+| `hot-type` | 99402 | 3.1 | Failed | **37.3** | 231 |
+| `many-types` | 99403 | 0.2 | Failed | **52.3** | 725 |
+| `long-jobs` | 99404 | 0.0 | Passed | 6.46 | |

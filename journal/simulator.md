@@ -200,6 +200,7 @@ A seed costs 0.12 to 0.3 s of a core, by machine. Each row is one commit and fre
 | 2bf055e5 | 50,000 from 40,000,000 up | 6 |
 | 48807363 | 100,000 | 12 |
 | 28d546dd | 73,000,000 to 73,099,999 | 13. A file with a second name was cleared or cut: 73030186, 73068613, 73087020, 73093798, 73099145. `CLUSTER_RECOVERS`: 73012853, 73018021, 73055483, 73080006, 73089234. `DRAINS_ON_A_FULL_DISK`: 73065956. `ONE_JOB_A_TICK`: 73036755. `REFUSED_ONLY_AT_QUOTA`: 73080303 |
+| 355b9391 | 83,750 from 74,000,000 up | 4, not traced. `NOTHING_EARLY`: 74043639. A checkpoint that missed `wal/47`: 74103000. `DRAINS_ON_A_FULL_DISK`: 74122644, 74181901 |
 
 The run at 70fa5d9 simulated 465 hours, in 20 minutes on 24 cores. In it 2 seeds gave a split larger disks, 2,913 turned the beacons' worker away, and none excused a shard from draining.
 
@@ -261,8 +262,19 @@ A fault that one seed in 50,000 meets is met in hundreds if the draw is bent tow
 | `full` | Small disks and large jobs, with damaged indexes, wipes and partitions | 1 of 1,700, which [the ballast's loan](salvage.md#making-room-without-giving-up-a-copy) mended; 0 of 100 after |
 | `loss` | Only losses of data, restarts and power cuts | 0 of 800 |
 
+## What the 100,000 seeds at 28d546dd found
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 73030186 and four more | An emptied kept segment went back to the log, though a damaged start had also linked it among the set-aside files. Writing it again destroyed what salvage would read. The reuse was new, and had no test | bf04a3a3 |
+| The five of `CLUSTER_RECOVERS` | A shard's size was estimated from one holder's whole disk, so it seemed no smaller after a split, and was halved down to one hash | 42076d08 |
+| 73065956 | A queue's home shard and its stand-in outbid each other for the right to issue permits, some 460 times | 3259b73d |
+| 73080303 | A node refused a job for the room of set-aside files that it was just deleting | a77f1c77 |
+
 ## Still open
 
+- **The four seeds of 355b9391** in the table of seeds run.
+- **Seed 73036755 fails `ONE_JOB_A_TICK`.** Dead letters fill its disks, so three ticks wait for room, and the check wants them before any is freed. With larger disks at that point all three made their jobs. Neither the check nor the system was changed.
 - **Seed 20076 of the `full` storms fails at d9840177.** A node lost its index three times and had no room to start, so 8 of 11 shards waited for it. A limited job of a healthy shard waited too, as [limits](limits.md) need shards with over half of the hashes. The check does not excuse that.
 - Slow suspects still clear slowly on a lone worker. Seed 50423168 failed again at b39ae40c. With only the groups added it passes, but its last slow job starts 51 s into the 60 allowed, and no group there had more than six jobs.
 - A follower that its shard needs still takes the jobs that are in flight, whether it has room or not. If another program also takes whatever is freed, its log could fill. One in 600 altered storms once stalled so; none of the 1,800 `full` ones did.
