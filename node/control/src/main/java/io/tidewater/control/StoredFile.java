@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StoredFile<T> {
   /** The newest cluster-wide format that this program reads. */
-  static final int FORMAT_VERSION_MAX = 3;
+  static final int FORMAT_VERSION_MAX = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(StoredFile.class);
   private static final String FOLDER = "control";
