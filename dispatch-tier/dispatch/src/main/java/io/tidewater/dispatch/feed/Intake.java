@@ -176,6 +176,13 @@ public final class Intake {
     bufferedOf(session).forEach(job -> forget(job, now));
   }
 
+  /** Likewise. */
+  void forgetLongEnded(Session session, long now) {
+    List.copyOf(session.reports().values()).stream()
+        .filter(report -> report == report.lease().ending() && report.isTooOldToRepeat(now))
+        .forEach(report -> forget(report.lease(), now));
+  }
+
   void forgetAll(Session session, long now) {
     List.copyOf(session.jobs().values()).forEach(job -> forget(job, now));
   }

@@ -194,6 +194,7 @@ public final class Sessions {
     if (session.epoch() != open.epoch()) {
       intake.forgetAll(session, now);
     }
+    intake.forgetLongEnded(session, now);
     session.startRound(from, open.epoch(), open.round(), now);
     session.wantCredit(Math.max(session.creditBytesWanted(), credit.baseBytes(table.all().size())));
     List<Held> held = new ArrayList<>(session.jobs().size());

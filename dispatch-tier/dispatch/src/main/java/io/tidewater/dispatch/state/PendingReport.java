@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 public final class PendingReport {
   public static final int REPEAT_BYTES = 64;
 
+  private static final long REPEAT_FOR = 60 * Nanos.SECOND;
+
   private record Waiter(Answer answer, int index, @Nullable Waiter next) {}
 
   private final long id;
@@ -21,6 +23,7 @@ public final class PendingReport {
   private boolean sharedLoss;
 
   private int timesSent;
+  private long firstSentAt;
   private @Nullable Waiter waiters;
 
   public PendingReport(long id, Lease lease, Outcome outcome) {
@@ -49,9 +52,14 @@ public final class PendingReport {
     return timesSent;
   }
 
+  /** Whether its shard may have taken it, and have forgotten that by the time it came again. */
+  public boolean isTooOldToRepeat(long now) {
+    return timesSent > 0 && now - firstSentAt > REPEAT_FOR;
+  }
+
   /** An extension names the time that remains, however late it is sent. */
   Report toSend(long now) {
-    timesSent++;
+    firstSentAt = timesSent++ == 0 ? now : firstSentAt;
     if (outcome.action() != Outcome.Action.EXTEND) {
       return new Report(id, outcome, sharedLoss);
     }

@@ -109,16 +109,15 @@ public final class Settlement {
     Status status = job.statusOrInitial();
     if (Versions.awaitsRerun(status)) {
       requeue(job, 0);
-      return;
-    }
-    boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
-    if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
+    } else if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
       handBack(job, status.attempts(), 0, EXPIRED, 0);
     } else if (status.losses() < Relayed.LOSSES_TO_RUN_ALONE && hasFormat3()) {
+      boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
       spare(job, status.attempts(), isLast ? Relayed.LOSSES_TO_RUN_ALONE : status.losses() + 1);
     } else {
       fail(job, status.attempts(), 0, EXPIRED, Outcome.BY_POLICY, false);
     }
+    proposals.recordOutcome(RecentOutcomes.recordOfLapse(status.leaseId()));
   }
 
   private boolean hasFormat3() {
@@ -280,11 +279,13 @@ public final class Settlement {
             });
   }
 
-  /** The lease is recorded, or the log does not yet show its attempt. */
-  private static boolean mayBeOpen(LeaseToken lease, Status status) {
+  /** The lease is recorded, or the log shows neither its attempt nor its end. */
+  private boolean mayBeOpen(LeaseToken lease, Status status) {
     return status.state() == State.LEASED
         ? status.leaseId() == lease.leaseId()
-        : status.state() == State.WAITING && status.attempts() < lease.attempt();
+        : status.state() == State.WAITING
+            && status.attempts() < lease.attempt()
+            && !endings.hasEnded(lease);
   }
 
   private void completeAndRemember(Waiting next, JobRef job, @Nullable Job loaded) {
@@ -395,7 +396,7 @@ public final class Settlement {
       }
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");
     }
-    if (RecentOutcomes.covers(outcome.action())) {
+    if (outcome.action() != Outcome.Action.EXTEND) {
       proposals.recordOutcome(RecentOutcomes.recordOf(lease, outcome.action()));
     }
     return true;

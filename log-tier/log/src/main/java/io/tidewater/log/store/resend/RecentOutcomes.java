@@ -11,14 +11,15 @@ import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which leases were lately failed or released. A job's status keeps no trace of a release, nor of a
- * failure once the job has moved on, so a resend of one would be called stale.
+ * Which leases have lately ended and left their jobs unfinished. A job's status keeps no trace of
+ * that once the job has moved on, and its attempts may even have gone back. So a resend would be
+ * called stale, or take effect again.
  *
  * <p>Dispatchers number their leases consecutively, so each takes two bits of a word in a block.
  */
 public final class RecentOutcomes {
 
-  /** Twice the time for which a client resends. */
+  /** Twice the time for which a client or a dispatcher resends. */
   private static final long KEEP_MILLIS = 120_000;
 
   private static final int LEASES_PER_BLOCK = 1 << 16;
@@ -55,19 +56,38 @@ public final class RecentOutcomes {
   }
 
   public static OutcomeBlock recordOf(LeaseToken lease, Action action) {
-    int bits = (ACTIONS.indexOf(action) + 1) << shiftOf(lease);
-    return new OutcomeBlock(blockOf(lease), false, new long[] {pack(wordOf(lease), bits)});
+    return covers(action)
+        ? recordOf(lease.leaseId(), ACTIONS.indexOf(action) + 1)
+        : recordOfLapse(lease.leaseId());
   }
 
+  /** For any other ending. The two bits are full, so it stands under the ID's complement. */
+  public static OutcomeBlock recordOfLapse(long leaseId) {
+    return recordOf(~leaseId, 1);
+  }
+
+  private static OutcomeBlock recordOf(long id, int bits) {
+    return new OutcomeBlock(blockOf(id), false, new long[] {pack(wordOf(id), bits << shiftOf(id))});
+  }
+
+  /** Null unless it was failed or released. */
   public @Nullable Action of(LeaseToken lease) {
-    Block block = blocks.get(blockOf(lease));
-    int bits = block == null ? 0 : (block.words.get(wordOf(lease)) >>> shiftOf(lease)) & 3;
+    int bits = bitsOf(lease.leaseId());
     return bits == 0 ? null : ACTIONS.get(bits - 1);
+  }
+
+  public boolean hasEnded(LeaseToken lease) {
+    return bitsOf(lease.leaseId()) != 0 || bitsOf(~lease.leaseId()) != 0;
+  }
+
+  private int bitsOf(long id) {
+    Block block = blocks.get(blockOf(id));
+    return block == null ? 0 : (block.words.get(wordOf(id)) >>> shiftOf(id)) & 3;
   }
 
   /** Whether a recent ending of this lease may have been dropped for lack of memory. */
   public boolean mayHaveForgotten(LeaseToken lease) {
-    Block block = blocks.get(blockOf(lease));
+    Block block = blocks.get(blockOf(lease.leaseId()));
     return block != null && block.hasGaps;
   }
 
@@ -111,16 +131,16 @@ public final class RecentOutcomes {
     block.hasGaps = true;
   }
 
-  private static long blockOf(LeaseToken lease) {
-    return Math.floorDiv(lease.leaseId(), LEASES_PER_BLOCK);
+  private static long blockOf(long id) {
+    return Math.floorDiv(id, LEASES_PER_BLOCK);
   }
 
-  private static int wordOf(LeaseToken lease) {
-    return Math.floorMod(lease.leaseId(), LEASES_PER_BLOCK) / LEASES_PER_WORD;
+  private static int wordOf(long id) {
+    return Math.floorMod(id, LEASES_PER_BLOCK) / LEASES_PER_WORD;
   }
 
-  private static int shiftOf(LeaseToken lease) {
-    return 2 * Math.floorMod(lease.leaseId(), LEASES_PER_WORD);
+  private static int shiftOf(long id) {
+    return 2 * Math.floorMod(id, LEASES_PER_WORD);
   }
 
   private static long pack(int word, int bits) {
