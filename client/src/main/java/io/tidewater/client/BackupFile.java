@@ -60,7 +60,9 @@ final class BackupFile {
 
     JobView toView() {
       JobKey key = new JobKey(JobKey.hashOf(job.id()), 0);
-      return new JobView(key, job, JobView.State.valueOf(state), attempts, atMillis, lastError);
+      // A version's number means nothing in another cluster, whose older nodes would act on it.
+      Job plain = job.asVersion(null);
+      return new JobView(key, plain, JobView.State.valueOf(state), attempts, atMillis, lastError);
     }
   }
 

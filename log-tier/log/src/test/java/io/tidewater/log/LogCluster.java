@@ -336,7 +336,7 @@ final class LogCluster {
         .sum();
   }
 
-  private Reply ask(String id, Function<Integer, ShardRequest> request) {
+  Reply ask(String id, Function<Integer, ShardRequest> request) {
     for (int tries = 0; tries < 2_000; tries++) {
       int shard = Objects.requireNonNull(topology.shardOf(JobKey.hashOf(id))).id();
       Host<LogNode> leader =

@@ -198,7 +198,8 @@ final class Puller {
           // A delayed job stands in the same list, which can only be read in order.
           break;
         }
-        int bytes = estimatedWeight(job);
+        // A later payload's size may be known only in `load`.
+        int bytes = job.version() == null ? estimatedWeight(job) : 0;
         if (chosen.size() >= jobsMax || bytes > bytesLeft) {
           nextBytes = chosen.isEmpty() && jobsMax > 0 ? bytes : 0;
           break;
@@ -280,10 +281,38 @@ final class Puller {
         lane.setHeld(lane.isHeld() && more);
       }
       lane.countLoading(1);
-      reads.load(chosen, loaded -> reply(Objects.requireNonNull(session), loaded));
+      load(loaded -> reply(Objects.requireNonNull(session), loaded));
     }
     done.run();
     lane.endRead();
+  }
+
+  /**
+   * Reads the newest payloads of as many of the chosen jobs, in order, as the pull has room for.
+   */
+  private void load(Consumer<Map<Long, Job>> done) {
+    if (chosen.stream().allMatch(job -> job.version() == null)) {
+      reads.load(chosen, done);
+      return;
+    }
+    reads.findWithVersions(
+        chosen.stream().mapToLong(JobRef::sequence).toArray(),
+        found -> {
+          List<JobRef> records = new ArrayList<>();
+          long bytesLeft = pull.bytesMax();
+          for (JobRef job : chosen) {
+            JobRef record = found.get(job.newestSequence());
+            bytesLeft -= record == null ? 0 : estimatedWeight(record);
+            if (record != null && bytesLeft < 0) {
+              nextBytes = records.isEmpty() ? estimatedWeight(record) : 0;
+              more = true;
+              break;
+            } else if (record != null) {
+              records.add(record);
+            }
+          }
+          reads.load(records, done);
+        });
   }
 
   private void reply(Session to, Map<Long, Job> loaded) {
@@ -297,7 +326,7 @@ final class Puller {
     List<Relayed> jobs = new ArrayList<>(chosen.size());
     long bytesLeft = pull.bytesMax();
     for (JobRef ref : chosen) {
-      Job job = loaded.get(ref.sequence());
+      Job job = loaded.get(ref.newestSequence());
       if (job != null && job.weightBytes() <= bytesLeft && isUnchanged(to, ref)) {
         bytesLeft -= job.weightBytes();
         var status = ref.statusOrInitial();

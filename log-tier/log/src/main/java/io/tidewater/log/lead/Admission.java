@@ -19,8 +19,6 @@ import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -189,17 +187,21 @@ final class Admission {
     }
     long floor = Math.max(0, request.floor());
     ScopedId id = next.ids().get(i);
-    List<JobRef> sameId = jobsWithId.of(id);
-    JobRef replaced = job.runsAgain() ? unfinishedWith(id, sameId) : null;
+    List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
+    JobRef replaced =
+        job.runsAgain()
+            ? sameId.stream().filter(JobRef::isUnfinished).findAny().orElse(null)
+            : null;
     if (replaced != null && !replaced.name().type().equals(job.type())) {
       proposals.mark(new Changes.Mark(request.sender(), floor, request.requestId(), new long[0]));
       return EnqueueResult.failed(
           Status.INVALID,
           "if_running cannot change a job's type, and this ID's is " + replaced.name().type());
     }
-    TypeName existing = job.runsAgain() ? null : holderOfId(id, sameId);
+    JobRef existing = job.runsAgain() ? null : leader.idHolders.among(sameId);
     List<JobRef> damaged = jobsWithId.damagedWith(id);
-    boolean inDoubt = !damaged.isEmpty() && holderOfId(id, damaged) != null;
+    boolean inDoubt =
+        !damaged.isEmpty() && leader.idHolders.among(proposals.withId(id, damaged)) != null;
     if (existing != null || inDoubt || !hasRoom || !queueQuotas.tryAdmit(job)) {
       // The fence keeps a delayed copy of an earlier request from making a job later.
       proposals.mark(new Changes.Mark(request.sender(), floor, request.requestId(), new long[0]));
@@ -207,7 +209,7 @@ final class Admission {
         return HELD_BY_DAMAGED;
       }
       return existing != null
-          ? EnqueueResult.duplicateOf(existing.queue(), existing.type())
+          ? EnqueueResult.duplicateOf(job.queue(), existing.name().type())
           : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : refuse();
     }
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
@@ -217,14 +219,8 @@ final class Admission {
       add(job, dueAt, sameId);
     } else {
       // Salvage tells the newer of two records by this time.
-      Job payload = Job.of(job, Math.max(now, replaced.enqueuedAtMillis() + 1), dueAt);
-      boolean mayExpire =
-          job.expiresInMillis() > 0 || leader.policies().expiresInMillis(replaced.name()) > 0;
-      proposals.addVersion(
-          replaced,
-          payload,
-          version ->
-              Versions.afterReplacing(replaced.statusOrInitial(), payload, version, mayExpire));
+      long enqueuedAt = Math.max(now, replaced.enqueuedAtMillis() + 1);
+      Versions.replace(leader, replaced, Job.of(job, enqueuedAt, dueAt));
     }
     proposals.mark(new Changes.Mark(request.sender(), floor, 0, new long[] {serial}));
     return replaced == null
@@ -232,23 +228,13 @@ final class Admission {
         : EnqueueResult.duplicateOf(job.queue(), job.type());
   }
 
-  private @Nullable JobRef unfinishedWith(ScopedId id, List<JobRef> applied) {
-    Job added = proposals.addedWithId(id.queue(), id.id());
-    return (added != null
-            ? Stream.of(proposals.describe(added))
-            : applied.stream().map(proposals::current))
-        .filter(job -> job != null && job.isUnfinished())
-        .findAny()
-        .orElse(null);
-  }
-
   /**
    * Makes a tick's job, unless a producer has used its ID. Nobody could retry it, so no queue's
    * quota refuses it.
    */
   void admitScheduled(NewJob job, long tickMillis, ScopedId id, IdMatches jobsWithId) {
-    List<JobRef> sameId = jobsWithId.of(id);
-    if (holderOfId(id, sameId) == null) {
+    List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
+    if (leader.idHolders.among(sameId) == null) {
       add(job, tickMillis + job.delayMillis(), sameId);
     }
   }
@@ -256,45 +242,7 @@ final class Admission {
   private void add(NewJob job, long dueAtMillis, List<JobRef> sameId) {
     long now = leader.clock.wallMillis();
     proposals.add(Job.of(job, now, Math.max(now, dueAtMillis)));
-    forgetStandIns(sameId);
+    leader.idHolders.forgetStandIns(sameId);
     leader.counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
-  }
-
-  /** They have expired, but would hold the ID again if the clock went back. */
-  private void forgetStandIns(List<JobRef> sameId) {
-    for (JobRef job : sameId) {
-      if (job.isStandIn()) {
-        proposals.finish(job);
-      }
-    }
-  }
-
-  /** The job that keeps this ID from being used again, if there is one. */
-  private @Nullable TypeName holderOfId(ScopedId id, List<JobRef> applied) {
-    Job added = proposals.addedWithId(id.queue(), id.id());
-    if (added != null) {
-      return new TypeName(added.queue(), added.type());
-    }
-    JobRef holder = null;
-    for (JobRef candidate : applied) {
-      JobRef job = proposals.current(candidate);
-      if (job != null
-          && holdsId(job)
-          && (holder == null || JobRef.UNFINISHED_THEN_LATEST.compare(job, holder) > 0)) {
-        holder = job;
-      }
-    }
-    return holder != null ? holder.name() : null;
-  }
-
-  private boolean holdsId(JobRef job) {
-    return switch (job.state()) {
-      case WAITING, LEASED -> true;
-      case REMEMBERED -> job.isStandIn() && job.atMillis() > leader.clock.wallMillis();
-      case DEAD -> {
-        long rememberMillis = leader.policies().rememberMillis(job.name());
-        yield rememberMillis > 0 && job.atMillis() + rememberMillis > leader.clock.wallMillis();
-      }
-    };
   }
 }

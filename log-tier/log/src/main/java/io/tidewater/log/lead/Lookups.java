@@ -12,10 +12,9 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,8 @@ final class Lookups {
         call,
         request.id(),
         request.queues(),
-        jobs -> {
+        applied -> {
+          List<JobRef> jobs = withSuccessors(request.id(), applied);
           List<JobRef> shown =
               jobs.stream()
                   .filter(job ->
@@ -50,29 +50,43 @@ final class Lookups {
             Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));
             leader.proposals.afterCommit(() -> call.reply(ambiguous));
           } else {
-            replyWithJobs(call, holderAmong(shown), jobs, request.id(), new byte[0]);
+            replyWithJobs(call, holderAmong(shown, jobs), request.id(), false, new byte[0]);
           }
         });
   }
 
-  /** A cancelled job never ran to its end, so nothing may remember its ID. */
+  /** A job whose end is decided may have one that carries on for it, as after a redrive. */
+  private List<JobRef> withSuccessors(String id, List<JobRef> applied) {
+    return applied.stream()
+        .collect(
+            Collectors.groupingBy(job -> job.name().queue(), TreeMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .flatMap(queue ->
+            leader.proposals.withId(ScopedId.of(queue.getKey(), id), queue.getValue()).stream())
+        .toList();
+  }
+
   void cancel(Call call, ShardRequest.Cancel request) {
     find(
         call,
         request.id(),
         List.of(request.queue()),
-        jobs -> {
-          List<JobRef> found = holderAmong(jobs.stream().filter(JobRef::isUnfinished).toList());
-          for (JobRef cancelled : found) {
-            leader.counters.of(cancelled.name()).countRemoved();
-            leader.proposals.finish(cancelled);
-            jobs.stream().filter(JobRef::isStandIn).forEach(leader.proposals::finish);
+        applied -> {
+          List<JobRef> jobs = withSuccessors(request.id(), applied);
+          List<CurrentJob> found =
+              holderAmong(jobs.stream().filter(JobRef::isUnfinished).toList(), jobs);
+          for (CurrentJob cancelled : found) {
+            leader.counters.of(cancelled.job().name()).countRemoved();
+            leader.idHolders.cancel(cancelled.job(), request.id(), jobs);
           }
-          replyWithJobs(call, found, jobs, request.id(), new byte[0]);
+          replyWithJobs(call, found, request.id(), false, new byte[0]);
         });
   }
 
-  /** Gives the jobs with an ID in these queues, or with none in any, unless it redirects. */
+  /**
+   * Gives the applied jobs with an ID in these queues, or with none in any, unless it redirects.
+   */
   private void find(Call call, String id, List<String> queues, Consumer<List<JobRef>> done) {
     long hash = JobKey.hashOf(id);
     List<ScopedId> ids = queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList();
@@ -92,8 +106,7 @@ final class Lookups {
             call.redirect();
           } else {
             jobs.addAll(damaged);
-            done.accept(
-                jobs.stream().map(leader.proposals::current).filter(Objects::nonNull).toList());
+            done.accept(jobs);
           }
         };
     if (ids.isEmpty()) {
@@ -103,8 +116,10 @@ final class Lookups {
     }
   }
 
-  private static List<JobRef> holderAmong(List<JobRef> jobs) {
-    return jobs.stream().max(JobRef.UNFINISHED_THEN_LATEST).stream().toList();
+  private List<CurrentJob> holderAmong(List<JobRef> jobs, List<JobRef> sameId) {
+    return jobs.stream().max(JobRef.UNFINISHED_THEN_LATEST).stream()
+        .map(job -> CurrentJob.among(leader.proposals, job, sameId))
+        .toList();
   }
 
   private static String nameAll(List<String> queues) {
@@ -118,13 +133,14 @@ final class Lookups {
    * A damaged job sends the client round again, by when a peer has probably mended it. With no peer
    * it is shown as the index describes it, under {@code knownId}.
    *
-   * @param related other records that the same read found, which may include later payloads
+   * @param exports whether the jobs are to be restored elsewhere
    */
   void replyWithJobs(
-      Call call, List<JobRef> found, List<JobRef> related, String knownId, byte[] cursor) {
-    load(
-        found,
-        related,
+      Call call, List<CurrentJob> jobs, String knownId, boolean exports, byte[] cursor) {
+    List<JobRef> found = jobs.stream().map(CurrentJob::job).toList();
+    CurrentJob.load(
+        leader,
+        jobs,
         loaded -> {
           if (found.stream()
               .filter(job -> !loaded.containsKey(job.sequence()))
@@ -133,42 +149,17 @@ final class Lookups {
             return;
           }
           List<JobView> views =
-              found.stream().map(job -> view(job, loaded.get(job.sequence()), knownId)).toList();
+              found.stream()
+                  .map(job -> exports ? exported(job) : job)
+                  .map(job -> view(job, loaded.get(job.sequence()), knownId))
+                  .toList();
           leader.proposals.afterCommit(
               () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
         });
   }
 
-  /** Takes a later payload from where it is at hand, since the next one may remove it at once. */
-  private void load(List<JobRef> jobs, List<JobRef> related, Consumer<Map<Long, Job>> done) {
-    Map<Long, Job> loaded = new HashMap<>();
-    Map<Long, Long> ownerByRecord = new HashMap<>();
-    List<JobRef> records = new ArrayList<>();
-    for (JobRef job : jobs) {
-      Long version = job.version();
-      Job unapplied = version == null ? null : leader.proposals.unapplied(version);
-      if (unapplied != null) {
-        loaded.put(job.sequence(), unapplied);
-      } else {
-        JobRef record =
-            version == null ? job : Objects.requireNonNullElse(recordOf(version, related), job);
-        records.add(record);
-        ownerByRecord.put(record.sequence(), job.sequence());
-      }
-    }
-    leader.reads.load(
-        records,
-        read -> {
-          read.forEach((record, job) -> loaded.put(ownerByRecord.get(record), job));
-          done.accept(loaded);
-        });
-  }
-
-  private @Nullable JobRef recordOf(long sequence, List<JobRef> related) {
-    return related.stream()
-        .filter(record -> record.sequence() == sequence)
-        .findAny()
-        .orElseGet(() -> leader.store.resident(sequence));
+  private static JobRef exported(JobRef job) {
+    return job.status() == null ? job : job.with(job.status().exported());
   }
 
   /** Its payload was replaced or removed during the read, which is no damage. */

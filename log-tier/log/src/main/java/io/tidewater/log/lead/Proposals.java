@@ -5,8 +5,8 @@ import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
-import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
@@ -44,6 +44,8 @@ public final class Proposals {
 
   private record Name(String queue, String id) {}
 
+  private record Added(long sequence, Job job, int length) {}
+
   /** Hears of each decision about a job as it is made. */
   interface Watcher {
     /** For a job that has no status, or only its due time. */
@@ -80,7 +82,7 @@ public final class Proposals {
   private final EntryBuilder builder = new EntryBuilder();
   private final ArrayDeque<Proposal> unsent = new ArrayDeque<>();
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
-  private final Map<Name, Job> addedById = new HashMap<>();
+  private final Map<Name, Added> addedById = new HashMap<>();
   private final Long2ObjectHashMap<JobRef> changed = new Long2ObjectHashMap<>();
   private final LongHashSet finishing = new LongHashSet();
   private final SenderMarks marks;
@@ -119,8 +121,9 @@ public final class Proposals {
 
   private long add(Job job, @Nullable Status first) {
     sealIfFull();
-    addedById.put(new Name(job.queue(), job.id()), job);
     long sequence = append(job);
+    addedById.put(
+        new Name(job.queue(), job.id()), new Added(sequence, job, builder.lastRecordLength()));
     if (first != null) {
       addStatus(lastAdded(sequence, job, first.withExpiry(job.expiresInMillis())));
     } else {
@@ -159,7 +162,7 @@ public final class Proposals {
     return successorsBelow;
   }
 
-  /** Adds a job that has a past. A dead one does not hold its ID. */
+  /** Adds a job that has a past. */
   void restore(Job job, Status status) {
     if (status.equals(Status.dueAt(job.dueAtMillis()))) {
       add(job.asVersion(null));
@@ -167,9 +170,6 @@ public final class Proposals {
       add(job.asVersion(null), status);
     }
     successorsBelow = nextSequence;
-    if (status.state() == Status.State.DEAD) {
-      addedById.remove(new Name(job.queue(), job.id()));
-    }
   }
 
   private JobRef lastAdded(long sequence, Job job, Status status) {
@@ -182,12 +182,11 @@ public final class Proposals {
         sequence, JobKey.hashOf(job.id()), name, length, job.enqueuedAtMillis(), status, 0, 0);
   }
 
-  /** Finishes a job, leaving a stand-in that holds its ID until the given time. */
-  void finishAndRemember(JobRef job, String id, long untilMillis) {
-    long now = clock.wallMillis();
+  /** Finishes a job, and leaves a stand-in with its ID. A restore knows the job by its time. */
+  void finishLeaving(JobRef job, String id, Status standIn) {
+    long time = job.enqueuedAtMillis();
     TypeName name = job.name();
-    Job standIn = new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0]);
-    add(standIn, new Status(Status.State.REMEMBERED, 0, untilMillis, 0, ""));
+    add(new Job(id, name.queue(), name.type(), time, time, Map.of(), new byte[0]), standIn);
     finish(job);
   }
 
@@ -285,8 +284,31 @@ public final class Proposals {
     return finishing.contains(sequence) || changed.containsKey(sequence);
   }
 
-  @Nullable Job addedWithId(String queue, String id) {
-    return addedById.get(new Name(queue, id));
+  /** The latest job or stand-in with this ID that is not yet applied, as decisions leave it. */
+  @Nullable JobRef addedWithId(String queue, String id) {
+    Added added = addedById.get(new Name(queue, id));
+    if (added == null) {
+      return null;
+    }
+    Job job = added.job();
+    Status first = Status.ifDelayed(job.enqueuedAtMillis(), job.dueAtMillis());
+    return current(refOf(added.sequence(), job, added.length(), first));
+  }
+
+  /** The records with an ID as the decisions so far leave them, given those that are applied. */
+  List<JobRef> withId(ScopedId id, List<JobRef> applied) {
+    JobRef added = addedWithId(id.queue(), id.id());
+    return added == null && applied.isEmpty()
+        ? List.of()
+        : Stream.concat(applied.stream().map(this::current), Stream.ofNullable(added))
+            .filter(Objects::nonNull)
+            .toList();
+  }
+
+  /** The record of a job's newest payload, if that is not yet applied. */
+  @Nullable JobRef unappliedVersion(long sequence) {
+    JobRef record = changed.get(sequence);
+    return record != null && record.statusOrInitial().isPayload() ? record : null;
   }
 
   /** The record with this number, if it is not yet applied. */
@@ -303,20 +325,6 @@ public final class Proposals {
   private List<Proposal> unapplied() {
     return Stream.concat(Stream.ofNullable(open), Stream.concat(unsent.stream(), inFlight.stream()))
         .toList();
-  }
-
-  /** Describes a job that {@link #addedWithId} gave, as the decisions so far leave it. */
-  JobRef describe(Job added) {
-    for (Proposal proposal : unapplied()) {
-      int at = proposal.jobs.indexOf(added);
-      if (at >= 0) {
-        long sequence = proposal.firstSequence + at;
-        Status status = Status.ifDelayed(added.enqueuedAtMillis(), added.dueAtMillis());
-        JobRef newer = changed.get(sequence);
-        return newer != null ? newer : refOf(sequence, added, JobRecords.lengthOf(added), status);
-      }
-    }
-    throw new IllegalArgumentException("the job is in no proposal");
   }
 
   long nextSequence() {
@@ -397,7 +405,12 @@ public final class Proposals {
       throw new IllegalStateException("applied entry " + index + " in place of " + proposal.index);
     }
     commitTime.add(clock.monotonicNanos() - proposal.proposedAtNanos);
-    proposal.jobs.forEach(job -> addedById.remove(new Name(job.queue(), job.id()), job));
+    long appliedBelow = proposal.firstSequence + proposal.jobs.size();
+    for (Job job : proposal.jobs) {
+      addedById.computeIfPresent(
+          new Name(job.queue(), job.id()),
+          (_, added) -> added.sequence() < appliedBelow ? null : added);
+    }
     for (JobRef job : proposal.statuses) {
       errorChars -= job.statusOrInitial().error().length();
       changed.remove((Object) job.sequence(), job);

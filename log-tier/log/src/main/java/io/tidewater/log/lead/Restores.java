@@ -4,9 +4,8 @@ import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.Changes;
-import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
-import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limits;
@@ -14,17 +13,18 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Takes jobs from a backup or from salvaged files, and keeps one unfinished job for each ID. */
+/** Takes requests with jobs from a backup or from salvaged files. */
 final class Restores {
   private final ShardLeader leader;
   private final Proposals proposals;
+  private final Merger merger;
 
-  Restores(ShardLeader leader) {
+  Restores(ShardLeader leader, boolean salvaged) {
+    merger = new Merger(leader, salvaged);
     this.leader = leader;
     proposals = leader.proposals;
   }
@@ -32,7 +32,7 @@ final class Restores {
   void receive(Call call, Restore request) {
     String problem =
         request.jobs().stream()
-            .map(Restores::problemOf)
+            .map(this::problemOf)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
@@ -47,8 +47,11 @@ final class Restores {
     leader.reads.findIds(ids, matches -> decide(call, request, ids, matches));
   }
 
-  private static @Nullable String problemOf(JobView view) {
+  private @Nullable String problemOf(JobView view) {
     Job job = view.job();
+    if (job.expiresInMillis() != null && !leader.topology().map().hasFormat(3)) {
+      return ClusterMap.needsFormat("a job with expires_in_ms", 3);
+    }
     String problem =
         Limits.check(
             new NewJob(
@@ -111,55 +114,9 @@ final class Restores {
       return false;
     }
 
-    List<JobRef> sameId =
-        matches.of(id).stream().map(proposals::current).filter(Objects::nonNull).toList();
-    addUnlessKnown(request.jobs().get(i), sameId);
+    merger.take(request.jobs().get(i), proposals.withId(id, matches.of(id)));
     proposals.mark(
         new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
     return true;
-  }
-
-  /**
-   * An ID is given to a new job only once its last one has ended. So of two that seem unfinished,
-   * the earlier had finished, and the news of that was lost.
-   */
-  private void addUnlessKnown(JobView view, List<JobRef> sameId) {
-    Job job = view.job();
-    Status status = Status.of(view);
-    boolean dead = status.state() == Status.State.DEAD;
-    for (JobRef other : sameId) {
-      boolean same =
-          other.enqueuedAtMillis() == job.enqueuedAtMillis()
-              && (other.state() == Status.State.REMEMBERED)
-                  == (status.state() == Status.State.REMEMBERED);
-      if (same || (!dead && other.enqueuedAtMillis() >= job.enqueuedAtMillis())) {
-        return;
-      }
-    }
-    // Salvage brings a later payload by itself, which takes the place of its job if that is here.
-    boolean bare = status.equals(Status.dueAt(job.dueAtMillis()));
-    JobRef owner =
-        job.version() == null
-            ? null
-            : sameId.stream()
-                .filter(other ->
-                    (bare
-                            ? other.state() != Status.State.REMEMBERED
-                            : other.state() == status.state()
-                                && other.atMillis() == status.atMillis())
-                        && other.enqueuedAtMillis() < job.enqueuedAtMillis())
-                .max(Comparator.comparingLong(JobRef::enqueuedAtMillis))
-                .orElse(null);
-    if (owner != null) {
-      proposals.restore(job, owner.statusOrInitial());
-      proposals.finish(owner);
-      return;
-    }
-    proposals.restore(job, status);
-    for (JobRef other : sameId) {
-      if (!dead && (other.isUnfinished() || other.isStandIn())) {
-        proposals.finish(other);
-      }
-    }
   }
 }

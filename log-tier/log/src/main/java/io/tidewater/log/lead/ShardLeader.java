@@ -4,12 +4,14 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.limits.Issuer;
+import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreListener;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
@@ -89,6 +91,7 @@ public final class ShardLeader implements Issuer.Host {
   final Counters counters = new Counters();
   final LeaseCounts leaseCounts;
   final Fences fences;
+  final IdHolders idHolders;
 
   private final int shard;
   private final long term;
@@ -132,6 +135,7 @@ public final class ShardLeader implements Issuer.Host {
     reads = new StoreReads(store);
     Deadlines deadlines = new Deadlines(policies);
     proposals = new Proposals(group, store, platform, entryBytes, deadlines);
+    idHolders = new IdHolders(this);
     expiry = new Expiry(this, deadlines);
     calls =
         new Calls(
@@ -184,7 +188,8 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
       case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup);
       case ShardRequest.Cancel cancel -> lookups.cancel(call, cancel);
-      case ShardRequest.Restore restore -> new Restores(this).receive(call, restore);
+      case ShardRequest.Restore restore ->
+          new Restores(this, client instanceof SalvagerLink).receive(call, restore);
       case ShardRequest.Sweep sweep -> sweeps.step(call, sweep);
     }
   }
@@ -352,8 +357,9 @@ public final class ShardLeader implements Issuer.Host {
   /** Completes a job, and remembers its ID if its policy says so. */
   void finish(JobRef job, String id) {
     long rememberMillis = policies().rememberMillis(job.name());
-    if (rememberMillis > 0 && proposals.addedWithId(job.name().queue(), id) == null) {
-      proposals.finishAndRemember(job, id, clock.wallMillis() + rememberMillis);
+    JobRef added = proposals.addedWithId(job.name().queue(), id);
+    if (rememberMillis > 0 && (added == null || added.state() == Status.State.DEAD)) {
+      proposals.finishLeaving(job, id, Status.remembering(clock.wallMillis() + rememberMillis));
     } else {
       proposals.finish(job);
     }

@@ -4,7 +4,6 @@ import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.FilteredScan;
 import io.tidewater.log.store.FilteredScan.Listed;
-import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -66,14 +66,14 @@ final class Sweeps {
         request,
         cursor,
         listed ->
-            leader.reads.find(
+            leader.reads.findWithVersions(
                 listed.sequences(),
                 jobs -> {
                   if (!endsAt(request.lastHash())) {
                     call.redirect();
                     return;
                   }
-                  List<JobRef> chosen = new ArrayList<>();
+                  List<CurrentJob> chosen = new ArrayList<>();
                   Cursor next =
                       new Cursor(choose(request, listed, jobs, chosen), endOf(request, cursor));
                   act(
@@ -124,24 +124,36 @@ final class Sweeps {
   }
 
   /** Returns the number from which to go on. */
-  private long choose(Sweep request, Listed listed, Map<Long, JobRef> jobs, List<JobRef> chosen) {
-    boolean loads = request.operation().lists() || request.operation() == Operation.REDRIVE;
+  private long choose(
+      Sweep request, Listed listed, Map<Long, JobRef> jobs, List<CurrentJob> chosen) {
     Set<JobKey> keys = new HashSet<>(request.selection().keys());
     long bytes = 0;
     for (long sequence : listed.sequences()) {
       JobRef job = proposals.current(jobs.get(sequence));
-      if (job != null
-          && proposals.owns(job.hash())
-          && applies(request.operation(), job)
-          && matches(request.selection(), keys, job)) {
+      if (job == null || !proposals.owns(job.hash()) || !applies(request.operation(), job)) {
+        continue;
+      }
+      CurrentJob current = CurrentJob.of(proposals, job, jobs::get);
+      if (matches(request.selection(), keys, current)) {
         if (!chosen.isEmpty() && (chosen.size() >= request.limit() || bytes >= stepBytes)) {
           return sequence;
         }
-        chosen.add(job);
-        bytes += loads ? job.length() : 0;
+        chosen.add(current);
+        bytes += loads(request, job) ? current.length() : 0;
       }
     }
     return listed.next();
+  }
+
+  private boolean loads(Sweep request, JobRef job) {
+    return switch (request.operation()) {
+      case LIST_DEAD, LIST_WAITING, EXPORT, REDRIVE -> true;
+      // Only its record has the ID that is still to be held.
+      case DELETE_DEAD ->
+          !request.dryRun()
+              && leader.idHolders.rememberedUntilMillis(job) > leader.clock.wallMillis();
+      case PURGE, RETRY_NOW -> false;
+    };
   }
 
   private boolean applies(Operation operation, JobRef job) {
@@ -162,20 +174,25 @@ final class Sweeps {
         && (selection.queue().isEmpty() || selection.queue().equals(name.queue()));
   }
 
-  private static boolean matches(Selection selection, Set<JobKey> keys, JobRef job) {
-    long time = job.isUnfinished() ? job.enqueuedAtMillis() : job.atMillis();
+  private static boolean matches(Selection selection, Set<JobKey> keys, CurrentJob current) {
+    JobRef job = current.job();
+    long time = job.isUnfinished() ? current.enqueuedAtMillis() : job.atMillis();
     return (keys.isEmpty() || keys.contains(job.key()))
         && isNamed(selection, job.name())
         && time >= selection.fromMillis()
         && time < selection.toMillis();
   }
 
-  private void act(Call call, Sweep request, List<JobRef> chosen, byte[] cursor) {
+  private void act(Call call, Sweep request, List<CurrentJob> current, byte[] cursor) {
     Operation operation = request.operation();
+    List<JobRef> chosen = current.stream().map(CurrentJob::job).toList();
+    List<CurrentJob> toLoad = current.stream().filter(job -> loads(request, job.job())).toList();
     if (operation.lists() && !request.dryRun()) {
-      lookups.replyWithJobs(call, chosen, List.of(), "", cursor);
+      lookups.replyWithJobs(call, current, "", operation == Operation.EXPORT, cursor);
     } else if (operation == Operation.REDRIVE) {
-      leader.reads.load(chosen, loaded -> redrive(call, request, chosen, loaded, cursor));
+      CurrentJob.load(leader, toLoad, loaded -> redrive(call, request, chosen, loaded, cursor));
+    } else if (operation == Operation.DELETE_DEAD && !toLoad.isEmpty()) {
+      CurrentJob.load(leader, toLoad, loaded -> delete(call, request, chosen, loaded, cursor));
     } else {
       for (JobRef job : request.dryRun() ? List.<JobRef>of() : chosen) {
         Status status = job.statusOrInitial();
@@ -194,6 +211,35 @@ final class Sweeps {
       }
       reply(call, chosen.size(), cursor);
     }
+  }
+
+  /** Deletes dead letters, of which those that are loaded may still hold their IDs. */
+  private void delete(
+      Call call, Sweep request, List<JobRef> chosen, Map<Long, Job> loaded, byte[] cursor) {
+    Map<Long, ScopedId> ids = new TreeMap<>();
+    loaded.forEach((sequence, job) -> ids.put(sequence, ScopedId.of(job.queue(), job.id())));
+    leader.reads.findIds(
+        ids.values().stream().distinct().toList(),
+        jobsWithId -> {
+          if (!endsAt(request.lastHash())) {
+            call.redirect();
+            return;
+          }
+          int deleted = 0;
+          for (JobRef dead : chosen) {
+            if (leader.store.contains(dead.sequence()) && proposals.current(dead) != null) {
+              ScopedId id = ids.get(dead.sequence());
+              if (id == null) {
+                proposals.finish(dead);
+              } else {
+                leader.idHolders.delete(dead, id.id(), proposals.withId(id, jobsWithId.of(id)));
+              }
+              leader.counters.of(dead.name()).countRemoved();
+              deleted++;
+            }
+          }
+          reply(call, deleted, cursor);
+        });
   }
 
   /** Works at quota, since each new job frees as much as it takes. */
@@ -221,26 +267,25 @@ final class Sweeps {
           Set<ScopedId> redriven = new HashSet<>();
           for (int i = 0; i < jobs.size(); i++) {
             Job job = jobs.get(i);
-            if (canRedrive(chosen.get(i), ids.get(i), jobsWithId)
-                && redriven.add(ids.get(i))
-                && !request.dryRun()) {
+            ScopedId id = ids.get(i);
+            List<JobRef> sameId =
+                proposals.withId(
+                    id,
+                    Stream.concat(jobsWithId.of(id).stream(), jobsWithId.damagedWith(id).stream())
+                        .toList());
+            if (canRedrive(chosen.get(i), sameId) && redriven.add(id) && !request.dryRun()) {
               proposals.replace(chosen.get(i), job.enqueuedAt(leader.clock.wallMillis()));
+              leader.idHolders.forgetStandIns(sameId);
             }
           }
           reply(call, redriven.size(), cursor);
         });
   }
 
-  private boolean canRedrive(JobRef dead, ScopedId id, IdMatches withId) {
-    List<JobRef> current =
-        Stream.concat(withId.of(id).stream(), withId.damagedWith(id).stream())
-            .map(proposals::current)
-            .filter(Objects::nonNull)
-            .toList();
+  private boolean canRedrive(JobRef dead, List<JobRef> sameId) {
     return proposals.owns(dead.hash())
-        && proposals.addedWithId(id.queue(), id.id()) == null
-        && current.stream().noneMatch(JobRef::isUnfinished)
-        && current.stream().anyMatch(job -> job.sequence() == dead.sequence());
+        && sameId.stream().noneMatch(JobRef::isUnfinished)
+        && sameId.stream().anyMatch(job -> job.sequence() == dead.sequence());
   }
 
   private void reply(Call call, int count, byte[] cursor) {

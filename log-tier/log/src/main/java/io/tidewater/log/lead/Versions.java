@@ -5,7 +5,6 @@ import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Status.State;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.LeaseToken;
-import java.util.Objects;
 
 /**
  * The rules for a job whose payload is replaced. The shard cannot know whether it has started, and
@@ -21,16 +20,21 @@ final class Versions {
 
   /** Whether the recorded lease is of an older version. */
   static boolean awaitsRerun(Status status) {
-    return status.state() == State.LEASED
-        && status.version() != null
-        && status.version().rerunAtMillis() > 0;
+    return status.awaitsRerun();
   }
 
-  /**
-   * @param mayExpire whether the new payload has an expiry, which must not count from before it
-   *     came
-   */
-  static Status afterReplacing(Status status, Job payload, long version, boolean mayExpire) {
+  /** Gives an unfinished job a later payload. */
+  static void replace(ShardLeader leader, JobRef job, Job payload) {
+    boolean mayExpire =
+        payload.expiresInMillis() != null || leader.policies().expiresInMillis(job.name()) > 0;
+    leader.proposals.addVersion(
+        job,
+        payload,
+        version -> afterReplacing(job.statusOrInitial(), payload, version, mayExpire));
+  }
+
+  private static Status afterReplacing(
+      Status status, Job payload, long version, boolean mayExpire) {
     Status replaced = status.withExpiry(payload.expiresInMillis());
     if (status.state() == State.LEASED) {
       return replaced.withVersion(version, payload.dueAtMillis());
@@ -55,12 +59,6 @@ final class Versions {
 
   /** The status once a run of an older version has ended, with no start before the given time. */
   static Status afterOutdatedRun(Status status, long earliestMillis) {
-    Status.Version version = Objects.requireNonNull(status.version());
-    long dueAt = status.state() == State.LEASED ? version.rerunAtMillis() : status.atMillis();
-    return status
-        .next(State.WAITING, 0, Math.max(earliestMillis, dueAt), 0)
-        .withError("")
-        .withLosses(0)
-        .withVersion(version.sequence(), 0);
+    return status.afterOutdatedRun(earliestMillis);
   }
 }

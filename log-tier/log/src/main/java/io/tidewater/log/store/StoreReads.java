@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,34 +229,39 @@ public final class StoreReads {
   }
 
   /**
-   * The jobs by number, each in its newest version. Damaged ones are left out, and noted for
-   * repair. So is one that gets yet another version meanwhile.
+   * Like {@link #find}, with the records that have those jobs' newest payloads among the result.
    */
-  public void load(Collection<JobRef> jobs, Consumer<Map<Long, Job>> done) {
-    Map<Long, Long> owners = new LinkedHashMap<>();
-    for (JobRef job : jobs) {
-      if (job.version() != null) {
-        owners.put(job.version(), job.sequence());
-      }
-    }
-    if (owners.isEmpty()) {
-      read(jobs, JobRecords::jobAt, done);
-      return;
-    }
-    read(
-        jobs.stream().filter(job -> job.version() == null).toList(),
-        JobRecords::jobAt,
-        loaded ->
-            find(
-                owners.keySet().stream().mapToLong(Long::longValue).toArray(),
-                versions ->
-                    read(
-                        versions.values(),
-                        JobRecords::jobAt,
-                        newer -> {
-                          newer.forEach((version, job) -> loaded.put(owners.get(version), job));
-                          done.accept(loaded);
-                        })));
+  public void findWithVersions(long[] sequences, Consumer<Map<Long, JobRef>> done) {
+    find(
+        sequences,
+        found -> {
+          LongHashSet wanted = new LongHashSet();
+          Arrays.stream(sequences).forEach(wanted::add);
+          boolean lacksAny = false;
+          for (JobRef job : List.copyOf(found.values())) {
+            Long version = job.version();
+            JobRef resident = version == null ? null : store.resident(version);
+            if (resident != null) {
+              found.put(resident.sequence(), resident);
+            } else if (version != null) {
+              lacksAny |= wanted.add(version);
+            }
+          }
+          if (lacksAny) {
+            findWithVersions(wanted.stream().mapToLong(Long::longValue).sorted().toArray(), done);
+          } else {
+            done.accept(found);
+          }
+        });
+  }
+
+  /**
+   * Reads just these records, by number, so the caller knows how much that takes. A job that has a
+   * {@link JobRef#version} is not to be had from its own. Damaged ones are left out, and noted for
+   * repair.
+   */
+  public void load(Collection<JobRef> records, Consumer<Map<Long, Job>> done) {
+    read(records, JobRecords::jobAt, done);
   }
 
   /** Gives the bytes of the jobs' own records, but for damaged ones. */

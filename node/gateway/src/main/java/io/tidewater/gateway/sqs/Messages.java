@@ -89,13 +89,17 @@ final class Messages {
         : UUID.nameUUIDFromBytes(jobId.getBytes(UTF_8)).toString();
   }
 
-  /** A copy for a dead-letter queue. Its ID comes from the key, so moving twice makes one copy. */
+  /**
+   * A copy for a dead-letter queue. Its ID comes from the key and the version, so moving a payload
+   * twice makes one copy, and a later payload makes its own.
+   */
   static NewJob movedTo(String queue, Delivery delivery) {
     Job job = delivery.job();
     Map<String, String> headers = new LinkedHashMap<>(job.headers());
     headers.putIfAbsent(FIRST_ID_HEADER, messageIdOf(job.id()));
     headers.put(MOVED_HEADER, sentAtOf(job) + " " + job.queue());
-    String id = queue + ":" + delivery.lease().key();
+    Long version = delivery.lease().version();
+    String id = queue + ":" + delivery.lease().key() + (version == null ? "" : "." + version);
     NewJob copy = new NewJob(id, queue, job.type(), 0, 0, headers, job.payload());
     return Limits.check(copy) == null
         ? copy

@@ -57,6 +57,12 @@ public record JobRef(
     return status == null || status.version() == null ? null : status.version().sequence();
   }
 
+  /** The number of the record that has its newest payload. */
+  public long newestSequence() {
+    Long version = version();
+    return version == null ? sequence : version;
+  }
+
   /** Whether it only holds the ID of a job that has finished. */
   public boolean isStandIn() {
     return status != null && status.state() == Status.State.REMEMBERED && !status.isPayload();

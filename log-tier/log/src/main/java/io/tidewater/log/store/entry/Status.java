@@ -5,6 +5,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.wire.Extension;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ public record Status(
     @Extension(92) @Nullable Long fellDueAtMillis) {
   /** The status of a record that is only a later payload of another job, and goes with that job. */
   public static final Status PAYLOAD = new Status(State.REMEMBERED, 0, Long.MAX_VALUE, 0, "");
+
+  private static final String CANCELLED = "cancelled";
 
   /** {@code REMEMBERED} is a stand-in that holds a finished job's ID, or a {@link #PAYLOAD}. */
   public enum State {
@@ -141,6 +144,40 @@ public record Status(
     return equals(PAYLOAD);
   }
 
+  /** That of a stand-in which holds its ID until then. */
+  public static Status remembering(long untilMillis) {
+    return new Status(State.REMEMBERED, 0, untilMillis, 0, "");
+  }
+
+  /** That of a stand-in for a cancelled job, which keeps older dead letters from holding its ID. */
+  public static Status freeing(long untilMillis) {
+    return remembering(untilMillis).withError(CANCELLED);
+  }
+
+  public boolean freesId() {
+    return state == State.REMEMBERED && error.equals(CANCELLED);
+  }
+
+  /** Whether the recorded lease is of an older version. */
+  public boolean awaitsRerun() {
+    return state == State.LEASED && version != null && version.rerunAtMillis() > 0;
+  }
+
+  /** Once a run of an older version has ended, with no start before the given time. */
+  public Status afterOutdatedRun(long earliestMillis) {
+    Version newest = Objects.requireNonNull(version);
+    long dueAt = state == State.LEASED ? newest.rerunAtMillis() : atMillis;
+    return next(State.WAITING, 0, Math.max(earliestMillis, dueAt), 0)
+        .withError("")
+        .withLosses(0)
+        .withVersion(newest.sequence(), 0);
+  }
+
+  /** What goes with the newest payload into another shard, where no older one runs. */
+  public Status exported() {
+    return awaitsRerun() ? afterOutdatedRun(shownAtMillis()) : this;
+  }
+
   /** Whether it waits, and has used no attempt. Only then can it expire. */
   public boolean isUnstarted() {
     return state == State.WAITING && attempts == 0;
@@ -172,7 +209,14 @@ public record Status(
           case DEAD -> State.DEAD;
           case REMEMBERED -> State.REMEMBERED;
         };
-    return new Status(state, view.attempts(), view.atMillis(), 0, view.lastError());
+    long dueAt = view.job().dueAtMillis();
+    // A replaced job had its first payload's place in line. In a backup of an earlier version it
+    // may also have that payload's lease.
+    boolean isUnstarted =
+        state == State.WAITING && (view.attempts() == 0 || view.state() == JobView.State.LEASED);
+    return isUnstarted && dueAt > view.atMillis()
+        ? dueAt(dueAt).withError(view.lastError())
+        : new Status(state, view.attempts(), view.atMillis(), 0, view.lastError());
   }
 
   /** For users, to whom a lease ends when they asked it to. */
@@ -180,9 +224,11 @@ public record Status(
     return state == State.LEASED ? atMillis - LEASE_GRACE_MILLIS : atMillis;
   }
 
-  /** It shows a job that is delayed or dispatched as waiting. */
+  /** For a restore. It shows a job that is delayed or dispatched as waiting. */
   public JobView viewOf(JobKey key, Job job) {
-    return new JobView(key, job, JobView.State.valueOf(state.name()), attempts, atMillis, error);
+    Status sent = exported();
+    JobView.State shown = JobView.State.valueOf(sent.state.name());
+    return new JobView(key, job, shown, sent.attempts, sent.atMillis, sent.error);
   }
 
   /** In UTF-8. */

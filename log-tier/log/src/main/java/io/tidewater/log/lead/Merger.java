@@ -1,0 +1,138 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Status.State;
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fits a restored job in among the records with its ID. A job is known by when it was enqueued. It
+ * is left out only if it is here already, and of two that would both run, the earlier becomes a
+ * dead letter.
+ */
+final class Merger {
+  private final ShardLeader leader;
+  private final Proposals proposals;
+
+  /** Salvaged records are of this cluster's own history, and a replaced job comes as several. */
+  private final boolean salvaged;
+
+  Merger(ShardLeader leader, boolean salvaged) {
+    this.leader = leader;
+    this.salvaged = salvaged;
+    proposals = leader.proposals;
+  }
+
+  void take(JobView view, List<JobRef> sameId) {
+    Job job = view.job();
+    Status status = Status.of(view);
+    long time = job.enqueuedAtMillis();
+    List<CurrentJob> here =
+        sameId.stream()
+            .filter(record -> !record.statusOrInitial().isPayload())
+            .map(record -> CurrentJob.among(proposals, record, sameId))
+            .toList();
+    CurrentJob unfinished = find(here, other -> other.job().isUnfinished());
+    if (status.state() == State.REMEMBERED) {
+      takeStandIn(job, status, unfinished, sameId);
+    } else if (here.stream().noneMatch(other -> accountsFor(other, job, status))) {
+      CurrentJob owner = salvaged && job.version() != null ? ownerOf(job, status, here) : null;
+      if (owner != null) {
+        takePayload(job, status, owner.job());
+      } else if (status.state() == State.DEAD) {
+        proposals.restore(job, status);
+      } else if (here.stream()
+          .anyMatch(
+              other -> other.job().state() != State.DEAD && other.enqueuedAtMillis() > time)) {
+        proposals.restore(job, gaveWay(status));
+      } else {
+        if (unfinished != null) {
+          displace(unfinished.job());
+        }
+        proposals.restore(job, status);
+        leader.idHolders.forgetStandIns(sameId);
+      }
+    }
+  }
+
+  private static @Nullable CurrentJob find(List<CurrentJob> jobs, Predicate<CurrentJob> test) {
+    return jobs.stream().filter(test).findAny().orElse(null);
+  }
+
+  /** Whether a record here is this job, or what has become of it. */
+  private boolean accountsFor(CurrentJob other, Job job, Status status) {
+    long time = job.enqueuedAtMillis();
+    long first = other.job().enqueuedAtMillis();
+    long newest = other.enqueuedAtMillis();
+    if (time == first || time == newest) {
+      return true;
+    }
+    return salvaged
+        && time < newest
+        && (diedTogether(other, status) || (job.version() != null && first < time));
+  }
+
+  private static boolean diedTogether(CurrentJob other, Status status) {
+    return status.state() == State.DEAD
+        && other.job().state() == State.DEAD
+        && other.job().atMillis() == status.atMillis();
+  }
+
+  /** The job here that has an earlier payload than this one, which replaced it. */
+  private static @Nullable CurrentJob ownerOf(Job payload, Status status, List<CurrentJob> here) {
+    return find(
+        here,
+        other ->
+            other.enqueuedAtMillis() < payload.enqueuedAtMillis()
+                && (other.job().isUnfinished() || diedTogether(other, status)));
+  }
+
+  private void takePayload(Job payload, Status status, JobRef owner) {
+    if (status.state() == State.DEAD) {
+      proposals.restore(payload, status);
+      proposals.finish(owner);
+    } else if (owner.state() == State.LEASED
+        || status.equals(Status.dueAt(payload.dueAtMillis()))) {
+      // Its job runs here, or the payload has no past that could be read.
+      Versions.replace(leader, owner, payload);
+    } else {
+      proposals.addVersion(
+          owner,
+          payload,
+          version -> status.withExpiry(payload.expiresInMillis()).withVersion(version, 0));
+    }
+  }
+
+  private void takeStandIn(
+      Job standIn, Status status, @Nullable CurrentJob unfinished, List<JobRef> sameId) {
+    long time = standIn.enqueuedAtMillis();
+    if ((unfinished != null && !(salvaged && unfinished.enqueuedAtMillis() <= time))
+        || sameId.stream()
+            .anyMatch(other -> other.isStandIn() && other.enqueuedAtMillis() >= time)) {
+      return;
+    }
+    if (unfinished != null && unfinished.job().enqueuedAtMillis() == time) {
+      proposals.finish(unfinished.job());
+    } else if (unfinished != null) {
+      displace(unfinished.job());
+    }
+    proposals.restore(standIn, status);
+    leader.idHolders.forgetStandIns(sameId);
+  }
+
+  /** It comes before what takes its place, as the two may fall into different entries. */
+  private void displace(JobRef job) {
+    proposals.setStatus(job.with(gaveWay(job.statusOrInitial())));
+  }
+
+  private Status gaveWay(Status status) {
+    return status
+        .next(State.DEAD, status.attempts(), leader.clock.wallMillis(), 0)
+        .withError(
+            "displaced: a " + (salvaged ? "salvage" : "restore") + " met a later job with this ID");
+  }
+}

@@ -1,0 +1,121 @@
+package io.tidewater.log;
+
+import static io.tidewater.log.ShardUser.ALL;
+import static io.tidewater.log.ShardUser.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.Refusal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A restored or salvaged job meets others with its ID, and none is dropped. */
+class MergeTest {
+  private final ShardUser source = new ShardUser();
+  private final ShardUser target = new ShardUser();
+
+  private static void waitASecond(ShardUser... users) {
+    for (ShardUser user : users) {
+      user.cluster.world.runFor(1_000);
+    }
+  }
+
+  private void bring(boolean salvaged, JobView... jobs) {
+    if (salvaged) {
+      target.salvage(jobs);
+    } else {
+      target.restore(List.of(jobs));
+    }
+  }
+
+  private JobView[] backUp() {
+    return source.sweep(Operation.EXPORT, ALL).toArray(JobView[]::new);
+  }
+
+  @ParameterizedTest(name = "salvaged: {0}, the later is here: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void theEarlierOfTwoUnfinishedJobsBecomesADeadLetter(boolean salvaged, boolean laterIsHere) {
+    (laterIsHere ? source : target).enqueue("doc", "earlier");
+    waitASecond(source, target);
+    (laterIsHere ? target : source).enqueue("doc", "later");
+
+    bring(salvaged, backUp());
+    bring(salvaged, backUp());
+
+    assertThat(target.contents()).containsExactlyInAnyOrder("earlier DEAD", "later WAITING");
+    assertThat(target.sweep(Operation.LIST_DEAD, ALL).getFirst().lastError())
+        .contains("a later job with this ID");
+  }
+
+  @Test
+  void aRememberedIdEndsNoJob() {
+    source.cluster.rememberRareIdsFor(HOUR);
+    target.enqueue("doc", "waits");
+    waitASecond(source);
+    source.enqueue("doc", "completed");
+    source.run("doc", Action.COMPLETE);
+
+    bring(false, backUp());
+
+    assertThat(target.contents()).containsExactly("waits WAITING");
+  }
+
+  @Test
+  void aJobIsNotDroppedForALaterOneThatHasFinished() {
+    target.cluster.rememberRareIdsFor(HOUR);
+    source.enqueue("completed", "a");
+    source.enqueue("dead", "b");
+    waitASecond(target);
+    target.enqueue("completed", "c");
+    target.run("completed", Action.COMPLETE);
+    target.enqueue("dead", "d");
+    target.run("dead", Action.FAIL_PERMANENTLY);
+    waitASecond(target);
+
+    bring(false, backUp());
+
+    assertThat(target.contents()).containsExactlyInAnyOrder("a DEAD", "b WAITING", "d DEAD");
+  }
+
+  @Test
+  void aSecondMergeLeavesOutAJobThatIsRememberedAsCompleted() {
+    target.cluster.rememberRareIdsFor(HOUR);
+    source.enqueue("doc", "once");
+    waitASecond(target);
+    bring(false, backUp());
+    target.run("doc", Action.COMPLETE);
+
+    bring(false, backUp());
+
+    assertThat(target.contents()).isEmpty();
+  }
+
+  @Test
+  void twoSalvagesOfAReplacedJobMakeOneAndLeaveAnOlderDeadLetterAlone() {
+    target.enqueue("doc", "failed");
+    target.run("doc", Action.FAIL_PERMANENTLY);
+    waitASecond(source);
+    source.enqueue("doc", "first");
+    JobView first = source.show("doc");
+    source.edit("doc", "second", 0);
+    JobView second = source.show("doc");
+    source.edit("doc", "third", HOUR);
+    JobView third = source.show("doc");
+
+    target.salvage(first, third, first, second, third);
+
+    assertThat(target.contents()).containsExactly("failed DEAD", "third DELAYED");
+  }
+
+  @Test
+  void aJobWithAnExpiryIsRefusedBeforeItsFormat() {
+    source.cluster.enqueue(ShardUser.job("doc", "", 0).withOptions(HOUR, false));
+    target.cluster.setFormat(2);
+
+    assertThat(target.restore(backUp()[0])).isInstanceOf(Refusal.Rejected.class);
+  }
+}

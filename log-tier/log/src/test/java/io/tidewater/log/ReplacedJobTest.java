@@ -1,0 +1,88 @@
+package io.tidewater.log;
+
+import static io.tidewater.log.ShardUser.ALL;
+import static io.tidewater.log.ShardUser.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.ShardReply;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job whose payload was replaced has the size and the times of its newest one. */
+class ReplacedJobTest {
+  private final ShardUser user = new ShardUser();
+
+  @ParameterizedTest(name = "spilled: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSelectionByTimeGoesByTheNewestPayload(boolean spilled) {
+    user.enqueue("doc", "old");
+    user.cluster.world.runFor(1_000);
+    user.edit("doc", "new", 0);
+    long editedAt = user.show("doc").job().enqueuedAtMillis();
+    if (spilled) {
+      user.cluster.enqueueBacklog("other", 4_000);
+      assertThat(user.cluster.spilledBytesOn(1)).isPositive();
+    }
+
+    assertThat(user.sweep(Operation.LIST_WAITING, ShardUser.between(editedAt, editedAt + 1)))
+        .map(ShardUser::payloadOf)
+        .contains("new");
+    user.sweep(Operation.PURGE, ShardUser.between(0, editedAt));
+    assertThat(user.cluster.lookUp("doc")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EXPORT", "LIST_WAITING", "LIST_DEAD", "REDRIVE"})
+  void aStepIsBoundedByTheNewestPayloads(Operation operation) {
+    int jobs = 60;
+    for (int i = 0; i < jobs; i++) {
+      user.enqueue("doc" + i, "");
+    }
+    for (int i = 0; i < jobs; i++) {
+      user.edit("doc" + i, "x".repeat(100_000), 0);
+      if (operation == Operation.LIST_DEAD || operation == Operation.REDRIVE) {
+        user.run("doc" + i, Action.FAIL_PERMANENTLY);
+      }
+    }
+
+    List<ShardReply.Page> pages = user.pages(operation, ALL);
+
+    assertThat(pages.stream().mapToLong(ShardReply.Page::count).sum()).isEqualTo(jobs);
+    assertThat(pages).allSatisfy(page -> assertThat(page.count()).isLessThan(10));
+  }
+
+  @ParameterizedTest(name = "a delay of {0} ms")
+  @ValueSource(longs = {0, HOUR})
+  void aRerunIsRestoredAsItsFirstAttemptAndNotBeforeItIsDue(long delayMillis) {
+    user.enqueue("doc", "now");
+    user.report(user.lease("doc"), Action.EXTEND, 20_000);
+    user.edit("doc", "later", delayMillis);
+    JobView before = user.show("doc");
+
+    ShardUser fresh = new ShardUser();
+    fresh.restore(user.sweep(Operation.EXPORT, ALL));
+
+    assertThat(fresh.show("doc").attempts()).isZero();
+    assertThat(fresh.show("doc").atMillis())
+        .isEqualTo(Math.max(before.atMillis(), before.job().dueAtMillis()));
+  }
+
+  @Test
+  void aReplacedJobIsRestoredBesideAnOlderDeadLetterWithItsId() {
+    user.enqueue("doc", "failed");
+    user.run("doc", Action.FAIL_PERMANENTLY);
+    user.enqueue("doc", "first");
+    user.edit("doc", "second", HOUR);
+
+    ShardUser fresh = new ShardUser();
+    fresh.restore(user.sweep(Operation.EXPORT, ALL));
+
+    assertThat(fresh.contents()).containsExactly("failed DEAD", "second DELAYED");
+  }
+}
