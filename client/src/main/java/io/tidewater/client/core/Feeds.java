@@ -75,6 +75,7 @@ final class Feeds {
   private long deliveredAtMillis;
   private @Nullable Announcement announcement;
   private boolean stopping;
+  private boolean forgotten;
 
   Feeds(Cluster cluster, Demand demand, Owner owner) {
     this.cluster = cluster;
@@ -221,9 +222,9 @@ final class Feeds {
     return feeds.stream().noneMatch(feed -> feed.peer.health() == Peer.Health.UP);
   }
 
-  /** Whatever still comes is unclaimed, and so given back. */
+  /** Follows {@link #stop}. Jobs on their way are given back, whether or not they arrive. */
   void forget() {
-    feeds.forEach(Feed::forget);
+    forgotten = true;
     feeds.clear();
   }
 
@@ -315,12 +316,16 @@ final class Feeds {
     @Override
     void answered(Reply reply) {
       if (reply instanceof WorkerReply.Deliveries got && !got.jobs().isEmpty()) {
+        lastReceived = List.of(got.jobs().get(got.jobs().size() - 1).lease());
+        if (forgotten) {
+          cluster.unclaimed(got);
+          return;
+        }
         if (source != peer.id) {
           // Jobs from a new side suggest a failover, which an idle connection would not notice.
           source = peer.id;
           feeds.forEach(feed -> feed.peer.probeIfQuiet());
         }
-        lastReceived = List.of(got.jobs().get(got.jobs().size() - 1).lease());
         owner.delivered(got);
         deliveredAtMillis = cluster.scheduler.now();
         lull.ringWithin(LULL_MILLIS);
@@ -339,7 +344,9 @@ final class Feeds {
         resize(0);
       }
       forget();
-      feeds.remove(this);
+      if (!feeds.remove(this)) {
+        return;
+      }
       cluster.changed();
       if (reply instanceof WorkerReply.Move move) {
         referral = move.node();

@@ -156,8 +156,7 @@ public final class Poll {
     alarm.cancel();
     polls.remove(this);
     endLegs();
-    // What they still deliver is unclaimed, and so given back.
-    legs.forEach(Leg::forget);
+    // The legs stay open, so that jobs on their way are given back whether or not they arrive.
     return true;
   }
 
@@ -202,7 +201,9 @@ public final class Poll {
     @Override
     void answered(Reply reply) {
       open = false;
-      if (reply instanceof Refusal.Rejected rejected
+      if (done) {
+        cluster.unclaimed(reply);
+      } else if (reply instanceof Refusal.Rejected rejected
           && rejected.code().equals(WorkerRequest.Poll.UNKNOWN_TYPES)) {
         polls.sentLists.refused(peer.id, demand.queue(), typesDigest, id());
         // The poll that carries the list may itself be refused, and then each must hear why.

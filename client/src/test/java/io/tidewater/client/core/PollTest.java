@@ -40,6 +40,43 @@ final class PollTest {
   }
 
   @Test
+  void aLosingDispatcherThatNeverAnsweredIsToldThatItsJobsDidNotArrive() {
+    cluster.core.poll(DEMAND, 20_000);
+    Arrival<WorkerRequest.Poll> unanswered = expectPollAt(first, 10);
+    deliver(expectPollAt(standby, 110), 1);
+    unanswered.link().breakOff();
+    cluster.core.poll(DEMAND, 20_000);
+    cluster.run(200);
+
+    assertThat(cluster.take(WorkerRequest.Lost.class))
+        .extracting(Arrival::message)
+        .containsExactly(
+            new WorkerRequest.Lost(unanswered.message().requestId(), FakeCluster.QUEUE, 0));
+  }
+
+  @Test
+  void soIsOneThatWasSilentWhenAWorkerStopped() {
+    Subscription worker = cluster.core.subscribe(DEMAND, lease -> {});
+    cluster.run(100);
+    Arrival<WorkerRequest.Subscribe> feed =
+        cluster.take(WorkerRequest.Subscribe.class).stream()
+            .filter(any -> any.node() == first)
+            .findAny()
+            .orElseThrow();
+    cluster.paused.add(first);
+    worker.abandon(Failure.CLOSED, "it has stopped");
+    cluster.run(1_000);
+    feed.link().breakOff();
+    cluster.paused.clear();
+    cluster.core.poll(DEMAND, 20_000);
+    cluster.run(1_000);
+
+    assertThat(cluster.take(WorkerRequest.Lost.class))
+        .extracting(Arrival::message)
+        .contains(new WorkerRequest.Lost(feed.message().subscription(), FakeCluster.QUEUE, 0));
+  }
+
+  @Test
   void aPollWithoutAWaitIsEmptyOnlyOnceBothHaveSaidSo() {
     Poll poll = cluster.core.poll(DEMAND, 0);
     deliver(expectPollAt(first, 10));
