@@ -1,8 +1,11 @@
-import { inspect } from 'node:util';
+import { inspect, types } from 'node:util';
 import type { Batcher } from './batcher.js';
 import { JobFailure, type Outcome } from './errors.js';
 
-const TIMER_MS_MAX = 2 ** 31 - 1;
+export const TIMER_MS_MAX = 2 ** 31 - 1;
+
+/** A policy may grant more at first than an extension can. */
+const EXTENSION_MS_MAX = 12 * 3_600_000;
 
 /** More than a node keeps of an error's two ends. */
 const ERROR_END_CHARS = 2000;
@@ -17,7 +20,10 @@ export interface Job {
   readonly headers: Readonly<Record<string, string>>;
   /** Starts at 1. */
   readonly attempt: number;
-  /** Aborted when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended. */
+  /**
+   * Aborted when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended.
+   * Returning after that does not complete the job.
+   */
   readonly signal: AbortSignal;
 }
 
@@ -36,7 +42,11 @@ export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'>
 export class Run {
   readonly #abort = new AbortController();
   readonly #timers: NodeJS.Timeout[] = [];
+  readonly #extensionMs: number;
+  #leaseEnd: NodeJS.Timeout | undefined;
   #ended = false;
+  #stale = false;
+  #watched = false;
   #renewing = false;
 
   constructor(
@@ -44,20 +54,25 @@ export class Run {
     private readonly outcomes: Batcher,
     private readonly warn: (error: Error) => void,
     private readonly freeSlot: () => void,
-  ) {}
+  ) {
+    this.#extensionMs = Math.min(delivery.lease_ms, EXTENSION_MS_MAX);
+  }
 
   async start(handler: Handler): Promise<void> {
     const { lease_ms, max_run_ms } = this.delivery;
     this.#timers.push(
-      setInterval(() => this.#renew(), Math.min(lease_ms / 3, TIMER_MS_MAX)),
+      setInterval(() => this.#renew(), this.#extensionMs / 3),
       setTimeout(() => this.#overran(), Math.min(max_run_ms, TIMER_MS_MAX)),
     );
+    this.#loseIn(lease_ms);
+    let outcome: Outcome = { action: 'complete' };
     try {
-      await handler(this.#job());
-      this.#end({ action: 'complete' });
+      if (types.isGeneratorObject(await handler(this.#job()))) throw new TypeError('a handler must not be a generator');
     } catch (thrown) {
-      this.#end(outcomeOf(thrown));
+      outcome = outcomeOf(thrown);
     }
+    // A handler that was told to stop may have ended with its work half done.
+    this.#end(this.#watched && this.#abort.signal.aborted ? { action: 'release' } : outcome);
   }
 
   /** Gives the job back uncharged, whatever its handler goes on to do. */
@@ -76,7 +91,10 @@ export class Run {
   #job(): Job {
     const { id, queue, type, attempt, headers = {}, payload, payload_base64 = '' } = this.delivery;
     const bytes = () => (payload === undefined ? Buffer.from(payload_base64, 'base64') : Buffer.from(payload));
-    const abort = this.#abort;
+    const watch = () => {
+      this.#watched = true;
+      return this.#abort.signal;
+    };
     return {
       id,
       queue,
@@ -85,7 +103,7 @@ export class Run {
       headers,
       // Node.js makes a signal when it is first asked for, which costs more than the rest of a run.
       get signal() {
-        return abort.signal;
+        return watch();
       },
       get payload() {
         return bytes();
@@ -97,17 +115,30 @@ export class Run {
   }
 
   async #renew(): Promise<void> {
-    if (this.#renewing || this.#abort.signal.aborted) return;
+    if (this.#renewing || this.#stale) return;
     this.#renewing = true;
-    const status = await this.#report({ action: 'extend', lease_ms: this.delivery.lease_ms });
+    const endsAt = performance.now() + this.#extensionMs;
+    const status = await this.#report({ action: 'extend', lease_ms: this.#extensionMs });
     this.#renewing = false;
-    if (status === 'stale' && !this.#ended) this.#abort.abort(new Error('the lease is lost'));
+    if (this.#ended) return;
+    this.#stale = status === 'stale';
+    if (this.#stale) this.#lose();
+    else if (status === 'ok') this.#loseIn(endsAt - performance.now());
+  }
+
+  #loseIn(ms: number): void {
+    clearTimeout(this.#leaseEnd);
+    this.#leaseEnd = setTimeout(() => this.#lose(), Math.min(Math.max(ms, 1), TIMER_MS_MAX));
+  }
+
+  #lose(): void {
+    this.#abort.abort(new Error('the lease is lost'));
   }
 
   #end(outcome: Outcome): void {
     if (this.#ended) return;
     this.#ended = true;
-    for (const timer of this.#timers) clearTimeout(timer);
+    for (const timer of [...this.#timers, this.#leaseEnd]) clearTimeout(timer);
     void this.#report(outcome);
     this.freeSlot();
   }

@@ -3,7 +3,7 @@ import { setImmediate as nextTurn, setTimeout as sleep } from 'node:timers/promi
 import type { Batcher } from './batcher.js';
 import { NotDone } from './errors.js';
 import { mayPass, type Nodes, pauseMs } from './nodes.js';
-import { type Delivery, type Handler, Run } from './run.js';
+import { type Delivery, type Handler, Run, TIMER_MS_MAX } from './run.js';
 
 const WAIT_MS = 15_000;
 const OWN_NAME = `${process.pid}@${hostname()}`.slice(0, 64);
@@ -96,9 +96,12 @@ export class Worker {
   }
 
   async #finishJobs(): Promise<void> {
-    const grace = setTimeout(() => {
-      for (const run of this.#runs) run.release();
-    }, this.options.graceMs ?? 30_000);
+    const grace = setTimeout(
+      () => {
+        for (const run of this.#runs) run.release();
+      },
+      Math.min(this.options.graceMs ?? 30_000, TIMER_MS_MAX),
+    );
     while (this.#runs.size > 0) await this.#change();
     clearTimeout(grace);
     await this.outcomes.flush();

@@ -55,7 +55,13 @@ public final class Driver {
     System.out.println("start " + job.id() + " " + job.attempt());
     String[] words = new String(job.payload(), ISO_8859_1).split(" ", -1);
     switch (words[0]) {
-      case "sleep" -> Thread.sleep(Long.parseLong(words[1]));
+      case "sleep", "blind" -> Thread.sleep(Long.parseLong(words[1]));
+      case "watch" -> {
+        while (!job.isLeaseLost()) {
+          Thread.sleep(20);
+        }
+        System.out.println("gave-up " + job.id());
+      }
       case "permanent" -> throw JobFailure.permanent("no such user");
       case "snooze" -> throw JobFailure.snooze(Duration.ofMillis(Long.parseLong(words[1])));
       case "throw" -> {

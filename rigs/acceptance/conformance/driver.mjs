@@ -1,4 +1,5 @@
 // The Node.js client's part in ConformanceTest, which describes the commands.
+import { once } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { JobFailure, Tidewater } from '@tidewater/client';
 
@@ -7,10 +8,14 @@ const [first, second, third] = numbers.map(Number);
 const client = new Tidewater(servers);
 const say = console.log;
 
+function* lazy() {}
+
 async function handle(job) {
   say('start', job.id, job.attempt);
   const [verb, ms] = job.text.split(' ');
   if (verb === 'sleep') await sleep(Number(ms), undefined, { signal: job.signal });
+  else if (verb === 'watch') await once(job.signal, 'abort').then(() => say('gave-up', job.id));
+  else if (verb === 'blind') await sleep(Number(ms));
   else if (verb === 'permanent') throw JobFailure.permanent('no such user');
   else if (verb === 'throw' && job.attempt === 1) throw new Error('boom');
   else if (verb === 'snooze') throw JobFailure.snooze(Number(ms));
@@ -18,7 +23,7 @@ async function handle(job) {
 }
 
 if (command === 'work') {
-  const worker = client.work({ t: handle }, { queue, slots: first, leaseMs: second, graceMs: third });
+  const worker = client.work({ t: handle, lazy }, { queue, slots: first, leaseMs: second, graceMs: third });
   process.on('SIGTERM', () => worker.close());
   await worker.closed;
 } else {

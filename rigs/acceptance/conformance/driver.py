@@ -1,8 +1,10 @@
 """The Python client's part in ConformanceTest, which describes the commands."""
 
+import multiprocessing
 import os
 import sys
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future
 from functools import partial
 
@@ -18,6 +20,18 @@ def handle(job: Job) -> None:
     verb, _, ms = job.payload.partition(b" ")
     if verb == b"sleep":
         job.cancelled.wait(int(ms) / 1000)
+    elif verb == b"watch":
+        job.cancelled.wait()
+        say("gave-up", job.id)
+    elif verb == b"blind":
+        time.sleep(int(ms) / 1000)
+    elif verb == b"fork":
+        child = multiprocessing.get_context("fork").Process(target=time.sleep, args=(600,))
+        child.start()
+        child.terminate()
+        child.join(30)
+        say("child", child.exitcode)
+        child.kill()
     elif verb == b"permanent":
         raise JobFailure.permanent("no such user")
     elif verb == b"throw" and job.attempt == 1:
@@ -26,6 +40,10 @@ def handle(job: Job) -> None:
         raise JobFailure.snooze(int(ms) / 1000)
     elif verb != b"throw":
         say("bytes", job.id, job.payload.hex())
+
+
+def lazy(job: Job) -> Iterator[Job]:
+    yield job
 
 
 def report(i: int, receipt: Future[Receipt]) -> None:
@@ -47,7 +65,8 @@ numbers = [int(text) for text in rest]
 with Tidewater(servers) as client:
     if command == "work":
         slots, lease_ms, grace_ms = numbers
-        worker = client.work({"t": handle}, queue=queue, slots=slots, lease=lease_ms / 1000, grace=grace_ms / 1000)
+        handlers = {"t": handle, "lazy": lazy}
+        worker = client.work(handlers, queue=queue, slots=slots, lease=lease_ms / 1000, grace=grace_ms / 1000)
         worker.run_until_signalled()
     else:
         produce(client, queue, *numbers)

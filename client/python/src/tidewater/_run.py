@@ -4,11 +4,13 @@ import base64
 import contextlib
 import inspect
 import logging
+import math
 import threading
 import time
 import traceback
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 
 from ._batcher import Batcher
 from ._errors import JobFailure, Json, NotDone, TidewaterError
@@ -18,10 +20,16 @@ LOG = logging.getLogger("tidewater")
 # More than a node keeps of an error's two ends.
 ERROR_END_CHARS = 2000
 
+# A policy may grant more at first than an extension can.
+EXTENSION_MS_MAX = 12 * 3_600_000
+
 
 @dataclass(frozen=True)
 class Job:
-    """`cancelled` is set when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended."""
+    """`cancelled` is set when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended.
+
+    Returning after that does not complete the job.
+    """
 
     id: str
     queue: str
@@ -39,6 +47,19 @@ class Job:
 Handler = Callable[[Job], object]
 
 
+class _Cancelled(threading.Event):
+    """Notes whether it was found set, after which the handler may have given up."""
+
+    seen = False
+
+    def is_set(self) -> bool:
+        self.seen = self.seen or super().is_set()
+        return self.seen
+
+    def wait(self, timeout: float | None = None) -> bool:
+        return super().wait(timeout) and self.is_set()
+
+
 class Run:
     """One attempt at one job. It renews the lease until it has reported its one outcome."""
 
@@ -46,6 +67,7 @@ class Run:
         payload = (
             delivery["payload"].encode() if "payload" in delivery else base64.b64decode(delivery["payload_base64"])
         )
+        self._cancelled = _Cancelled()
         self.job = Job(
             delivery["id"],
             delivery["queue"],
@@ -53,24 +75,30 @@ class Run:
             payload,
             delivery.get("headers", {}),
             delivery["attempt"],
-            threading.Event(),
+            self._cancelled,
         )
         self._lease: str = delivery["lease"]
-        self._lease_ms: int = delivery["lease_ms"]
+        self._extension_ms: int = min(delivery["lease_ms"], EXTENSION_MS_MAX)
         self._outcomes = outcomes
         self._ended = ended
         self._has_outcome = threading.Lock()
         self._renewing = False
-        self._renew_at = time.monotonic() + self._lease_ms / 3000
+        self._stale = False
+        self._renew_at = time.monotonic() + self._extension_ms / 3000
+        self._lease_ends_at: float = time.monotonic() + delivery["lease_ms"] / 1000
         self._overrun_at: float = time.monotonic() + delivery["max_run_ms"] / 1000
 
     def handle(self, handler: Handler) -> None:
+        outcome: Json = {"action": "complete"}
         try:
-            if inspect.isawaitable(handler(self.job)):
+            result = handler(self.job)
+            if inspect.isawaitable(result):
                 raise TypeError("a handler must not be async; call asyncio.run inside it")
-            self._end({"action": "complete"})
+            if inspect.isgenerator(result) or inspect.isasyncgen(result):
+                raise TypeError("a handler must not be a generator")
         except BaseException as raised:
-            self._end(_outcome_of(raised))
+            outcome = _outcome_of(raised)
+        self._end({"action": "release"} if self._cancelled.seen else outcome)
 
     def release(self) -> None:
         """Gives the job back uncharged, whatever its handler goes on to do."""
@@ -78,26 +106,35 @@ class Run:
         self.job.cancelled.set()
 
     def due_at(self) -> float:
-        return min(self._renew_at, self._overrun_at)
+        return min(self._renew_at, self._overrun_at, self._lease_ends_at)
 
     def tick(self, now: float) -> None:
         if now >= self._overrun_at:
             LOG.error("job %r ran for longer than max_run_ms; its slot is taken until its handler returns", self.job.id)
             self._end({"action": "fail", "error": "it ran for longer than max_run_ms"})
             self.job.cancelled.set()
+        elif now >= self._lease_ends_at:
+            self._lease_ends_at = math.inf
+            self.job.cancelled.set()
         elif now >= self._renew_at:
-            self._renew_at = now + self._lease_ms / 3000
-            if not self._renewing and not self.job.cancelled.is_set():
+            self._renew_at = now + self._extension_ms / 3000
+            if not self._renewing and not self._stale:
                 self._renewing = True
                 self._outcomes.send(
-                    {"lease": self._lease, "action": "extend", "lease_ms": self._lease_ms}, self._renewed
+                    {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms},
+                    partial(self._renewed, now + self._extension_ms / 1000),
                 )
 
-    def _renewed(self, result: Json | TidewaterError) -> None:
+    def _renewed(self, ends_at: float, result: Json | TidewaterError) -> None:
         self._renewing = False
         self._reported(result)
-        if not isinstance(result, TidewaterError) and result["status"] == "stale":
+        if isinstance(result, TidewaterError):
+            return
+        if result["status"] == "stale":
+            self._stale = True
             self.job.cancelled.set()
+        else:
+            self._lease_ends_at = max(self._lease_ends_at, ends_at)
 
     def _end(self, outcome: Json) -> None:
         if self._has_outcome.acquire(blocking=False):

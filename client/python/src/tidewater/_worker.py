@@ -2,7 +2,6 @@ from __future__ import annotations
 
 import json
 import math
-import signal
 import threading
 import time
 from collections.abc import Mapping
@@ -12,6 +11,7 @@ from ._batcher import Batcher
 from ._errors import Json, NotDone, TidewaterError
 from ._nodes import Nodes, pause_s
 from ._run import LOG, Handler, Run
+from ._signals import on_stop_signals
 
 WAIT_MS = 15_000
 
@@ -74,8 +74,7 @@ class Worker:
 
     def run_until_signalled(self) -> None:
         """For the main thread: joins, and lets SIGTERM and SIGINT stop the worker."""
-        for number in (signal.SIGTERM, signal.SIGINT):
-            signal.signal(number, lambda *_: threading.Thread(target=self.stop).start())
+        on_stop_signals(lambda: threading.Thread(target=self.stop).start())
         self.join()
 
     def _live(self) -> None:

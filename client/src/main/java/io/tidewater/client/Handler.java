@@ -5,6 +5,7 @@ package io.tidewater.client;
 public interface Handler {
   /**
    * The thread is interrupted if the policy's {@code max_run_ms} passes, or the worker's grace.
+   * Returning after that does not complete the job.
    *
    * @throws JobFailure to choose how the job is retried
    */

@@ -61,11 +61,16 @@ public final class LeasedJob {
   }
 
   /**
-   * Whether a renewal has found the lease ended: the job was cancelled, or may be running
-   * elsewhere. A long handler can check this and give up.
+   * Whether the lease has ended or run out: the job was cancelled, or may be running elsewhere. A
+   * long handler can check this and give up. Once it has been true, returning does not complete the
+   * job.
    */
   public boolean isLeaseLost() {
     return lease.isLost();
+  }
+
+  boolean wasToldLost() {
+    return lease.wasToldLost();
   }
 
   @Override

@@ -21,6 +21,7 @@ final class Run {
   private @Nullable Thread thread;
   private @Nullable CompletionStage<?> stage;
   private @Nullable Cut cut;
+  private boolean leftInterrupted;
 
   Run(LeasedJob job) {
     this.job = job;
@@ -72,12 +73,23 @@ final class Run {
     return thread != null;
   }
 
+  /** Whether the handler ended with its thread's interrupt flag set. */
+  synchronized boolean leftInterrupted() {
+    return leftInterrupted;
+  }
+
+  /** What becomes of the job, now that its handler has returned. Null if it is complete. */
+  @Nullable JobFailure failureOfReturn() {
+    // A handler that was told to stop may return with its work half done.
+    return reason() != null || job.wasToldLost() ? failureOf(JobFailure.retry(OVERRAN)) : null;
+  }
+
   /** What becomes of the job, now that its handler has thrown this. */
   JobFailure failureOf(Throwable thrown) {
     Throwable cause = unwrap(thrown);
     Cut reason = reason();
     JobFailure chosen = cause instanceof JobFailure failure ? failure : null;
-    if (reason == Cut.SHUTDOWN) {
+    if (reason == Cut.SHUTDOWN || (reason == null && job.wasToldLost())) {
       // Code that is interrupted throws all manner of things, and none is the job's fault.
       return chosen != null && chosen.isRelease() ? chosen : JobFailure.release();
     }
@@ -109,7 +121,7 @@ final class Run {
   private synchronized void leave() {
     thread = null;
     // An interrupt meant for this job must not reach the next one on a pooled thread.
-    Thread.interrupted();
+    leftInterrupted = Thread.interrupted();
   }
 
   private static Throwable unwrap(Throwable thrown) {

@@ -163,10 +163,10 @@ final class Runs implements Subscription.Listener {
     // The application may shut its executor down before it closes the worker.
     if (executor instanceof ExecutorService pool
         && pool.isShutdown()
-        && thrown instanceof InterruptedException) {
+        && (run.leftInterrupted() || (thrown != null && !(thrown instanceof JobFailure)))) {
       run.cut(Run.Cut.SHUTDOWN);
     }
-    JobFailure failure = thrown == null ? null : run.failureOf(thrown);
+    JobFailure failure = thrown == null ? run.failureOfReturn() : run.failureOf(thrown);
     engine.run(() -> {
       if (runs.remove(lease) == null) {
         stuck.remove(run);

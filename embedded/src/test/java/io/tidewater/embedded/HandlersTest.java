@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -46,7 +47,7 @@ final class HandlersTest {
 
   @Test
   void aShutdownGivesBackEveryJobThatItCutsShort() throws Exception {
-    List<String> types = List.of("sleeps", "blames", "deaf", "async");
+    List<String> types = List.of("sleeps", "blames", "returns", "deaf", "async");
     types.forEach(this::enqueue);
     Worker worker =
         worker()
@@ -61,6 +62,7 @@ final class HandlersTest {
                     throw JobFailure.permanent("interrupted");
                   }
                 })
+            .on("returns", this::returnWhenInterrupted)
             .on("deaf", job -> start(job).join())
             .onAsync("async", job -> start(job).copy())
             .start();
@@ -73,12 +75,25 @@ final class HandlersTest {
 
   @Test
   void soDoesTheShutdownOfItsExecutor() throws Exception {
-    enqueue("t");
+    List.of("throws", "returns").forEach(this::enqueue);
     var threads = Executors.newCachedThreadPool();
-    worker().executor(threads).onAny(job -> start(job).get()).start();
-    ran.take();
+    worker()
+        .executor(threads)
+        .on("throws", job -> start(job).get())
+        .on("returns", this::returnWhenInterrupted)
+        .start();
+    take(ran, 2);
     threads.shutdownNow();
-    assertThat(confirmed.take()).isEqualTo("RELEASE OK");
+    assertThat(take(confirmed, 4)).containsOnly("RELEASE OK");
+  }
+
+  @Test
+  void aHandlerThatReturnsWhenItOverrunsFailsItsJob() throws Exception {
+    limitRuns();
+    String id = enqueue("hangs");
+    worker().onAny(this::returnWhenInterrupted).start();
+    assertThat(confirmed.take()).isEqualTo("FAIL OK");
+    assertThat(lookUp(id).lastError()).contains("max_run_ms");
   }
 
   @Test
@@ -153,15 +168,19 @@ final class HandlersTest {
   void aStuckHandlerFailsItsJobAndGivesUpItsSlot() throws Exception {
     limitRuns();
     String id = enqueue("hangs");
-    worker().slots(1).on("hangs", job -> start(job).join()).on("good", _ -> {}).start();
+    Worker worker =
+        worker().slots(1).on("hangs", job -> start(job).join()).on("good", _ -> {}).start();
     assertThat(confirmed.take()).isEqualTo("FAIL OK");
     assertThat(ran.take().isLeaseLost()).isTrue();
     assertThat(lookUp(id).lastError()).contains("max_run_ms", "CompletableFuture.join");
     enqueue("good");
     assertThat(confirmed.take()).isEqualTo("COMPLETE OK");
     testOver.complete(true);
+    enqueue("good");
     assertThat(confirmed.take()).isEqualTo("COMPLETE OK");
-    assertThat(client.admin().lookUp(id)).isEmpty();
+    worker.close();
+    assertThat(confirmed).isEmpty();
+    assertThat(lookUp(id).state()).isEqualTo(JobView.State.DELAYED);
   }
 
   @Test
@@ -226,6 +245,14 @@ final class HandlersTest {
   private void limitRuns() {
     PolicyEdit policy = new PolicyEdit().maxRun(Duration.ofMillis(200)).retries(Duration.ofDays(1));
     client.admin().changePolicy(queue, "hangs", policy);
+  }
+
+  private void returnWhenInterrupted(LeasedJob job) throws ExecutionException {
+    try {
+      start(job).get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private CompletableFuture<Boolean> start(LeasedJob job) {

@@ -12,40 +12,58 @@ public final class Lease {
   private boolean renewing;
   private boolean overran;
   private boolean stuck;
-  private boolean writtenOff;
+  private long endsAtMillis;
+  private boolean stale;
   private volatile boolean lost;
+  private volatile boolean told;
 
   Lease(Delivery delivery, long nowMillis, long slackMillis) {
     this.delivery = delivery;
     receivedAtMillis = nowMillis;
     slackEndsAtMillis = nowMillis + slackMillis;
     renewAtMillis = nowMillis + renewalMillis();
+    endsAtMillis = nowMillis + Math.min(delivery.leaseMillis(), Limits.DELAY_MILLIS_MAX);
   }
 
   public Delivery delivery() {
     return delivery;
   }
 
-  /** Whether the lease is known to have ended before its outcome. Safe on any thread. */
+  /** Tells the handler whether the lease has ended or run out. Safe on any thread. */
   public boolean isLost() {
-    return lost;
+    if (lost) {
+      told = true;
+    }
+    return told;
   }
 
+  /** Whether {@link #isLost} has said so, after which the handler may have given up. */
+  public boolean wasToldLost() {
+    return told;
+  }
+
+  /** It has ended for good. */
   void lose() {
+    stale = true;
     lost = true;
   }
 
-  /** Gives it up while its handler runs on. */
-  void writeOff(boolean isUnreported) {
-    writtenOff = isUnreported;
-    lose();
+  boolean isStale() {
+    return stale;
   }
 
-  /** True once, if it was written off: a completion is then still news. */
-  boolean takeWriteOff() {
-    boolean was = writtenOff;
-    writtenOff = false;
-    return was;
+  /** Until then the cluster has promised it. */
+  long endsAtMillis() {
+    return endsAtMillis;
+  }
+
+  /** Past its end it counts as lost, unless a renewal that is on its way still holds. */
+  void checkEnd(long nowMillis) {
+    lost = stale || nowMillis >= endsAtMillis;
+  }
+
+  void extendTo(long atMillis) {
+    endsAtMillis = Math.max(endsAtMillis, atMillis);
   }
 
   long receivedAtMillis() {

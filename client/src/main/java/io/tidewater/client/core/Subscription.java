@@ -81,14 +81,12 @@ public final class Subscription implements Part {
       held.add(lease, new Outcome(lease.delivery().lease(), action, error, millis), running);
       startExcess();
       feeds.slotFreed();
-    } else if (action == Outcome.Action.COMPLETE && !ended && lease.takeWriteOff()) {
-      settle(lease, Outcome.of(lease.delivery().lease(), action));
     }
   }
 
-  /** Like {@link #finish}, for a job that runs on. If it completes after all, that is reported. */
+  /** Like {@link #finish}, for a job that runs on. What its handler does then is not reported. */
   public void writeOff(Lease lease, Outcome.Action action, String error) {
-    lease.writeOff(running.contains(lease));
+    lease.lose();
     finish(lease, action, error, Outcome.BY_POLICY);
   }
 
@@ -235,7 +233,11 @@ public final class Subscription implements Part {
       return;
     }
     upkeep.ringBy(lease.hasOverrun() ? stuckAt : lease.runEndsAtMillis());
-    if (lease.isRenewing() || lease.isLost()) {
+    lease.checkEnd(now);
+    if (now < lease.endsAtMillis()) {
+      upkeep.ringBy(lease.endsAtMillis());
+    }
+    if (lease.isRenewing() || lease.isStale()) {
       return;
     }
     // Renewing a little early lets many leases share one wake-up and one message.
@@ -252,6 +254,10 @@ public final class Subscription implements Part {
           if (status == Outcome.Status.STALE) {
             lease.lose();
           } else if (running.contains(lease)) {
+            if (status == Outcome.Status.OK) {
+              lease.extendTo(now + millis);
+              lease.checkEnd(scheduler.now());
+            }
             upkeep.ringBy(lease.renewAtMillis());
           }
         });

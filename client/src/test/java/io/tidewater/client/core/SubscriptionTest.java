@@ -145,6 +145,18 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aLeaseIsLostOnceItsLastConfirmedRenewalHasRunOut() {
+    subscribe();
+    deliver(first, 1);
+    settle(cluster.expect(Report.class, 1_010), Status.OK);
+    cluster.dead.addAll(List.of(1, 2, 3));
+    cluster.run(2_950);
+    assertThat(started.get(0).isLost()).isFalse();
+    cluster.run(100);
+    assertThat(started.get(0).isLost()).isTrue();
+  }
+
+  @Test
   void anOutcomeGoesToItsShardAndSaysWhetherItMayHaveLanded() {
     subscribe();
     deliver(first, 2);

@@ -6,12 +6,14 @@ import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -169,6 +171,71 @@ class ConformanceTest {
     assertThat(api.lease(queue, 1).getFirst().get("attempt").asInt()).isOne();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aHandlerThatGivesUpOnALostLeaseDoesNotCompleteItsJob(Client client) throws Exception {
+    String queue = queueOf(Map.of("gives-up", "watch", "runs-on", "blind 4000"));
+    try (Program worker = start(client, "work", queue, 2, 2_000, 3_000)) {
+      Api.eventually(() -> assertThat(worker.said("start")).hasSize(2));
+      signal(worker.process().pid(), "STOP");
+      Thread.sleep(3_000);
+      signal(worker.process().pid(), "CONT");
+      Api.eventually(() -> assertThat(worker.said("gave-up")).contains("gives-up"));
+      worker.process().toHandle().destroy();
+      worker.awaitExit();
+    }
+    assertThat(job(queue, "gives-up").get("state").asString()).isNotEqualTo("dead");
+    api.get("/v1/jobs/runs-on?queue=" + queue).error(404);
+  }
+
+  @Test
+  void aHandlerIsToldThatItsLeaseHasRunOutThoughNoNodeAnswers() throws Exception {
+    List<Program> workers = new ArrayList<>();
+    try {
+      for (Client client : Client.values()) {
+        workers.add(start(client, "work", queueOf(Map.of("j", "watch")), 1, 2_000, 0));
+      }
+      for (Program worker : workers) {
+        Api.eventually(() -> assertThat(worker.said("start")).isNotEmpty());
+      }
+      for (LocalCluster.Node node : cluster.nodes()) {
+        signal(node, "STOP");
+      }
+      for (Program worker : workers) {
+        Api.eventually(() -> assertThat(worker.said("gave-up")).isNotEmpty());
+      }
+    } finally {
+      workers.forEach(Program::close);
+      for (LocalCluster.Node node : cluster.nodes()) {
+        signal(node, "CONT");
+      }
+      for (LocalCluster.Node node : cluster.nodes()) {
+        cluster.awaitReady(node.id());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NODE", "PYTHON"})
+  void aGeneratorThatNeverRanDoesNotCompleteItsJob(Client client) throws Exception {
+    String queue = UUID.randomUUID().toString();
+    api.post("/v1/jobs", "{'jobs':[{'id':'j','queue':%s,'type':'lazy'}]}", queue).ok();
+    try (var _ = start(client, "work", queue, 1, 60_000, 0)) {
+      Api.eventually(
+          () -> assertThat(job(queue, "j").path("error").asString("")).contains("generator"));
+    }
+  }
+
+  @Test
+  void theChildrenOfAPythonHandlerCanBeTerminated() throws Exception {
+    String queue =
+        queueOf(
+            IntStream.range(0, 20).boxed().collect(Collectors.toMap(i -> "j" + i, _ -> "fork")));
+    try (Program worker = start(Client.PYTHON, "work", queue, 1, 60_000, 0)) {
+      Api.eventually(() -> assertThat(worker.said("child")).hasSize(20).containsOnly("-15"));
+    }
+  }
+
   private Program start(Client client, String command, String queue, Object... numbers)
       throws IOException {
     String urls =
@@ -208,12 +275,11 @@ class ConformanceTest {
   }
 
   private void signal(LocalCluster.Node node, String name) throws Exception {
-    Program.run(
-        installed,
-        Map.of(),
-        "sh",
-        "-c",
-        "kill -" + name + " " + cluster.processOf(node.id()).pid());
+    signal(cluster.processOf(node.id()).pid(), name);
+  }
+
+  private void signal(long process, String name) throws Exception {
+    Program.run(installed, Map.of(), "sh", "-c", "kill -" + name + " " + process);
   }
 
   private String queueOf(Map<String, String> payloads) {
