@@ -154,7 +154,7 @@ final class EnqueueCommand extends ClientCommand {
 
   private boolean enqueueAll(Tidewater client, JsonLines lines)
       throws IOException, InterruptedException {
-    JobReader reader = new JobReader(queue, type, headers);
+    JobReader reader = new JobReader(queue, type, headers, delay.toMillis());
     Upload upload = new Upload(client, output);
     JsonLines.Line line;
     try (var _ = new Progress("saved", upload::saved);
@@ -164,7 +164,7 @@ final class EnqueueCommand extends ClientCommand {
       while ((line = lines.next()) != null
           && !upload.isStuck()
           && badOpeningLines < BAD_OPENING_LINES_MAX) {
-        anyGood |= submit(reader, line, upload);
+        anyGood |= submit(reader, line, upload, !anyGood);
         badOpeningLines += anyGood ? 0 : 1;
       }
     }
@@ -178,7 +178,7 @@ final class EnqueueCommand extends ClientCommand {
   }
 
   /** Returns whether the line holds a valid job. */
-  private boolean submit(JobReader reader, JsonLines.Line line, Upload upload)
+  private boolean submit(JobReader reader, JsonLines.Line line, Upload upload, boolean isOpening)
       throws InterruptedException {
     byte[] bytes = line.bytes();
     if (bytes == null) {
@@ -190,9 +190,10 @@ final class EnqueueCommand extends ClientCommand {
       throw new UserError("line 1: the file is in UTF-16; save it as UTF-8");
     }
     // Or the array's last job, which alone has no comma after it, would be enqueued by itself.
-    if (line.number() == 1 && bytes[0] == '[') {
+    if (isOpening && new String(bytes, StandardCharsets.UTF_8).strip().startsWith("[")) {
       throw new UserError(
-          "line 1: the file is a JSON array; give one job a line, as `jq -c '.[]'` does");
+          "line %d: the file is a JSON array; give one job a line, as `jq -c '.[]'` does"
+              .formatted(line.number()));
     }
     try {
       JobReader.Item item = reader.read(bytes);
@@ -213,13 +214,6 @@ final class EnqueueCommand extends ClientCommand {
         job.expiresInMillis() != 0 || expiresIn == null
             ? job.expiresInMillis()
             : expiresIn.toMillis();
-    return delayed(job).withOptions(expiry, job.runsAgain() || runsAgain);
-  }
-
-  private NewJob delayed(NewJob job) {
-    return job.delayMillis() != 0 || job.dueAtMillis() != 0
-        ? job
-        : new NewJob(
-            job.id(), job.queue(), job.type(), delay.toMillis(), 0, job.headers(), job.payload());
+    return job.withOptions(expiry, job.runsAgain() || runsAgain);
   }
 }

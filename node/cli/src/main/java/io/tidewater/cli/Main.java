@@ -4,13 +4,17 @@ import io.tidewater.client.TidewaterException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -27,12 +31,28 @@ import picocli.CommandLine.Command;
     abbreviateSynopsis = true,
     usageHelpAutoWidth = true)
 public final class Main {
+  private static final String ARGUMENT_CHARSET = System.getProperty("native.encoding", "UTF-8");
+
   private Main() {}
 
   public static void main(String[] args) {
+    if (Stream.of(args).anyMatch(arg -> arg.contains("\uFFFD")) && !isCommandLineText()) {
+      System.err.println("tidewater: an argument is not " + ARGUMENT_CHARSET + " text");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     // A node's class path lacks the rigs that some other commands run.
     boolean isNode = args.length > 0 && args[0].equals("server");
     System.exit((isNode ? commandLine(ServerCommand.class) : commandLine()).execute(args));
+  }
+
+  /** Java turns bytes that it cannot read into U+FFFD, which would make two IDs one. */
+  private static boolean isCommandLineText() {
+    try {
+      Files.readString(Path.of("/proc/self/cmdline"), Charset.forName(ARGUMENT_CHARSET));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   static CommandLine commandLine() {

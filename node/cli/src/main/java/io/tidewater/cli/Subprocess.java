@@ -43,6 +43,11 @@ final class Subprocess {
             "TIDEWATER_JOB_ATTEMPT", Integer.toString(job.attempt()),
             "TRACEPARENT", job.headers().getOrDefault("traceparent", ""))
         .forEach((name, value) -> environment.put(name, value.replace("\0", "\\x00")));
+    // The launcher sets LC_ALL for Java's sake, and says here what it was.
+    String locale = System.getProperty("tidewater.locale");
+    if (locale != null) {
+      environment.compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
+    }
     process = builder.start();
     pump(() -> {
       try (OutputStream in = process.getOutputStream()) {
@@ -95,7 +100,8 @@ final class Subprocess {
       return code;
     } catch (InterruptedException e) {
       List<ProcessHandle> descendants = process.descendants().toList();
-      process.destroyForcibly();
+      // Process.destroyForcibly would wait to close an input that a child holds and does not read.
+      process.toHandle().destroyForcibly();
       descendants.forEach(ProcessHandle::destroyForcibly);
       throw e;
     }

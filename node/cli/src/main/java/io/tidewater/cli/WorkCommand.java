@@ -148,7 +148,9 @@ final class WorkCommand extends ClientCommand {
     running.incrementAndGet();
     try {
       Subprocess run = new Subprocess(command, job, !output.isJson());
-      settle(job, run.await(), run.errors());
+      int code = run.await();
+      report(job, code);
+      settle(job, code, run.errors());
     } catch (IOException e) {
       // The fault is this worker's, so it must not use up the attempts of every job in the queue.
       done.obtrudeException(new UserError(String.valueOf(e.getMessage())));
@@ -159,8 +161,11 @@ final class WorkCommand extends ClientCommand {
     }
   }
 
-  private void settle(LeasedJob job, int code, String errors) throws InterruptedException {
-    if (output.isJson()) {
+  private void report(LeasedJob job, int code) {
+    if (!output.isJson()) {
+      return;
+    }
+    try {
       output.print(
           json ->
               json.writeStringProperty("id", job.id())
@@ -168,7 +173,13 @@ final class WorkCommand extends ClientCommand {
                   .writeNumberProperty("attempt", job.attempt())
                   .writeNumberProperty("exit_code", code),
           "");
+    } catch (UserError e) {
+      // This stops the worker. What becomes of the job is still for its exit code to say.
+      done.obtrudeException(e);
     }
+  }
+
+  private void settle(LeasedJob job, int code, String errors) throws InterruptedException {
     if (code == 0) {
       return;
     }

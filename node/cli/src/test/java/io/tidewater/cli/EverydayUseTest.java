@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The everyday commands, each in its own queue of one real node. */
 @Timeout(180)
@@ -55,7 +58,18 @@ class EverydayUseTest {
   void aJsonArrayIsRefusedWhole() throws Exception {
     String array = "[\n{\"type\":\"t\"},\n{\"type\":\"t\",\"id\":\"last\"}\n]";
     Run.on(cluster, array, "enqueue", "--queue", "array").failedWith("one job a line");
+    Run.on(cluster, "\n " + array, "enqueue", "--queue", "array").failedWith("one job a line");
     run("job", "show", "last").failedWith("no unfinished or dead job");
+  }
+
+  @Test
+  void aLinesOwnDelayOfZeroStands() throws Exception {
+    String lines = "{\"id\":\"now\",\"delay_ms\":0}\n{\"id\":\"later\"}";
+    Run.on(cluster, lines, "enqueue", "-q", "delays", "-t", "t", "--delay", "1h").ok();
+    assertThat(run("job", "show", "now", "--json").json().get("state").asString())
+        .isNotEqualTo("delayed");
+    assertThat(run("job", "show", "later", "--json").json().get("state").asString())
+        .isEqualTo("delayed");
   }
 
   @Test
@@ -146,6 +160,47 @@ class EverydayUseTest {
     var job = run("job", "list", "-q", "edits", "--json").json();
     assertThat(job.get("payload").asString()).isEqualTo("new");
     assertThat(job.get("expires_in_ms").asLong()).isEqualTo(3_600_000);
+  }
+
+  @Test
+  void aReportThatCannotBeWrittenStopsTheWorkerAndFailsNoJob() throws Exception {
+    run("enqueue", "-q", "mute", "-t", "t", "--id", "m1", "-p", "x").ok();
+    ProcessBuilder work =
+        Run.command(cluster, "work", "-q", "mute", "--count", "1", "--json", "--", "true");
+    Run.of(work.redirectOutput(new File("/dev/full")), "").failedWith("cannot write");
+    run("job", "show", "m1").failedWith("no unfinished or dead job");
+  }
+
+  @Test
+  void aCommandsChildrenAreKilledThoughItsPayloadIsUnread() throws Exception {
+    run("policy", "set", "unread", "--max-run", "2s").ok();
+    Run.on(cluster, "x".repeat(200_000), "enqueue", "-q", "unread", "-t", "t", "--payload-file=-")
+        .ok();
+    String script = "exec 3<&0; sleep 60 <&3 >/dev/null 2>&1 & echo $!; wait";
+    String child = run("work", "-q", "unread", "--count", "1", "--", "sh", "-c", script).ok();
+    // A zombie that nobody has reaped has no command.
+    assertThat(ProcessHandle.of(Long.parseLong(child.strip())).flatMap(p -> p.info().command()))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LC_ALL=C", "LANG=kl_XX.UTF-8"})
+  void argumentsAndIdsKeepTheirBytesUnderAnyLocale(String locale) throws Exception {
+    String script =
+        """
+        unset LC_ALL; export %s; queue=$$; word=$(printf 'caf\\303\\251')
+        "$@" enqueue -q $queue -t t --id $word -p $word >/dev/null
+        "$@" work -q $queue --count 1 -- sh -c 'cat; echo " $TIDEWATER_JOB_ID $0 $LC_ALL"' $word
+        "$@" enqueue -q $queue -t t -p "$(printf 'caf\\351')"
+        """
+            .formatted(locale);
+    ProcessBuilder shell = Run.command(cluster);
+    shell.command("sh", "-c", script, "sh", Run.launcher(folder).toString());
+    // Java cannot archive classes from the folders that tests use, and would say so.
+    shell.environment().put("TIDEWATER_JAVA_OPTS", "-Xshare:off");
+    Run run = Run.of(shell, "");
+    assertThat(run.out()).isEqualTo("café café café " + (locale.endsWith("=C") ? "C\n" : "\n"));
+    run.failedWith("is not UTF-8");
   }
 
   @Test

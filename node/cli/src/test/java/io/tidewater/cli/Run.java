@@ -1,15 +1,20 @@
 package io.tidewater.cli;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,14 +37,32 @@ record Run(int exitCode, String out, String err) {
     return builder;
   }
 
+  static ProcessBuilder command(LocalCluster cluster, String... args) {
+    ProcessBuilder builder = command(args);
+    builder.environment().put("TIDEWATER_SERVERS", String.join(",", cluster.addresses()));
+    return builder;
+  }
+
+  /** Installs the launcher over the classes under test, laid out as in the tarball. */
+  static Path launcher(Path parent) throws IOException {
+    Path home = Files.createTempDirectory(parent, "home");
+    Path lib = Files.createDirectories(home.resolve("build/lib"));
+    Files.createSymbolicLink(home.resolve("scripts"), Path.of("../../scripts").toRealPath());
+    Files.writeString(lib.resolve("build"), "test");
+    Files.write(
+        lib.resolve("classpath"),
+        Stream.of(LocalLayout.classPath().split(File.pathSeparator, -1))
+            .map(entry -> lib.relativize(Path.of(entry).toAbsolutePath()).toString())
+            .toList());
+    return Files.copy(Path.of("../../tidewater"), home.resolve("tidewater"), COPY_ATTRIBUTES);
+  }
+
   static Run of(String... args) throws Exception {
     return of(command(args), "");
   }
 
   static Run on(LocalCluster cluster, String input, String... args) throws Exception {
-    ProcessBuilder builder = command(args);
-    builder.environment().put("TIDEWATER_SERVERS", String.join(",", cluster.addresses()));
-    return of(builder, input);
+    return of(command(cluster, args), input);
   }
 
   static Run of(ProcessBuilder builder, String input) throws Exception {

@@ -28,13 +28,23 @@ public final class JobReader {
   private final String defaultQueue;
   private final @Nullable String defaultType;
   private final Map<String, String> defaultHeaders;
+  private final long defaultDelayMillis;
+
+  public JobReader(
+      String defaultQueue, @Nullable String defaultType, Map<String, String> defaultHeaders) {
+    this(defaultQueue, defaultType, defaultHeaders, 0);
+  }
 
   /** The defaults stand in for what a record leaves out. */
   public JobReader(
-      String defaultQueue, @Nullable String defaultType, Map<String, String> defaultHeaders) {
+      String defaultQueue,
+      @Nullable String defaultType,
+      Map<String, String> defaultHeaders,
+      long defaultDelayMillis) {
     this.defaultQueue = defaultQueue;
     this.defaultType = defaultType;
     this.defaultHeaders = defaultHeaders;
+    this.defaultDelayMillis = defaultDelayMillis;
   }
 
   /**
@@ -48,7 +58,7 @@ public final class JobReader {
     String id = null;
     String queue = defaultQueue;
     String type = defaultType;
-    long delayMillis = 0;
+    Long delayMillis = null;
     long dueAtMillis = 0;
     long expiresInMillis = 0;
     boolean runsAgain = false;
@@ -98,7 +108,7 @@ public final class JobReader {
             requireNonNullElse(id, ""),
             queue,
             requireNonNullElse(type, ""),
-            delayMillis,
+            requireNonNullElse(delayMillis, dueAtMillis == 0 ? defaultDelayMillis : 0),
             dueAtMillis,
             headers,
             payload,
