@@ -31,6 +31,9 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record TokenFile(String clusterSecret, List<Entry> tokens) {
   private static final int SECRET_CHARS_MIN = 16;
+  private static final String SHAPE =
+      "expected JSON with cluster_secret and tokens, each token with name, secret,"
+          + " and any of produce, work, admin and read";
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -106,7 +109,11 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
 
   public static TokenFile read(Path file) throws IOException {
     try {
-      return JSON.readValue(Files.readAllBytes(file), TokenFile.class);
+      TokenFile read = JSON.readValue(Files.readAllBytes(file), TokenFile.class);
+      if (read == null) {
+        throw new IOException(file + ": " + SHAPE);
+      }
+      return read;
     } catch (JacksonException e) {
       int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
       throw new IOException(file + (line > 0 ? ", line " + line : "") + ": " + causeOf(e));
@@ -121,13 +128,10 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
     if (failure instanceof StreamReadException) {
       return "not valid JSON, or a field is given twice";
     }
-    String shape =
-        "expected JSON with cluster_secret and tokens, each token with name, secret,"
-            + " and any of produce, work, admin and read";
     return failure instanceof UnrecognizedPropertyException unknown
             && unknown.getPropertyName().length() < SECRET_CHARS_MIN
-        ? "unknown field " + unknown.getPropertyName() + "; " + shape
-        : shape;
+        ? "unknown field " + unknown.getPropertyName() + "; " + SHAPE
+        : SHAPE;
   }
 
   /** Replaces the file atomically, readable by its owner alone. */

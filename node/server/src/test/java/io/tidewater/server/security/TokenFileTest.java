@@ -1,16 +1,30 @@
 package io.tidewater.server.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TokenFileTest {
   private static final String SECRET = "0123456789abcdef";
+
+  @Test
+  void aFileThatHoldsNullLeavesTheTokensAsTheyWere(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("tokens.json");
+    var entry = new TokenFile.Entry("a", SECRET, List.of(), List.of(), List.of(), List.of());
+    new TokenFile(SECRET, List.of(entry)).write(file);
+    Security security = new Security(null, file);
+    Files.writeString(file, "null\n");
+    assertThat(security.reloadTokens()).isFalse();
+    assertThat(security.tokens().bySecret(SECRET)).isNotNull();
+  }
 
   @ParameterizedTest
   @CsvSource(
