@@ -241,7 +241,14 @@ final class Operations {
     return new ControlReply.Nodes(requestId, new NodeList(map.formatVersion(), self, views));
   }
 
+  /** Its size when sent, or a quarter of its size on the heap, where small things cost far more. */
   private static long bytesOf(TypeName name, Policy policy) {
-    return policy.equals(Policy.EMPTY) ? 0 : POLICIES.encode(new NamedPolicy(name, policy)).length;
+    if (policy.equals(Policy.EMPTY)) {
+      return 0;
+    }
+    long sent = POLICIES.encode(new NamedPolicy(name, policy)).length;
+    long labels = policy.labels() == null ? 0 : policy.labels().size();
+    long waits = policy.retryMillis() == null ? 0 : policy.retryMillis().size();
+    return Math.max(sent, (sent + 256 + 136 * labels + 24 * waits) / 4);
   }
 }

@@ -19,6 +19,8 @@ import io.tidewater.protocol.message.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,19 @@ class RequestsTest {
 
     cluster.ask(4, id -> new ChangePolicy(id, MAIL, PolicyChange.DELETE));
     assertThat(cluster.node(4).map().policies()).isEmpty();
+  }
+
+  @Test
+  void manySmallLabelsCountForTheMemoryThatTheyTake() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    Map<String, String> labels =
+        IntStream.range(0, 4_000).boxed().collect(Collectors.toMap(String::valueOf, _ -> ""));
+    PolicyChange change = set(Policy.EMPTY.withLabels(labels));
+    for (int i = 0; i < 40; i++) {
+      TypeName name = new TypeName("q", "t" + i);
+      cluster.ask(1, id -> new ChangePolicy(id, name, change));
+    }
+    assertThat(cluster.map().policies()).hasSizeBetween(20, 25);
   }
 
   @Test

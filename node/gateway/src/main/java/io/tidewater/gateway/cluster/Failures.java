@@ -59,7 +59,8 @@ public final class Failures {
       case "invalid" -> HttpError.invalid(message);
       case "unauthorized", "unauthenticated" -> new HttpError(401, "unauthenticated", message);
       case "forbidden" -> new HttpError(403, code, message);
-      case "ambiguous", "limit_in_use", "too_many_definitions" -> new HttpError(409, code, message);
+      case "ambiguous", "limit_in_use", "too_many_definitions", "too_many_policies" ->
+          new HttpError(409, code, message);
       case "quota_exhausted" -> new HttpError(507, code, message);
       default -> new HttpError(503, code, message);
     };
