@@ -121,7 +121,7 @@ public final class Leases {
   /**
    * Gives {@code OK}, {@code STALE} or, if the cluster did not answer in time, {@code UNKNOWN} for
    * each. It fails with a {@link TidewaterException} if one is invalid, in which case none is sent,
-   * or if the cluster refuses them.
+   * or if the cluster refuses them all. Beside others, one that is forbidden is {@code STALE}.
    */
   public CompletableFuture<List<Outcome.Status>> report(List<Outcome> outcomes) {
     List<Outcome> copy = List.copyOf(outcomes);
@@ -138,8 +138,25 @@ public final class Leases {
       List<CompletableFuture<Outcome.Status>> results =
           copy.stream().map(each -> core.report(each).exceptionally(Leases::unanswered)).toList();
       return CompletableFuture.allOf(results.toArray(new CompletableFuture<?>[0]))
-          .thenApply(all -> results.stream().map(CompletableFuture::join).toList());
+          .handle((all, thrown) -> statusesOf(results));
     });
+  }
+
+  /**
+   * Nodes answer for their own parts, and one part's refusal must not hide that another is done.
+   */
+  private static List<Outcome.Status> statusesOf(List<CompletableFuture<Outcome.Status>> results) {
+    boolean allRefused = results.stream().allMatch(CompletableFuture::isCompletedExceptionally);
+    return results.stream()
+        .map(result -> (allRefused ? result : result.exceptionally(Leases::refused)).join())
+        .toList();
+  }
+
+  private static Outcome.Status refused(Throwable thrown) {
+    Failure failure = Failure.of(thrown);
+    return failure != null && failure.code().equals("forbidden")
+        ? Outcome.Status.STALE
+        : Outcome.Status.UNKNOWN;
   }
 
   private static Outcome.Status unanswered(Throwable thrown) {

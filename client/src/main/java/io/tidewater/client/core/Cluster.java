@@ -193,7 +193,7 @@ final class Cluster {
     unansweredSeeks = 0;
     ClusterMap map = update.applyTo(topology.map());
     if (map.version() > topology.map().version()) {
-      topology = new Topology(map);
+      topology = Topologies.shared(map);
       rankings.clear();
       queuePeers.clear();
       proxies.mapChanged();

@@ -32,6 +32,16 @@ final class AdministrationTest {
   private final FakeCluster cluster = new FakeCluster();
 
   @Test
+  void clientsThatHaveTheSameMapShareOneCopy() {
+    FakeCluster other = new FakeCluster();
+    var own = cluster.core.refreshTopology();
+    var others = other.core.refreshTopology();
+    cluster.run(100);
+    other.run(100);
+    assertThat(own.getNow(null)).isNotNull().isSameAs(others.getNow(null));
+  }
+
+  @Test
   void aSweepResumesFromItsCursorAndFindsAShardSplitOffMeanwhile() {
     CompletableFuture<JobPage> one = cluster.core.sweep(DELETE_ALL, 10, null);
     page(cluster.expect(ShardRequest.Sweep.class, 10), 10, List.of(), new byte[] {42});

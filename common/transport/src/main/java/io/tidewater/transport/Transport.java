@@ -90,9 +90,10 @@ public final class Transport implements AutoCloseable {
   }
 
   /** The beginnings of a listening socket on a transport's {@link #group}. */
-  public static ServerBootstrap serverOn(EventLoopGroup group) {
+  public static ServerBootstrap serverOn(EventLoopGroup group, int connectionsMax) {
     return new ServerBootstrap()
         .group(group)
+        .handler(new AcceptGate(connectionsMax))
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatches());
@@ -183,7 +184,7 @@ public final class Transport implements AutoCloseable {
       throws IOException {
     AtomicInteger sockets = new AtomicInteger();
     ChannelFuture bound =
-        serverOn(group)
+        serverOn(group, acceptor.connectionsMax())
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

@@ -125,7 +125,7 @@ final class TransportTest {
             @Override
             public int connectionsMax() {
               acceptedIn.add(rounds.get());
-              return 0;
+              return crowd;
             }
 
             @Override
@@ -134,6 +134,7 @@ final class TransportTest {
             }
           };
       var address = busy.listen(Addresses.parse("127.0.0.1:0"), PLAIN, counting).address();
+      acceptedIn.clear();
       busy.group().execute(hasDialled::acquireUninterruptibly);
       for (int i = 0; i < crowd; i++) {
         new Socket(address.getAddress(), address.getPort()).close();

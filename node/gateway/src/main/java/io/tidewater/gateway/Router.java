@@ -49,6 +49,11 @@ final class Router implements Route.Picker {
     public Response explain(Throwable failure) {
       return Failures.explain(failure).toResponse();
     }
+
+    @Override
+    public boolean isAuthenticated() {
+      return kind != Route.Kind.FIXED;
+    }
   }
 
   Router(Clusters clusters, OriginGuard guard, List<Endpoint> endpoints, BooleanSupplier ready)
@@ -95,6 +100,11 @@ final class Router implements Route.Picker {
         new HttpError(405, "method_not_allowed", "this path takes " + methods)
             .toResponse()
             .with("allow", methods));
+  }
+
+  @Override
+  public boolean needsTokens() {
+    return !clusters.tokens().isOpen();
   }
 
   private Route routeTo(Endpoint endpoint, List<String> names, HttpRequest head) {
@@ -150,6 +160,6 @@ final class Router implements Route.Picker {
   }
 
   private static Route fixed(Response response) {
-    return new PlainRoute(Route.Kind.OTHER, _ -> completedFuture(response));
+    return new PlainRoute(Route.Kind.FIXED, _ -> completedFuture(response));
   }
 }

@@ -65,9 +65,7 @@ public record ServerConfig(
       throw new IllegalArgumentException(
           "others cannot reach " + advertise + "; give this node's address with --advertise");
     }
-    if (connectionsMax <= 0) {
-      connectionsMax = NetLimits.connectionsFor(memory.totalBytes(), Descriptors.MAX);
-    }
+    connectionsMax = NetLimits.connectionsFor(connectionsMax, memory.totalBytes(), Descriptors.MAX);
   }
 
   /** A small node that is its own seed, on free loopback ports, to run inside another program. */

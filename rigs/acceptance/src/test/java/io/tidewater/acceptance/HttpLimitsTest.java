@@ -10,9 +10,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -105,6 +107,58 @@ class HttpLimitsTest {
         .allMatch(reply -> reply.contains("past a limit"));
   }
 
+  @Test
+  void manyListingsAtOnceAreAllAnswered() {
+    new Api(cluster).post("/v1/jobs", batch(1_000, jobOf("listed", 6_000))).ok();
+    HttpRequest list = request("/v1/waiting?queue=listed&limit=1000").build();
+    assertThat(atOnce(100, list, HttpResponse.BodyHandlers.discarding()))
+        .allMatch(reply -> reply.statusCode() == 200 || reply.statusCode() == 503)
+        .anyMatch(reply -> reply.statusCode() == 200);
+  }
+
+  @Test
+  void aWaitingReceiveKeepsNoLargeBody() {
+    String large = String.join(",", Collections.nCopies(7, '"' + "a".repeat(2_000_000) + '"'));
+    String receive = "{\"QueueUrl\":\"/0/idle\",\"WaitTimeSeconds\":10,\"%s\":[%s]}";
+    assertThat(sqsAtOnce(16, "ReceiveMessage", receive.formatted("TagKeys", large)))
+        .containsOnly("{}");
+    assertThat(sqsAtOnce(1, "ReceiveMessage", receive.formatted("MessageAttributeNames", large)))
+        .allMatch(reply -> reply.contains("names of attributes must be at most"));
+  }
+
+  @Test
+  void aBacklogOfLargeMessagesMovesToItsDeadLetterQueue() throws InterruptedException {
+    Api api = new Api(cluster);
+    String redrive =
+        "{'deadLetterTargetArn':'arn:aws:sqs:r:0:moved','maxReceiveCount':1}".replace("'", "\\\"");
+    String create =
+        "{\"QueueName\":\"spent\",\"Attributes\":{\"RedrivePolicy\":\"" + redrive + "\"}}";
+    sqsAtOnce(1, "CreateQueue", create);
+    sendAtOnce(20, batch(15, jobOf("spent", 500_000)));
+    List<String> leases = new ArrayList<>();
+    while (leases.size() < 300) {
+      String poll = "{'queue':'spent','max':10,'lease_ms':600000}";
+      leases.addAll(api.post("/v1/leases", poll).ok().findValuesAsString("lease"));
+    }
+    var failures =
+        leases.stream().map(lease -> Map.of("lease", lease, "action", "fail", "retry_in_ms", 0));
+    api.post("/v1/outcomes", "{'outcomes':%s}", failures.toList()).ok();
+
+    String receive = "{\"QueueUrl\":\"/0/spent\",\"WaitTimeSeconds\":2,\"MaxNumberOfMessages\":10}";
+    Api.eventually(() -> {
+      sqsAtOnce(100, "ReceiveMessage", receive);
+      assertThat(
+              api.post("/v1/purge", "{'queue':'moved','dry_run':true}").ok().get("purged").asInt())
+          .isEqualTo(300);
+    });
+    api.post("/v1/purge", "{'queue':'moved'}").ok();
+  }
+
+  private static String jobOf(String queue, int bytes) {
+    return "{\"queue\":\"%s\",\"type\":\"t\",\"payload\":\"%s\"}"
+        .formatted(queue, Api.noise(bytes));
+  }
+
   private static String batch(int jobs, String job) {
     return "{\"jobs\":[" + String.join(",", Collections.nCopies(jobs, job)) + "]}";
   }
@@ -114,15 +168,28 @@ class HttpLimitsTest {
   }
 
   private List<String> sendAtOnce(int times, String body) {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(cluster.nodes().getFirst().http() + "/v1/jobs"))
-            .POST(HttpRequest.BodyPublishers.ofByteArray(body.getBytes(UTF_8)))
-            .build();
-    return Stream.generate(() -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
-        .limit(times)
-        .toList()
-        .stream()
-        .map(reply -> reply.join().body())
+    return postAtOnce(times, request("/v1/jobs"), body);
+  }
+
+  private List<String> sqsAtOnce(int times, String action, String body) {
+    return postAtOnce(times, request("/").header("x-amz-target", "AmazonSQS." + action), body);
+  }
+
+  private List<String> postAtOnce(int times, HttpRequest.Builder request, String body) {
+    request.POST(HttpRequest.BodyPublishers.ofByteArray(body.getBytes(UTF_8)));
+    return atOnce(times, request.build(), HttpResponse.BodyHandlers.ofString()).stream()
+        .map(HttpResponse::body)
+        .toList();
+  }
+
+  private HttpRequest.Builder request(String path) {
+    return HttpRequest.newBuilder(URI.create(cluster.nodes().getFirst().http() + path));
+  }
+
+  private <T> List<HttpResponse<T>> atOnce(
+      int times, HttpRequest request, HttpResponse.BodyHandler<T> reader) {
+    return Stream.generate(() -> http.sendAsync(request, reader)).limit(times).toList().stream()
+        .map(CompletableFuture::join)
         .toList();
   }
 }

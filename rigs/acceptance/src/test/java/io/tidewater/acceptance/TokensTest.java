@@ -2,6 +2,7 @@ package io.tidewater.acceptance;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.LocalCluster;
@@ -18,7 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
@@ -41,6 +45,9 @@ class TokensTest {
 
   private static final String SCRAPER = "the-scrapers-own-secret";
 
+  private static final String OWNER = "the-owners-own-secret";
+  private static final String SELDOM = "a-secret-that-is-seldom-used";
+
   private Path directory;
   private LocalCluster cluster;
   private TrustManager[] trust;
@@ -52,12 +59,15 @@ class TokensTest {
     this.directory = directory;
     List<String> all = List.of("*");
     List<String> mail = List.of("mail", "sqs");
+    List<String> owned = List.of("owned");
     new TokenFile(
             TokenFile.newSecret(),
             List.of(
                 new TokenFile.Entry("dev", TokenFile.newSecret(), all, all, all, all),
                 new TokenFile.Entry("producer", PRODUCER, mail, List.of(), List.of(), List.of()),
                 new TokenFile.Entry("worker", WORKER, List.of(), mail, List.of(), List.of()),
+                new TokenFile.Entry("owner", OWNER, owned, owned, owned, owned),
+                new TokenFile.Entry("seldom", SELDOM, all, List.of(), List.of(), List.of()),
                 new TokenFile.Entry("scraper", SCRAPER, List.of(), List.of(), List.of(), all)))
         .write(directory.resolve("tokens.json"));
     cluster =
@@ -197,6 +207,59 @@ class TokensTest {
     }
     assertThat(anonymous.with("x-amz-target", "AmazonSQS.ListQueues").post("/", "{}").status())
         .isEqualTo(403);
+  }
+
+  @Test
+  void aQueuesAdminDeletesItAndItsQuotaStays() {
+    Api dev = as(cluster.access().token());
+    dev.call("PUT", "/v1/policies/owned/*", "{'queue_quota_bytes':100000000}").ok();
+    try (SqsClient owner = sqs("owner", OWNER)) {
+      String url = owner.getQueueUrl(r -> r.queueName("owned")).queueUrl();
+      assertThatNoException().isThrownBy(() -> owner.deleteQueue(r -> r.queueUrl(url)));
+    }
+    assertThat(dev.get("/v1/policies/owned/*").ok().at("/own/queue_quota_bytes").asLong())
+        .isEqualTo(100_000_000);
+  }
+
+  /** So many that they travel in parts, some of which are wholly forbidden. */
+  @Test
+  void forbiddenOutcomesDoNotHideOneThatTookEffect() {
+    Api dev = as(cluster.access().token());
+    List<Map<String, Object>> outcomes = new ArrayList<>();
+    for (String queue : List.of("owned", "foreign")) {
+      dev.enqueue(queue, "t", 1);
+      Object lease = dev.lease(queue, 1).getFirst().get("lease");
+      Map<String, Object> outcome = Map.of("lease", lease, "action", "complete");
+      outcomes.addAll(Collections.nCopies(outcomes.isEmpty() ? 1 : 10_000, outcome));
+    }
+    Api.Reply reply = as(OWNER).post("/v1/outcomes", "{'outcomes':%s}", outcomes);
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.statuses())
+        .containsOnlyOnce("ok")
+        .startsWith("ok")
+        .containsOnly("ok", "stale");
+  }
+
+  @Test
+  void aTokensFirstSqsCallSeesTheQueuesPresentAttributes() throws InterruptedException {
+    // Each thread of the gateway has its own client for a token.
+    for (int i = 0; i < 16; i++) {
+      try (HttpClient fresh = HttpClient.newBuilder().sslContext(tls).build()) {
+        new Api(fresh, List.of(cluster.nodes().getFirst().http()), List.of())
+            .with("authorization", "Bearer " + SELDOM)
+            .enqueue("earlier", "t", 1);
+      }
+    }
+    try (SqsClient dev = sqs("dev", cluster.access().token());
+        SqsClient seldom = sqs("seldom", SELDOM)) {
+      Map<String, String> delay = Map.of("DelaySeconds", "300");
+      String url =
+          dev.createQueue(r -> r.queueName("late").attributesWithStrings(delay)).queueUrl();
+      Thread.sleep(3_000);
+      String id = seldom.sendMessage(r -> r.queueUrl(url).messageBody("wait")).messageId();
+      assertThat(as(cluster.access().token()).get("/v1/jobs/" + id).ok().get("state").asString())
+          .isEqualTo("delayed");
+    }
   }
 
   private static void assertRefused(SqsClient sqs, String url, String code) {

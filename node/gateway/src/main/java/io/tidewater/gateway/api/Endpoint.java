@@ -79,6 +79,8 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
       case "/v1/jobs" -> Route.Kind.ENQUEUE;
       case "/v1/outcomes" -> Route.Kind.OUTCOMES;
       case "/v1/restore" -> Route.Kind.UPLOAD;
+      case "/v1/leases" -> Route.Kind.POLL;
+      case "/v1/waiting", "/v1/dead" -> Route.Kind.LISTING;
       default -> Route.Kind.OTHER;
     };
   }

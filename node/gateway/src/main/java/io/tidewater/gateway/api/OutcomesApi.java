@@ -100,7 +100,11 @@ final class OutcomesApi {
             case "release" -> new Outcome(token, Action.RELEASE, "", retryMillis);
             default -> null;
           };
-      return new Item(outcome, "action must be complete, fail, extend or release");
+      String problem =
+          outcome == null
+              ? "action must be complete, fail, extend or release"
+              : Limits.check(outcome);
+      return problem == null ? new Item(outcome, "") : new Item(null, problem);
     } catch (IllegalArgumentException e) {
       return new Item(null, String.valueOf(e.getMessage()));
     }

@@ -14,9 +14,13 @@ import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.access.Token;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one token sees it. Nodes check rights, as they do for any client.
  *
  * @param token null if none is needed
+ * @param moveBytes the memory for messages on their way to dead-letter queues
  */
-public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLists) {
+public record Cluster(
+    Tidewater client, @Nullable Token token, TypeLists typeLists, Semaphore moveBytes) {
   /** An election takes about a second, so statistics wait this long for a missing shard. */
   private static final Duration STATS_WAIT = Duration.ofMillis(2_500);
 
@@ -63,13 +69,19 @@ public record Cluster(Tidewater client, @Nullable Token token, TypeLists typeLis
     var demand =
         new Demand(poll.queue, types, poll.max, poll.leaseMillis, poll.visibilityTimeouts, tag);
     CompletableFuture<List<Delivery>> jobs = client.leases().lease(demand, poll.waitMillis).jobs();
-    var _ = jobs.whenComplete((_, _) -> typeLists.release(types));
+    // The request may outlive this poll, and must not keep its jobs.
+    AtomicReference<@Nullable Future<?>> waiting = new AtomicReference<>(jobs);
+    var _ =
+        jobs.whenComplete((_, _) -> {
+          waiting.set(null);
+          typeLists.release(types);
+        });
     CompletableFuture<List<Delivery>> answer =
         jobs.exceptionallyCompose(failure ->
             jobs.isCancelled()
                 ? completedFuture(List.of())
                 : CompletableFuture.failedFuture(failure));
-    caller.whenAbandoned(() -> jobs.cancel(false));
+    caller.whenAbandoned(() -> Optional.ofNullable(waiting.get()).ifPresent(w -> w.cancel(false)));
     return answer;
   }
 

@@ -11,6 +11,7 @@ import io.tidewater.transport.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ public final class Clusters implements AutoCloseable {
   private final Supplier<Tokens> tokens;
   private final Transport transport;
   private final TypeLists typeLists = new TypeLists(Runtime.getRuntime().maxMemory() / 16);
+  private final Semaphore moveBytes =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 128 << 20));
   private final Supplier<Tidewater.Builder> builders;
   private final Map<Key, Tidewater> clients = new ConcurrentHashMap<>();
 
@@ -43,7 +46,7 @@ public final class Clusters implements AutoCloseable {
   public Cluster of(@Nullable Token token) {
     Key key = new Key(token == null ? "" : token.secret(), nearestLoop());
     Tidewater known = clients.get(key);
-    return new Cluster(known != null ? known : open(key), token, typeLists);
+    return new Cluster(known != null ? known : open(key), token, typeLists, moveBytes);
   }
 
   @Override
@@ -67,7 +70,13 @@ public final class Clusters implements AutoCloseable {
         requireNonNull(clients.remove(old)).abort();
       }
     }
-    return clients.computeIfAbsent(
-        key, _ -> builders.get().token(key.secret).transport(transport, key.loop).build());
+    return clients.computeIfAbsent(key, this::connect);
+  }
+
+  private Tidewater connect(Key key) {
+    Tidewater client = builders.get().token(key.secret).transport(transport, key.loop).build();
+    // From here on it follows the map, so no request meets an old one, and all clients share one.
+    var _ = client.admin().async().cachedTopology();
+    return client;
   }
 }

@@ -1,22 +1,30 @@
 package io.tidewater.gateway.http;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Memory for request bodies, shared by connections. While it is spent, connections stop reading, so
- * senders wait in their sockets and none is refused. Half-read bodies could fill it with none able
- * to finish, so one request at a time may overdraw. Thread-safe.
+ * Memory for requests, shared by connections. One that finds no room stops reading, so senders wait
+ * in their sockets and none is refused. A request may be larger than all of it, and half-read
+ * bodies could fill it with none able to finish, so one at a time may overdraw. What that one holds
+ * does not count against the others. Thread-safe.
  */
 final class BodyBudget {
+  private record Wish(long bytes, Runnable granted) {}
+
   private final long limitBytes;
-  private final Map<Claim, Runnable> waiting = new LinkedHashMap<>();
-  private long usedBytes;
+  private final Map<Claim, Wish> waiting = new LinkedHashMap<>();
+
+  /** By all but the one that overdraws. */
+  private long countedBytes;
+
+  /** No waiter needs less, so with less room the line need not be searched. */
+  private long leastWantedBytes = Long.MAX_VALUE;
+
   private @Nullable Claim overdrawing;
 
   BodyBudget(long limitBytes) {
@@ -24,62 +32,76 @@ final class BodyBudget {
   }
 
   synchronized long usedBytes() {
-    return usedBytes;
+    return countedBytes + (overdrawing == null ? 0 : overdrawing.bytes);
+  }
+
+  synchronized boolean hasWaiters() {
+    return !waiting.isEmpty();
+  }
+
+  private List<Runnable> admitWaiters() {
+    List<Runnable> granted = new ArrayList<>();
+    Iterator<Map.Entry<Claim, Wish>> line = waiting.entrySet().iterator();
+    while (line.hasNext()
+        && (overdrawing == null || limitBytes - countedBytes >= leastWantedBytes)) {
+      Map.Entry<Claim, Wish> next = line.next();
+      if (next.getKey().take(next.getValue().bytes)) {
+        granted.add(next.getValue().granted);
+        line.remove();
+      }
+    }
+    leastWantedBytes = waiting.isEmpty() ? Long.MAX_VALUE : leastWantedBytes;
+    return granted;
   }
 
   /** One request's share. */
   final class Claim {
     private long bytes;
 
-    void add(long more) {
+    /** Whether it now holds so much in all. If not, {@code granted} runs once it does. */
+    boolean growTo(long total, Runnable granted) {
       synchronized (BodyBudget.this) {
-        bytes += more;
-        usedBytes += more;
-      }
-    }
-
-    /** If not, {@code askAgain} runs later, on any thread. */
-    boolean mayGrow(Runnable askAgain) {
-      synchronized (BodyBudget.this) {
-        if (usedBytes >= limitBytes && overdrawing == null) {
-          overdrawing = this;
-        }
-        if (usedBytes < limitBytes || equals(overdrawing)) {
+        if (take(total)) {
+          waiting.remove(this);
           return true;
         }
-        waiting.put(this, askAgain);
+        waiting.put(this, new Wish(total, granted));
+        leastWantedBytes = Math.min(leastWantedBytes, total - bytes);
         return false;
       }
     }
 
-    /** Keeps only what the reply takes. An overdraft stays with it, so that they cannot pile up. */
+    /** An overdraft ends once the rest fits. */
     void shrinkTo(long most) {
-      giveBack(most, false);
-    }
-
-    void release() {
-      giveBack(0, true);
-    }
-
-    private void giveBack(long keptMax, boolean ended) {
-      List<Runnable> woken = new ArrayList<>();
+      List<Runnable> granted;
       synchronized (BodyBudget.this) {
-        long kept = Math.min(bytes, keptMax);
-        usedBytes -= bytes - kept;
-        bytes = kept;
-        waiting.remove(this);
-        if (ended && equals(overdrawing)) {
+        long kept = Math.min(bytes, most);
+        if (!equals(overdrawing)) {
+          countedBytes -= bytes - kept;
+        } else if (countedBytes + kept <= limitBytes) {
+          countedBytes += kept;
           overdrawing = null;
         }
-        if (usedBytes < limitBytes) {
-          woken.addAll(waiting.values());
-          waiting.clear();
-        } else if (overdrawing == null && !waiting.isEmpty()) {
-          overdrawing = waiting.keySet().iterator().next();
-          woken.add(requireNonNull(waiting.remove(overdrawing)));
+        bytes = kept;
+        waiting.remove(this);
+        granted = admitWaiters();
+      }
+      granted.forEach(Runnable::run);
+    }
+
+    private boolean take(long total) {
+      if (total > bytes && !equals(overdrawing)) {
+        if (countedBytes + total - bytes <= limitBytes) {
+          countedBytes += total - bytes;
+        } else if (overdrawing == null) {
+          countedBytes -= bytes;
+          overdrawing = this;
+        } else {
+          return false;
         }
       }
-      woken.forEach(Runnable::run);
+      bytes = Math.max(bytes, total);
+      return true;
     }
   }
 }

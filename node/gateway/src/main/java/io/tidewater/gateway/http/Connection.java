@@ -16,6 +16,8 @@ import io.netty.util.ReferenceCountUtil;
 import io.tidewater.gateway.http.Watchdog.Phase;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,16 +41,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final ArrayDeque<Exchange> running = new ArrayDeque<>();
   private @Nullable Exchange reading;
+  private @Nullable Future<?> strangersTimer;
   private boolean ending;
   private boolean inputEnded;
   private boolean advancing;
+  private volatile boolean stranger;
 
   Connection(HttpServer server, Route.Picker routes, Channel channel, boolean secure) {
     this.server = server;
     this.routes = routes;
     this.channel = channel;
     this.secure = secure;
-    surplus = server.traffic.connections.incrementAndGet() > server.limits.connections();
+    surplus =
+        server.traffic.connections.incrementAndGet() > server.limits.connections()
+            && !server.traffic.strangers.evictOne();
+    stranger = routes.needsTokens();
+    if (stranger && !surplus) {
+      server.traffic.strangers.add(channel);
+    }
     watchdog = new Watchdog(channel, server.limits, this::timedOut);
     writer = new ReplyWriter(server, channel, this::advance);
   }
@@ -78,6 +88,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     server.traffic.connections.decrementAndGet();
+    server.traffic.strangers.remove(channel);
     stopReading();
     List.copyOf(running).forEach(exchange -> exchange.request.abandon());
     advance();
@@ -134,7 +145,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (!held.isEmpty()) {
       if (held.element() instanceof HttpRequest head && reading == null) {
         watchdog.enter(Phase.SERVER);
-        reading = new Exchange(server, routes, head, secure, channel.remoteAddress());
+        Request request = new Request(head, secure, channel.remoteAddress(), this::vouch);
+        reading = new Exchange(server, routes, request, stranger);
+        if (stranger) {
+          watchStranger(reading);
+        }
       }
       Exchange exchange = requireNonNull(reading);
       Throwable fault = held.element().decoderResult().cause();
@@ -158,10 +173,41 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** For any thread. */
+  private void vouch() {
+    if (stranger) {
+      stranger = false;
+      server.traffic.strangers.remove(channel);
+    }
+  }
+
+  /** A signature covers its body, so until the end nobody knows whether the sender has a token. */
+  private void watchStranger(Exchange exchange) {
+    if (exchange.declaredBytes == 0) {
+      return;
+    }
+    Runnable check =
+        () -> {
+          if (stranger && exchange.equals(reading) && exchange.isInTheWay()) {
+            end(
+                new HttpError(
+                    503, "busy", "too many unchecked bodies are arriving; send it again"));
+            advance();
+          } else if (stranger && exchange.equals(reading)) {
+            watchStranger(exchange);
+          }
+        };
+    if (strangersTimer != null) {
+      strangersTimer.cancel(false);
+    }
+    strangersTimer =
+        channel.eventLoop().schedule(check, Strangers.GRACE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
   private boolean mayTake(Exchange exchange) {
     if (exchange.hasBegun()) {
-      return !(held.element() instanceof HttpContent content && content.content().isReadable())
-          || exchange.hasRoom(() -> channel.eventLoop().execute(this::advance));
+      return exchange.hasRoomFor(
+          (HttpContent) held.element(), () -> channel.eventLoop().execute(this::advance));
     }
     return !writer.isBackedUp()
         && (running.isEmpty()
@@ -171,10 +217,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void take(Exchange exchange, HttpContent content) {
+    boolean hadBytes = content.content().isReadable();
     boolean fits = exchange.append(content.content());
     content.release();
     if (!fits) {
       end(tooLarge());
+    } else if (content instanceof LastHttpContent && hadBytes) {
+      // Only now is it known how much room the request needs to run.
+      held.addFirst(LastHttpContent.EMPTY_LAST_CONTENT);
     } else if (content instanceof LastHttpContent) {
       reading = null;
       exchange.endBody();
@@ -238,7 +288,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     held.forEach(ReferenceCountUtil::release);
     held.clear();
     if (reading != null) {
-      reading.claim.release();
+      reading.keepOnly(0);
       reading.endBody();
       reading = null;
     }

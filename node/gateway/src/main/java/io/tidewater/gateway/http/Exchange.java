@@ -5,11 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import java.net.SocketAddress;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,12 @@ final class Exchange {
   /** Reading more JSON than this takes about a millisecond. */
   private static final int LIGHT_BYTES_MAX = 256 << 10;
 
+  /** What a page gathers, one more shard's reply, and their JSON. */
+  private static final int LISTING_BYTES = 12 << 20;
+
   final Request request;
   final long declaredBytes;
   final boolean expectsContinue;
-  final BodyBudget.Claim claim;
 
   /** Null if the request was refused on sight. */
   final @Nullable Route route;
@@ -30,17 +33,18 @@ final class Exchange {
   /** Null unless the route runs while its body arrives. */
   final @Nullable Upload upload;
 
+  private final BodyBudget bodies;
+  private final BodyBudget.Claim bodyClaim;
+  private final BodyBudget.Claim workClaim;
+  private boolean arrivesInPieces;
+  private boolean whole;
   private boolean keepAlive;
   private boolean begun;
   private @Nullable Response response;
 
-  Exchange(
-      HttpServer server,
-      Route.Picker routes,
-      HttpRequest head,
-      boolean secure,
-      SocketAddress from) {
-    request = new Request(head, secure, from);
+  Exchange(HttpServer server, Route.Picker routes, Request request, boolean fromStranger) {
+    this.request = request;
+    HttpRequest head = request.head();
     boolean sound = head.decoderResult().isSuccess();
     declaredBytes =
         sound
@@ -57,7 +61,16 @@ final class Exchange {
       }
     }
     route = picked;
-    claim = server.traffic.newClaim(kind());
+    boolean authenticated = picked != null && picked.isAuthenticated();
+    if (authenticated) {
+      request.vouch();
+    }
+    bodies =
+        fromStranger && !authenticated
+            ? server.traffic.strangersBodies
+            : server.traffic.bodiesOf(kind());
+    bodyClaim = bodies.new Claim();
+    workClaim = server.traffic.workOf(kind()).new Claim();
     upload = kind() == Route.Kind.UPLOAD ? request.startUpload() : null;
     // Its route may answer before the body has ended.
     keepAlive &= upload == null;
@@ -66,10 +79,16 @@ final class Exchange {
   /** A connection's last reply, for input that never became a request. */
   Exchange(HttpServer server, Response farewell) {
     request =
-        new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), false, null);
+        new Request(
+            new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
+            false,
+            null,
+            () -> {});
     declaredBytes = 0;
     expectsContinue = false;
-    claim = server.traffic.newClaim(Route.Kind.OTHER);
+    bodies = server.traffic.bodiesOf(Route.Kind.FIXED);
+    bodyClaim = bodies.new Claim();
+    workClaim = bodies.new Claim();
     route = null;
     upload = null;
     response = farewell;
@@ -103,7 +122,7 @@ final class Exchange {
   }
 
   private Route.Kind kind() {
-    return route == null ? Route.Kind.OTHER : route.kind();
+    return route == null ? Route.Kind.FIXED : route.kind();
   }
 
   /** Small enqueues may run together: they reach the client, and so the log, in order. */
@@ -118,9 +137,52 @@ final class Exchange {
     return upload == null && declaredBytes > HttpLimits.BODY_BYTES_MAX;
   }
 
-  /** If not, {@code askAgain} runs later, on any thread. */
-  boolean hasRoom(Runnable askAgain) {
-    return upload != null ? upload.hasRoom(askAgain) : claim.mayGrow(askAgain);
+  /**
+   * Whether this piece of the body may be taken, or, if it is the empty last one, whether the
+   * request may run. If not, {@code askAgain} runs later, on any thread.
+   */
+  boolean hasRoomFor(HttpContent piece, Runnable askAgain) {
+    int bytes = piece.content().readableBytes();
+    boolean last = piece instanceof LastHttpContent;
+    if (upload != null) {
+      return bytes == 0 || upload.hasRoom(askAgain);
+    }
+    if (bytes == 0) {
+      whole = last;
+      return !last || workClaim.growTo(workBytes(), askAgain);
+    }
+    if (!keepsBody()) {
+      return true;
+    }
+    int capacity = request.capacityWith(bytes, lengthMax());
+    // Each connection may hold one read, so a small request never waits for a slow sender.
+    arrivesInPieces = capacity > HttpLimits.READ_BYTES_MIN && !(last && request.length() == 0);
+    return !arrivesInPieces || bodyClaim.growTo(capacity, askAgain);
+  }
+
+  private long workBytes() {
+    return kind() == Route.Kind.LISTING
+        ? LISTING_BYTES
+        : request.overheadBytes() + (arrivesInPieces ? 0 : request.capacityWith(0, lengthMax()));
+  }
+
+  private boolean keepsBody() {
+    return kind() != Route.Kind.FIXED && kind() != Route.Kind.LISTING;
+  }
+
+  private long lengthMax() {
+    return declaredBytes < 0 ? HttpLimits.BODY_BYTES_MAX : declaredBytes;
+  }
+
+  /** Whether its body is unfinished, in memory that it or others wait for. */
+  boolean isInTheWay() {
+    return arrivesInPieces && !whole && bodies.hasWaiters();
+  }
+
+  /** Gives back its memory, but for so much. */
+  void keepOnly(long bytes) {
+    bodyClaim.shrinkTo(0);
+    workClaim.shrinkTo(bytes);
   }
 
   /** No more of its body will be read. */
@@ -132,7 +194,7 @@ final class Exchange {
 
   /** Returns false if the body has grown too large. */
   boolean append(ByteBuf bytes) {
-    if (route == null || !bytes.isReadable()) {
+    if (!keepsBody() || !bytes.isReadable()) {
       return true;
     }
     if (upload != null) {
@@ -142,7 +204,7 @@ final class Exchange {
     if (request.length() + bytes.readableBytes() > HttpLimits.BODY_BYTES_MAX) {
       return false;
     }
-    claim.add(request.append(bytes, declaredBytes < 0 ? HttpLimits.BODY_BYTES_MAX : declaredBytes));
+    request.append(bytes, lengthMax());
     return true;
   }
 
@@ -166,8 +228,8 @@ final class Exchange {
       return CompletableFuture.failedFuture(e);
     } finally {
       request.dropBody();
-      if (chosen.kind() == Route.Kind.OTHER) {
-        claim.release();
+      if (chosen.kind() == Route.Kind.POLL) {
+        keepOnly(0);
       }
     }
   }

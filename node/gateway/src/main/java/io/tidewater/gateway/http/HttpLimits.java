@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * What one server allows.
  *
- * @param bufferBytes for enqueues, and again for replies that sockets have not yet taken; outcomes
- *     and other requests each have half as much
+ * @param bufferBytes for enqueues' bodies, for what they become, and for replies that sockets have
+ *     not yet taken; each other kind of request has a quarter as much
  * @param patience for a request's head, for each {@link #PROGRESS_BYTES} of its body, and for a
  *     reader to take any of its reply
  * @param idle how long a connection may go without a request

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a server holds and has answered. Thread-safe. */
 public final class HttpTraffic {
@@ -16,13 +17,26 @@ public final class HttpTraffic {
   final AtomicLong unsentBytes = new AtomicLong();
   final AtomicInteger connections = new AtomicInteger();
 
-  private final Map<Route.Kind, BodyBudget> budgets = new EnumMap<>(Route.Kind.class);
+  final Strangers strangers = new Strangers();
+
+  /** For bodies whose senders may have no token. */
+  final BodyBudget strangersBodies;
+
+  /** For bodies that take several reads, and so are held at their senders' pace. */
+  private final Map<Route.Kind, BodyBudget> bodies = new EnumMap<>(Route.Kind.class);
+
+  /** For what whole requests become. */
+  private final Map<Route.Kind, BodyBudget> work = new EnumMap<>(Route.Kind.class);
+
   private final Map<Integer, LongAdder> replies = new ConcurrentHashMap<>();
 
   HttpTraffic(long bufferBytes) {
     for (Route.Kind kind : Route.Kind.values()) {
-      budgets.put(kind, new BodyBudget(kind == Route.Kind.ENQUEUE ? bufferBytes : bufferBytes / 2));
+      long bytes = kind == Route.Kind.ENQUEUE ? bufferBytes : bufferBytes / 4;
+      bodies.put(kind, new BodyBudget(bytes));
+      work.put(kind, new BodyBudget(bytes));
     }
+    strangersBodies = new BodyBudget(bufferBytes / 2);
   }
 
   public int connections() {
@@ -30,7 +44,11 @@ public final class HttpTraffic {
   }
 
   public long bufferedBytes() {
-    return budgets.values().stream().mapToLong(BodyBudget::usedBytes).sum() + unsentBytes.get();
+    return Stream.concat(bodies.values().stream(), work.values().stream())
+            .mapToLong(BodyBudget::usedBytes)
+            .sum()
+        + strangersBodies.usedBytes()
+        + unsentBytes.get();
   }
 
   public Map<Integer, Long> repliesByStatus() {
@@ -38,8 +56,12 @@ public final class HttpTraffic {
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().sum()));
   }
 
-  BodyBudget.Claim newClaim(Route.Kind kind) {
-    return requireNonNull(budgets.get(kind)).new Claim();
+  BodyBudget bodiesOf(Route.Kind kind) {
+    return requireNonNull(bodies.get(kind));
+  }
+
+  BodyBudget workOf(Route.Kind kind) {
+    return requireNonNull(work.get(kind));
   }
 
   void countReply(int status) {

@@ -66,7 +66,7 @@ final class ReplyWriter {
     }
     ByteBuf body = wanted ? render(response) : null;
     if (body == null) {
-      exchange.claim.release();
+      exchange.keepOnly(0);
       undo(response);
       var _ = channel.close();
       return;
@@ -95,14 +95,15 @@ final class ReplyWriter {
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), body);
     message.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, bytes);
     describe(exchange, response, message.headers());
-    exchange.claim.shrinkTo(bytes);
+    // A reply that can be refused has its bound above. The others keep their senders waiting.
+    exchange.keepOnly(repeatable ? 0 : bytes);
     unwritten++;
     server.traffic.unsentBytes.addAndGet(bytes);
     channel
         .write(message)
         .addListener(written -> {
           unwritten--;
-          exchange.claim.release();
+          exchange.keepOnly(0);
           server.traffic.unsentBytes.addAndGet(-bytes);
           if (!written.isSuccess()) {
             // A caller that hangs up is no news.
@@ -140,7 +141,7 @@ final class ReplyWriter {
       return;
     }
     exchange.makeLast();
-    exchange.claim.release();
+    exchange.keepOnly(0);
     var start =
         new DefaultHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));

@@ -27,11 +27,14 @@ public final class Request {
   private final boolean secure;
   private final CompletableFuture<@Nullable Void> abandoned = new CompletableFuture<>();
   private final @Nullable SocketAddress from;
+  private final Runnable vouch;
   private byte[] body = NO_BODY;
   private int length;
+  private long overheadBytes;
   private @Nullable Upload upload;
 
-  Request(HttpRequest head, boolean secure, @Nullable SocketAddress from) {
+  Request(HttpRequest head, boolean secure, @Nullable SocketAddress from, Runnable vouch) {
+    this.vouch = vouch;
     this.from = from;
     this.head = head;
     this.secure = secure;
@@ -51,6 +54,11 @@ public final class Request {
   public void audit(@Nullable Token token, String action) {
     AUDIT.info(
         "{} at {} sends {}", token == null ? "a client" : token, from, Text.printable(action));
+  }
+
+  /** Says that the caller has a valid token, so that its connection is a stranger's no more. */
+  public void vouch() {
+    vouch.run();
   }
 
   /** The caller's IP address, or nothing if that is not known. */
@@ -100,19 +108,26 @@ public final class Request {
     return length;
   }
 
-  /**
-   * Returns how much more memory to allow for the request. That follows what has arrived, never the
-   * declared size, and includes what the JSON becomes once it is read.
-   */
-  long append(ByteBuf bytes, long lengthMax) {
+  /** The body's memory with so much more. That follows what arrives, never the declared size. */
+  int capacityWith(int moreBytes, long lengthMax) {
+    long needed = (long) length + moreBytes;
+    return needed <= body.length ? body.length : (int) Math.min(lengthMax, 2 * needed);
+  }
+
+  /** What the JSON takes beyond its own size, once it is read. */
+  long overheadBytes() {
+    return overheadBytes;
+  }
+
+  void append(ByteBuf bytes, long lengthMax) {
     int from = length;
-    int capacityBefore = body.length;
+    int capacity = capacityWith(bytes.readableBytes(), lengthMax);
     length += bytes.readableBytes();
-    if (length > body.length) {
-      body = Arrays.copyOf(body, (int) Math.min(lengthMax, 4L * length));
+    if (capacity > body.length) {
+      body = Arrays.copyOf(body, capacity);
     }
     bytes.getBytes(bytes.readerIndex(), body, from, length - from);
-    return body.length - capacityBefore + JsonInput.overheadOf(body, from, length);
+    overheadBytes += JsonInput.overheadOf(body, from, length);
   }
 
   void dropBody() {

@@ -5,19 +5,33 @@ import java.util.concurrent.CompletableFuture;
 
 /** What the server does with one request, as decided from its head. */
 public interface Route {
-  /** Each kind has its own memory, so that none waits behind another. */
+  /**
+   * Each kind has its own memory, so that none waits behind another. A request holds its share
+   * until it is answered.
+   */
   enum Kind {
-    /** Holds its memory until its reply is sent. Several that are pipelined may run at once. */
+    /** Several that are pipelined may run at once. */
     ENQUEUE,
-    /** Holds its memory until its reply is sent. */
     OUTCOMES,
     /** Has a body of any size, which its route reads from {@link Request#upload} as it arrives. */
     UPLOAD,
-    /** May wait for long, so it gives its memory back as soon as it has been read. */
+    /**
+     * May wait for long, so it keeps only a little of its body, and gives its share back at once.
+     */
+    POLL,
+    /** Gathers a page of jobs, for which it has room before it starts. Its body is not kept. */
+    LISTING,
+    /** Its reply is known from its head, and needs no token. Its body is not kept. */
+    FIXED,
     OTHER
   }
 
   Kind kind();
+
+  /** Whether the head showed a valid token. If the body does, see {@link Request#vouch}. */
+  default boolean isAuthenticated() {
+    return true;
+  }
 
   /** Must not block. It may throw what {@link #explain} understands. */
   CompletableFuture<Response> answer(Request request);
@@ -28,5 +42,9 @@ public interface Route {
   interface Picker {
     /** Throws {@link HttpError} to refuse a request without keeping its body. */
     Route pick(HttpRequest head);
+
+    default boolean needsTokens() {
+      return false;
+    }
   }
 }

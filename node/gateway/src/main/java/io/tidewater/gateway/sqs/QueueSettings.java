@@ -149,9 +149,9 @@ record QueueSettings(Policy policy) {
     return with(null, labels);
   }
 
-  /** All that is left of a deleted queue, which is the time. */
-  static QueueSettings deleted() {
-    return new QueueSettings(Policy.EMPTY)
+  /** A deleted queue keeps only the time, and its disk quota, which is not its admin's to lift. */
+  QueueSettings deleted() {
+    return new QueueSettings(Policy.EMPTY.withQueueQuota(policy.queueQuotaBytes()))
         .with(null, Map.of(PREFIX + DELETED, Long.toString(System.currentTimeMillis())));
   }
 

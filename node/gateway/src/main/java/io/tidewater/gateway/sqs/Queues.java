@@ -130,7 +130,7 @@ final class Queues {
   static CompletableFuture<Response> delete(SqsCall call) {
     StoredSettings.forgetDeleted(call);
     return purge(call)
-        .thenCompose(_ -> StoredSettings.update(call, call.queue(), _ -> QueueSettings.deleted()))
+        .thenCompose(_ -> StoredSettings.update(call, call.queue(), QueueSettings::deleted))
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 

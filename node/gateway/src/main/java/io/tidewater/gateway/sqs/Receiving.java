@@ -10,22 +10,25 @@ import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** ReceiveMessage. As in SQS, this is also when a message moves to its dead-letter queue. */
 final class Receiving {
   private static final long MOVE_AGAIN_MILLIS = 10_000;
+  private static final long NO_ROOM_MILLIS = 500;
 
   private Receiving() {}
 
-  static CompletableFuture<Response> receive(SqsCall call) {
-    String queue = call.queue();
-    SqsInput input = call.input();
+  static CompletableFuture<Response> receive(SqsCall whole) {
+    String queue = whole.queue();
+    SqsInput input = whole.input();
     int max = (int) input.number("MaxNumberOfMessages", 1, SqsInput.ENTRIES_MAX, 1);
     long leaseMillis =
         input.has("VisibilityTimeout")
@@ -34,12 +37,11 @@ final class Receiving {
                 1000
                     * input.number("VisibilityTimeout", 0, QueueSettings.VISIBILITY_SECONDS_MAX, 0))
             : 0;
+    long askedSeconds = input.number("WaitTimeSeconds", 0, QueueSettings.WAIT_SECONDS_MAX, -1);
+    SqsCall call = new SqsCall(whole.request(), whole.cluster(), input.wantedNames());
     return call.settings(queue)
         .thenCompose(settings -> {
-          long waitMillis =
-              1000
-                  * input.number(
-                      "WaitTimeSeconds", 0, QueueSettings.WAIT_SECONDS_MAX, settings.waitSeconds());
+          long waitMillis = 1000 * (askedSeconds < 0 ? settings.waitSeconds() : askedSeconds);
           return poll(
               call,
               new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis, true),
@@ -50,7 +52,7 @@ final class Receiving {
                     jobs.isEmpty()
                         ? SqsReplies.EMPTY
                         : JsonObject.listing(
-                            "Messages", jobs, job -> Messages.toMessage(job, input)))
+                            "Messages", jobs, job -> Messages.toMessage(job, call.input())))
                 .ifUndelivered(() -> call.cluster().release(jobs)));
   }
 
@@ -72,7 +74,7 @@ final class Receiving {
           CompletableFuture<?> moved =
               spent.isEmpty()
                   ? completedFuture(spent)
-                  : move(call.cluster(), spent, redrive.target());
+                  : moveWhatFits(call.cluster(), spent, redrive.target());
           if (!kept.isEmpty()) {
             return completedFuture(kept);
           }
@@ -92,6 +94,36 @@ final class Receiving {
                     settings);
           });
         });
+  }
+
+  /** The others go back, and then this takes a moment, so that the poll does not fetch more. */
+  private static CompletableFuture<?> moveWhatFits(
+      Cluster cluster, List<Delivery> jobs, String target) {
+    List<Delivery> moving = new ArrayList<>();
+    List<Outcome> later = new ArrayList<>();
+    for (Delivery job : jobs) {
+      if (cluster.moveBytes().tryAcquire(bytesOf(job))) {
+        moving.add(job);
+      } else {
+        later.add(new Outcome(job.lease(), Action.RELEASE, "", NO_ROOM_MILLIS));
+      }
+    }
+    int bytes = moving.stream().mapToInt(Receiving::bytesOf).sum();
+    CompletableFuture<?> moved =
+        (moving.isEmpty() ? completedFuture(moving) : move(cluster, moving, target))
+            .whenComplete((_, _) -> cluster.moveBytes().release(bytes));
+    return later.isEmpty()
+        ? moved
+        : CompletableFuture.allOf(
+            moved,
+            cluster.report(later),
+            new CompletableFuture<>()
+                .completeOnTimeout(later, NO_ROOM_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  /** A message, its compressed copy, and their headers. */
+  private static int bytesOf(Delivery job) {
+    return 2 * (job.job().payload().length + Limits.HEADER_BYTES_MAX);
   }
 
   /** The original is completed only once its copy is saved; otherwise it is retried. */

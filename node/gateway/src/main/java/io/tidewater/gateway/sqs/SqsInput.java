@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ final class SqsInput {
   static final int ENTRIES_MAX = 10;
 
   private static final int ITEMS_READ_MAX = 256;
+  private static final int WANTED_NAMES_MAX = 64;
+  private static final int WANTED_CHARS_MAX = 4_096;
   private static final Pattern ENTRY_ID = Pattern.compile("[\\w-]{1,80}");
 
   private final Map<String, String> strings = new HashMap<>();
@@ -103,6 +106,22 @@ final class SqsInput {
       throw SqsError.invalid(name + " must be from " + min + " to " + max + ", got " + value);
     }
     return value == null ? ifAbsent : value;
+  }
+
+  /** Only the names of the attributes that it asks for, since no budget counts a waiting poll. */
+  SqsInput wantedNames() {
+    List<String> all =
+        Stream.concat(attributeNames.stream(), messageAttributeNames.stream()).toList();
+    if (all.size() > WANTED_NAMES_MAX
+        || all.stream().mapToLong(String::length).sum() > WANTED_CHARS_MAX) {
+      throw SqsError.invalid(
+          "the names of attributes must be at most %d, and %d characters in all"
+              .formatted(WANTED_NAMES_MAX, WANTED_CHARS_MAX));
+    }
+    SqsInput names = new SqsInput();
+    names.attributeNames.addAll(attributeNames);
+    names.messageAttributeNames = messageAttributeNames;
+    return names;
   }
 
   boolean wantsAttribute(String name) {

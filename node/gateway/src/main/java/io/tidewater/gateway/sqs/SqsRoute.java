@@ -47,9 +47,17 @@ public final class SqsRoute implements Route {
     if (action.startsWith("SendMessage")) {
       return Kind.ENQUEUE;
     }
+    if (action.equals("ReceiveMessage")) {
+      return Kind.POLL;
+    }
     return action.startsWith("DeleteMessage") || action.startsWith("ChangeMessage")
         ? Kind.OUTCOMES
         : Kind.OTHER;
+  }
+
+  @Override
+  public boolean isAuthenticated() {
+    return false;
   }
 
   @Override
@@ -62,6 +70,7 @@ public final class SqsRoute implements Route {
         tokens.isOpen()
             ? null
             : SignatureV4.verify(request.head(), request.body(), tokens, Instant.now());
+    request.vouch();
     SqsCall call = new SqsCall(request, clusters.of(token), request.json(SqsInput::read));
     if (OPERATORS_CHANGES.contains(action)) {
       request.audit(token, "the SQS action " + action);

@@ -18,6 +18,7 @@ class BodyBudgetTest {
   private static final class Sender {
     final BodyBudget.Claim claim;
     int readsLeft;
+    long bytes;
     boolean replied;
     boolean parked;
 
@@ -29,9 +30,9 @@ class BodyBudgetTest {
     /** Returns whether it has ended. */
     boolean step() {
       if (readsLeft > 0) {
-        parked = !claim.mayGrow(() -> parked = false);
+        parked = !claim.growTo(bytes + READ, () -> parked = false);
         if (!parked) {
-          claim.add(READ);
+          bytes += READ;
           readsLeft--;
         }
         return false;
@@ -60,7 +61,7 @@ class BodyBudgetTest {
             .isTrue();
         Sender sender = senders.get(random.nextInt(senders.size()));
         if (random.nextInt(500) == 0 || (!sender.parked && sender.step())) {
-          sender.claim.release();
+          sender.claim.shrinkTo(0);
           senders.remove(sender);
         }
         assertThat(budget.usedBytes())

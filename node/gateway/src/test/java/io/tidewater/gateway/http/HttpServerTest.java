@@ -42,6 +42,7 @@ class HttpServerTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   private final List<RawHttp> clients = new CopyOnWriteArrayList<>();
+  private boolean needsTokens;
   private HttpServer server;
   private InetSocketAddress address;
 
@@ -54,7 +55,17 @@ class HttpServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             transport.group(),
             null,
-            this::route);
+            new Route.Picker() {
+              @Override
+              public Route pick(HttpRequest head) {
+                return route(head);
+              }
+
+              @Override
+              public boolean needsTokens() {
+                return needsTokens;
+              }
+            });
   }
 
   private void start() throws IOException {
@@ -107,6 +118,79 @@ class HttpServerTest {
     }
     for (Future<RawHttp.Reply> reply : replies) {
       assertThat(reply.get()).isEqualTo(new RawHttp.Reply(200, Integer.toString(BUFFER_BYTES)));
+    }
+  }
+
+  @Test
+  void aSenderThatStallsInALargeBodyHoldsUpNoOther() throws Exception {
+    start();
+    stall("/echo", "", 1);
+    for (int bytes : List.of(10, BUFFER_BYTES / 8)) {
+      assertThat(connect().send(post("/echo", "x".repeat(bytes))).reply().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void manySuchSendersHoldUpNoSmallRequest() throws Exception {
+    start();
+    stall("/echo", "", 8);
+    assertThat(connect().send(post("/echo", "small")).reply().body()).isEqualTo("small");
+  }
+
+  @Test
+  void bodiesThatMayHaveNoTokenHoldUpNobody() throws Exception {
+    needsTokens = true;
+    start();
+    stall("/echo", "Signed: yes\r\n", 8);
+    String large = post("/echo", "x".repeat(BUFFER_BYTES));
+    assertThat(connect().send(large).reply().status()).isEqualTo(200);
+    while (server.traffic.strangersBodies.hasWaiters()) {
+      Thread.sleep(10);
+    }
+    String signed = post("/echo", "x".repeat(50_000)).replace("Host:", "Signed: yes\r\nHost:");
+    assertThat(connect().send(signed).reply().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aConnectionThatShowsNoTokenGivesUpItsPlace() throws Exception {
+    needsTokens = true;
+    start();
+    RawHttp known = connect();
+    assertThat(known.send(post("/echo", "")).reply().status()).isEqualTo(200);
+    for (int i = 1; i < CONNECTIONS; i++) {
+      assertThat(connect().send(post("/missing", "")).reply().status()).isEqualTo(404);
+    }
+    Thread.sleep(Strangers.GRACE_MILLIS);
+    assertThat(connect().send(post("/echo", "")).reply().status()).isEqualTo(200);
+    assertThat(known.send(post("/echo", "")).reply().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aCrowdThatIsBeingRefusedHoldsFewDescriptors() throws Exception {
+    start();
+    for (int i = 0; i < 3 * CONNECTIONS; i++) {
+      connect();
+    }
+    for (int i = 0; i < 50; i++) {
+      Thread.sleep(10);
+      assertThat(server.traffic.connections()).isLessThan(2 * CONNECTIONS);
+    }
+    RawHttp last = clients.getLast();
+    for (RawHttp refused : clients.subList(CONNECTIONS + 8, clients.size() - 1)) {
+      refused.close();
+    }
+    assertThat(last.reply().body()).contains("too_many_connections");
+  }
+
+  /** Sends twice the budget of a body that never ends, from each of so many connections. */
+  private void stall(String path, String headers, int senders) throws Exception {
+    String head = "POST " + path + " HTTP/1.1\r\n" + headers + "Content-Length: 9000000\r\n\r\n";
+    for (int i = 0; i < senders; i++) {
+      RawHttp sender = connect();
+      var _ = threads.submit(() -> sender.send(head + "x".repeat(2 * BUFFER_BYTES)));
+    }
+    while (server.traffic.bufferedBytes() < 2 * BUFFER_BYTES) {
+      Thread.sleep(10);
     }
   }
 
@@ -259,6 +343,11 @@ class HttpServerTest {
       @Override
       public Kind kind() {
         return head.uri().equals("/enqueue") ? Kind.ENQUEUE : Kind.OTHER;
+      }
+
+      @Override
+      public boolean isAuthenticated() {
+        return !head.headers().contains("Signed");
       }
 
       @Override

@@ -1,6 +1,7 @@
 package io.tidewater.server.net;
 
 import io.tidewater.control.AddressBook;
+import io.tidewater.server.runtime.Descriptors;
 import io.tidewater.server.security.Security;
 import io.tidewater.transport.Acceptor;
 import io.tidewater.transport.Connection;
@@ -39,7 +40,7 @@ public final class NativeAcceptor implements Acceptor {
   /** Beyond the limit on clients there is room for peers, so that a crowd cannot lock them out. */
   @Override
   public int connectionsMax() {
-    return connectionsMax + NetLimits.PEER_CONNECTIONS_MAX;
+    return connectionsMax + NetLimits.peerConnectionsFor(Descriptors.MAX);
   }
 
   @Override

@@ -7,12 +7,21 @@ package io.tidewater.server.net;
  * @param unansweredEnqueueBytes beyond this, connections that carry enqueues are not read
  */
 public record NetLimits(int connectionsMax, long socketBytes, long unansweredEnqueueBytes) {
-  static final int PEER_CONNECTIONS_MAX = 4_096;
+  private static final int PEER_CONNECTIONS_MAX = 4_096;
 
-  /** A crowd at one port must leave descriptors for the node's files and its peers. */
-  public static int connectionsFor(long memoryBytes, long descriptors) {
-    long spare = Math.max(descriptors / 2, descriptors - descriptors / 8 - PEER_CONNECTIONS_MAX);
-    return (int) Math.min(Math.min(memoryBytes / (128 << 10), spare), 100_000);
+  /**
+   * The clients of each port. Crowds at both must leave descriptors for the node's files and peers.
+   *
+   * @param asked 0 for as many as the memory allows
+   */
+  public static int connectionsFor(int asked, long memoryBytes, long descriptors) {
+    long spare = descriptors - descriptors / 4 - peerConnectionsFor(descriptors);
+    long wanted = asked > 0 ? asked : Math.min(memoryBytes / (128 << 10), 100_000);
+    return (int) Math.min(wanted, spare / 2);
+  }
+
+  static int peerConnectionsFor(long descriptors) {
+    return (int) Math.min(descriptors / 8, PEER_CONNECTIONS_MAX);
   }
 
   /** A buffer may be twice the size of the frame that grows in it. */
