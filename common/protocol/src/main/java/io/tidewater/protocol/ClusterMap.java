@@ -47,6 +47,10 @@ public record ClusterMap(
     return Records.with(ClusterMap.class, this, "definitions", others);
   }
 
+  public ClusterMap withVersion(long other) {
+    return Records.with(ClusterMap.class, this, "version", other);
+  }
+
   /** Why a feature is refused in a cluster that an earlier release could still join. */
   public static String needsFormat(String feature, int format) {
     return feature + " needs cluster format " + format + "; run `tidewater node raise-format`";

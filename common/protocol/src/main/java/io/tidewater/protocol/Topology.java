@@ -68,6 +68,16 @@ public final class Topology {
     return members.get(id);
   }
 
+  /**
+   * Whether the shard was dropped before it had a job. IDs rise, so a map of the shard's own era
+   * that lacks it and has a later one has not merely lost it.
+   */
+  public boolean hasFailedToForm(int shard) {
+    return !shardsById.containsKey(shard)
+        && Eras.ofShard(shard) == Eras.ofVersion(map.version())
+        && shardsById.keySet().stream().anyMatch(other -> other > shard);
+  }
+
   /** Also finds a shard that is forming, and so owns no hashes yet. */
   public ClusterMap.@Nullable Shard shard(int id) {
     return shardsById.get(id);

@@ -150,9 +150,14 @@ public final class Consensus implements Component {
    * with the longest founds the group anew. It must be called on every replica.
    */
   public void acceptRisk(int group) {
+    acceptRisk(group, 0);
+  }
+
+  /** For a group that is known to have reached an epoch, even if no replica remembers it. */
+  public void acceptRisk(int group, long epochUsed) {
     Replica replica = byGroup.get(group);
     if (replica != null) {
-      replica.acceptRisk();
+      replica.acceptRisk(epochUsed);
     }
   }
 

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one Raft group, as its {@link StateMachine} and the control plane use it. */
 public interface Group {
+  long HOLDS_NOTHING = Long.MAX_VALUE;
+
   /**
    * Between {@link StateMachine#startedLeading} and {@link StateMachine#stoppedLeading}, unless
    * handing over.
@@ -77,6 +79,15 @@ public interface Group {
    */
   void doubtIfAlone(@Nullable String reason);
 
+  /** It rises whenever an operator lets the group go on at a risk, and is 0 until then. */
+  long epoch();
+
+  /**
+   * A term of the history that this replica's entries and state belong to, or {@link
+   * #HOLDS_NOTHING}. Unlike {@link #term}, it does not rise with the mere news of a later one.
+   */
+  long heldTerm();
+
   /** Whether an operator has let the group go on at a risk since that term, as far as is known. */
   boolean acceptedLossSince(long term);
 
@@ -85,6 +96,9 @@ public interface Group {
    * entries that the others lack. It keeps them, and follows no leader until it is emptied.
    */
   boolean hasDiverged();
+
+  /** For a replica that learns otherwise than from a leader that it {@link #hasDiverged}. */
+  void diverge();
 
   /**
    * The machine holds state from that term's history which its log does not show. So the replica

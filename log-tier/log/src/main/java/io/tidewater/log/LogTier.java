@@ -7,6 +7,7 @@ import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.salvage.Departures;
 import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Storage;
@@ -54,6 +55,7 @@ public final class LogTier implements Component {
   private final KeptSegments kept;
   private final Storage storage;
   private final Salvage salvage;
+  private final Departures departures;
   private final Replica.Context context;
   private final Map<Integer, ShardStore> unopened;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -91,6 +93,7 @@ public final class LogTier implements Component {
     this.consensus = consensus;
     sizes = Sizes.of(quotaBytes, memoryBytes);
     salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
+    departures = new Departures(platform);
     quota = new Quota(platform, sizes, this::usage, consensus, ballast, salvage);
     kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
     storage =
@@ -127,11 +130,17 @@ public final class LogTier implements Component {
     return replica;
   }
 
+  /** Whether an open replica that the map does not list here is known to be needed no longer. */
+  public boolean mayRemove(int shard) {
+    return departures.isReleased(shard, Objects.requireNonNull(groups.get(shard)));
+  }
+
   /** Deletes a replica that has left its group for good. */
   public void remove(int shard) {
     consensus.remove(shard);
     unopened.remove(shard);
     groups.remove(shard);
+    departures.removed(shard);
     erasing.merge(shard, 1, Integer::sum);
     Replica replica = replicas.remove(shard);
     storage.names().shareAmong(replicas.size() + unopened.size());
@@ -189,6 +198,7 @@ public final class LogTier implements Component {
     Replica replica = replicas.get(message.shard());
     if (message instanceof LogMessage.ToSalvage answer) {
       salvage.receive(answer);
+      departures.receive(answer);
     } else if (replica != null) {
       replica.receive(from, message);
     }
@@ -225,6 +235,7 @@ public final class LogTier implements Component {
     kept.tick();
     quota.tick();
     salvage.tick(groups);
+    departures.tick(policies.topology());
     if (quota.isFull()) {
       replicas.forEach((shard, replica) ->
           salvage.makeRoom(

@@ -175,7 +175,7 @@ final class Replica implements StateMachine {
 
   /** After a commit, a majority has every job that the leader has. */
   private void answer(int asker, LogMessage.LossQuery query) {
-    if (leader != null) {
+    if (leader != null && (query.leaving() == null || !group.voters().contains(asker))) {
       var answer =
           new LogMessage.LossAnswer(shard, query.id(), group.acceptedLossSince(query.term()));
       leader.afterCommit(() -> platform.network().send(asker, answer));

@@ -38,6 +38,7 @@ public final class Control implements Component {
   private final Arrivals arrivals;
   private final Heartbeats heartbeats;
   private final Reception reception;
+  private final MapRecovery mapRecovery;
   private final AddressClaims addressClaims;
   private final Founding founding;
   private final Witnesses witnesses;
@@ -67,6 +68,7 @@ public final class Control implements Component {
     heartbeats =
         new Heartbeats(platform, book, cache, replicas, tiers, deputies, arrivals, self, boot);
     reception = new Reception(platform, book, cache, heartbeats, boot);
+    mapRecovery = new MapRecovery(platform.clock(), cache, heartbeats);
     addressClaims = new AddressClaims(platform, book, cache);
     founding = new Founding(platform, book, cache, replicas, self, reception::inviteLater);
     witnesses = new Witnesses(platform, book, cache, self.address(), boot);
@@ -158,6 +160,7 @@ public final class Control implements Component {
     switch (beat) {
       case Heartbeat heartbeat -> {
         witnesses.receive(heartbeat);
+        mapRecovery.heard(origin, heartbeat.mapVersion());
         reception.answer(heartbeat, controller());
       }
       case Update update -> {
@@ -166,6 +169,7 @@ public final class Control implements Component {
             !founding.mayBeFounder() || (control != null && control.group().leader() == origin);
         if (book.clusterId() == 0 ? mayJoin : book.clusterId() == update.clusterId()) {
           heartbeats.receive(origin, update);
+          mapRecovery.heard(origin, update.version());
         }
       }
     }
@@ -210,6 +214,7 @@ public final class Control implements Component {
     ControlMachine control = replicas.control();
     if (control != null) {
       control.tick();
+      mapRecovery.tick(control);
       witnesses.tick(control);
       discardIfRolledBack(control);
     }
@@ -244,7 +249,7 @@ public final class Control implements Component {
         || control.leadingTerm() == 0
         || control.map().version() == 0
         || !cache.isKept()
-        || control.map().version() < cache.version()) {
+        || !MapRecovery.isCurrent(control, cache)) {
       controller = null;
     } else if (controller == null || controller.term() != control.leadingTerm()) {
       controller = new Controller(platform, book, cache, heartbeats, control, pacing);

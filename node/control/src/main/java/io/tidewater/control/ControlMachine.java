@@ -35,7 +35,6 @@ final class ControlMachine implements StateMachine {
   private final Checkpoint recovered;
   private ClusterMap map;
   private long leadingTerm;
-  private long restoredVersion;
   private boolean checkpointWanted;
   private boolean writing;
   private boolean closed;
@@ -68,6 +67,11 @@ final class ControlMachine implements StateMachine {
     group.propose(DELTAS.encode(delta));
   }
 
+  void propose(ClusterMap whole) {
+    byte[] bytes = MAPS.encode(whole);
+    group.propose(ByteBuffer.allocate(1 + bytes.length).put(WHOLE_MAP).put(bytes).array());
+  }
+
   /** The replica is gone. Its file may still be written until {@link #isWriting} turns false. */
   void close() {
     closed = true;
@@ -97,7 +101,6 @@ final class ControlMachine implements StateMachine {
   }
 
   void tick() {
-    restoreFromCache();
     if (checkpointWanted
         && !writing
         && map.version() > 0
@@ -132,7 +135,6 @@ final class ControlMachine implements StateMachine {
   @Override
   public void startedLeading(long term) {
     leadingTerm = term;
-    restoredVersion = 0;
   }
 
   @Override
@@ -157,18 +159,6 @@ final class ControlMachine implements StateMachine {
   @Override
   public Room room() {
     return Room.AVAILABLE;
-  }
-
-  /** Every node caches the map, so an accepted loss of the group's log need not set it back. */
-  private void restoreFromCache() {
-    if (leadingTerm != 0
-        && Math.max(map.version(), restoredVersion) < cache.version()
-        && group.acceptedLossSince(0)
-        && group.canPropose()) {
-      restoredVersion = cache.version();
-      byte[] whole = MAPS.encode(cache.map());
-      group.propose(ByteBuffer.allocate(1 + whole.length).put(WHOLE_MAP).put(whole).array());
-    }
   }
 
   private void write(ControlMessage.State state, Runnable then) {

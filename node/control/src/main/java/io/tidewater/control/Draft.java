@@ -8,6 +8,7 @@ import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
 import io.tidewater.protocol.ClusterMap.Split;
 import io.tidewater.protocol.Definitions;
+import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.TypeName;
@@ -54,7 +55,7 @@ final class Draft {
     widths = new TreeMap<>(base.queueWidths());
     definitions = base.defined();
     formatVersion = base.formatVersion();
-    lastGroupId = groups.lastKey();
+    lastGroupId = Math.max(groups.lastKey(), Eras.shardIdBefore(Eras.ofVersion(base.version())));
   }
 
   ClusterMap base() {

@@ -7,6 +7,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Eras;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,10 @@ final class Replicas {
   private final Map<Integer, Group> open = new TreeMap<>();
   private final Set<Integer> unopened;
   private final Set<Integer> foundedHere = new TreeSet<>();
+
+  /** No longer listed here. They stay open, as the log cannot pass a replica that is not. */
+  private List<Integer> departing = List.of();
+
   private Map<Integer, ClusterMap.Shard> listed = new TreeMap<>();
   private @Nullable ControlMachine control;
   private @Nullable ControlMachine formerControl;
@@ -92,7 +97,7 @@ final class Replicas {
   void acceptRisk(int id) {
     if (open.containsKey(id)) {
       LOG.warn("An operator lets group {} stop waiting for its peers", id);
-      consensus.acceptRisk(id);
+      consensus.acceptRisk(id, id == CONTROL_GROUP ? Eras.ofVersion(cache.version()) : 0);
     }
   }
 
@@ -104,6 +109,11 @@ final class Replicas {
   /** Nearly free unless the map has changed. */
   void reconcile() {
     followMap();
+    for (int id : departing) {
+      if (open.containsKey(id) && (id == CONTROL_GROUP || tiers.mayRemoveShard(id))) {
+        remove(id);
+      }
+    }
     if (confirmed) {
       confirmed = false;
       // A leader on an old map would undo a move, and make a voter of a node that has left.
@@ -125,10 +135,11 @@ final class Replicas {
     if (cache.durable().version() > 0) {
       // After a crash, a map that still listed it would bring it back empty, with old peers.
       Set<Integer> kept = groupsHere(cache.durable()).keySet();
-      Stream.concat(open.keySet().stream(), unopened.stream())
-          .filter(id -> !listed.containsKey(id) && !kept.contains(id))
-          .toList()
-          .forEach(this::remove);
+      departing =
+          Stream.concat(open.keySet().stream(), unopened.stream())
+              .filter(id -> !listed.containsKey(id) && !kept.contains(id))
+              .toList();
+      departing.stream().filter(id -> id != CONTROL_GROUP).forEach(this::keepUntilReleased);
     }
     seenDurableVersion = cache.durable().version();
     Set<Integer> openable = groupsHere(cache.openable()).keySet();
@@ -138,10 +149,22 @@ final class Replicas {
       }
       Group group = open.get(shard.id());
       if (group != null) {
-        group.placedOn(shard.replicas());
-        group.aimFor(shard.target(), shard.preferredLeader());
+        steer(group, shard);
       }
     }
+  }
+
+  private void keepUntilReleased(int id) {
+    Group group = open.containsKey(id) ? open.get(id) : openShard(id, /* founds= */ false);
+    ClusterMap.Shard elsewhere = cache.topology().shard(id);
+    if (elsewhere != null) {
+      steer(group, elsewhere);
+    }
+  }
+
+  private static void steer(Group group, ClusterMap.Shard shard) {
+    group.placedOn(shard.replicas());
+    group.aimFor(shard.target(), shard.preferredLeader());
   }
 
   /** Whether the control group waits to hear that one of the groups here has changed. */
@@ -208,15 +231,20 @@ final class Replicas {
       boolean founds =
           cache.map().forming().contains(new ClusterMap.Forming(shard, boot))
               && foundedHere.add(id);
-      unopened.remove(id);
-      Group group = founds ? tiers.foundShard(id) : tiers.openShard(id);
-      group.trustAimThrough(0);
-      open.put(id, group);
+      openShard(id, founds);
     } else if (formerControl != null && formerControl.isWriting()) {
       seenDurableVersion = -1;
     } else {
       openControl(ControlMachine.EMPTY);
     }
+  }
+
+  private Group openShard(int id, boolean founds) {
+    unopened.remove(id);
+    Group group = founds ? tiers.foundShard(id) : tiers.openShard(id);
+    group.trustAimThrough(0);
+    open.put(id, group);
+    return group;
   }
 
   private void openControl(ControlMessage.State stored) {

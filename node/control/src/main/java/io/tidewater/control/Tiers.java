@@ -21,6 +21,9 @@ public interface Tiers {
 
   Group foundShard(int shard);
 
+  /** Whether an open replica that the map does not list here is known to be needed no longer. */
+  boolean mayRemoveShard(int shard);
+
   void removeShard(int shard);
 
   /** The children, among the shards led here, that hold all of their range. */

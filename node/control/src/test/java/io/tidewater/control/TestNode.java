@@ -182,6 +182,11 @@ final class TestNode implements Program, Tiers {
   }
 
   @Override
+  public boolean mayRemoveShard(int shard) {
+    return true;
+  }
+
+  @Override
   public void removeShard(int shard) {
     shards.remove(shard);
     consensus.remove(shard);

@@ -17,7 +17,11 @@ final class Epochs {
     return term / TERMS;
   }
 
+  static long firstTermOf(long epoch) {
+    return epoch * TERMS;
+  }
+
   static long firstTermAfter(long term) {
-    return of(term) < LAST ? (of(term) + 1) * TERMS : term + 1;
+    return of(term) < LAST ? firstTermOf(of(term) + 1) : term + 1;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.consensus.raft;
 
+import io.tidewater.consensus.Group;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.EntryLog;
 import io.tidewater.consensus.state.Position;
@@ -130,6 +131,23 @@ final class Follower {
     heldEpoch = Math.min(heldEpoch, Epochs.of(term));
   }
 
+  long heldTerm() {
+    long epoch = log.last() == 0 ? heldEpoch : Math.min(heldEpoch, logEpoch());
+    return epoch == Long.MAX_VALUE ? Group.HOLDS_NOTHING : Epochs.firstTermOf(epoch);
+  }
+
+  private long logEpoch() {
+    return Math.max(matchedEpoch, Epochs.of(log.end().term()));
+  }
+
+  void diverge() {
+    if (!diverged) {
+      LOG.error(
+          "Group {} went on at an operator's risk without what this node holds", store.group());
+    }
+    diverged = true;
+  }
+
   boolean hasDiverged() {
     return diverged || heldEpoch < Epochs.of(store.term());
   }
@@ -243,11 +261,8 @@ final class Follower {
    * If one has, the replica diverges instead.
    */
   private boolean mayDiscardLog() {
-    long logEpoch = Math.max(matchedEpoch, Epochs.of(log.end().term()));
-    if (!diverged && log.last() > 0 && logEpoch < Epochs.of(store.term())) {
-      LOG.error(
-          "Group {} went on at an operator's risk without what this node holds", store.group());
-      diverged = true;
+    if (log.last() > 0 && logEpoch() < Epochs.of(store.term())) {
+      diverge();
     }
     return !diverged;
   }

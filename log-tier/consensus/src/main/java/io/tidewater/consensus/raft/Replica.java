@@ -142,8 +142,8 @@ public final class Replica implements Group {
     return farewell.isPending();
   }
 
-  public void acceptRisk() {
-    recovery.acceptRisk();
+  public void acceptRisk(long epochUsed) {
+    recovery.acceptRisk(epochUsed);
   }
 
   /** The write-ahead log wants back what lies before this position. */
@@ -536,8 +536,23 @@ public final class Replica implements Group {
   }
 
   @Override
+  public long epoch() {
+    return Epochs.of(term());
+  }
+
+  @Override
+  public long heldTerm() {
+    return follower.heldTerm();
+  }
+
+  @Override
   public boolean acceptedLossSince(long term) {
-    return Epochs.of(term()) > Epochs.of(term);
+    return epoch() > Epochs.of(term);
+  }
+
+  @Override
+  public void diverge() {
+    follower.diverge();
   }
 
   @Override

@@ -145,7 +145,7 @@ final class ReplicaRecovery {
     doubt = reason;
   }
 
-  void acceptRisk() {
+  void acceptRisk(long epochUsed) {
     if (isSettled() && (replica.leader() != 0 || !isBelowFloor())) {
       return;
     }
@@ -155,7 +155,7 @@ final class ReplicaRecovery {
       return;
     }
     LOG.warn("Group {} goes on at an operator's risk: {}", store.group(), trouble());
-    long term = Epochs.firstTermAfter(heard.highestTerm());
+    long term = Epochs.firstTermAfter(Math.max(heard.highestTerm(), Epochs.firstTermOf(epochUsed)));
     if (founds) {
       replica.found(term);
     } else {

@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,9 +83,19 @@ public sealed interface LogMessage extends Message {
   @Tag(163)
   record Fetched(int shard, List<byte[]> records) implements LogMessage {}
 
-  /** Asks a shard's leader whether a loss was accepted since a set-aside replica's last term. */
+  /**
+   * Asks a shard's leader whether a loss was accepted since the last term of a replica that is set
+   * aside or has left.
+   *
+   * @param leaving if not null, there is no answer while the group counts on the asker's vote
+   */
   @Tag(221)
-  record LossQuery(int shard, long id, long term) implements LogMessage {}
+  record LossQuery(
+      int shard,
+      long id,
+      long term,
+      @Extension(value = 140, advisory = true) @Nullable Boolean leaving)
+      implements LogMessage {}
 
   /** Jobs out of a set-aside replica. */
   @Tag(222)

@@ -128,25 +128,16 @@ final class ShardSalvage {
     ClusterMap.Shard listed = topology.shard(shard);
     if (listed != null) {
       notBeforeMillis = platform.clock().monotonicMillis() + ASK_MILLIS;
-      var query = new LogMessage.LossQuery(shard, queryId, files.lastTerm(shard));
+      var query = new LogMessage.LossQuery(shard, queryId, files.lastTerm(shard), null);
       listed.replicas().forEach(node -> platform.network().send(node, query));
-    } else if (hasFailedToForm(topology.map())) {
+    } else if (topology.hasFailedToForm(shard)) {
+      // It never had a job, but would claim those of every shard in a damaged batch.
       LOG.info("Shard {} failed to form, so its files in {} are deleted", shard, files.name());
       stage = Stage.DELETING;
     } else if (topology.map().coversAllHashes()) {
       // Nobody can vouch for a shard that the map has lost.
       stage = Stage.SALVAGING;
     }
-  }
-
-  /**
-   * For a shard that the map does not list. IDs rise, so a map that has a later one has dropped it,
-   * and has not merely lost it. It never had a job, but would claim those of every shard in a
-   * damaged batch.
-   */
-  private boolean hasFailedToForm(ClusterMap map) {
-    return map.shards().stream().anyMatch(other -> other.id() > shard)
-        || map.forming().stream().anyMatch(other -> other.shard().id() > shard);
   }
 
   void receive(LogMessage.ToSalvage answer) {

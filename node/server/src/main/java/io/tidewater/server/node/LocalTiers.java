@@ -41,6 +41,11 @@ record LocalTiers(
   }
 
   @Override
+  public boolean mayRemoveShard(int shard) {
+    return log.mayRemove(shard);
+  }
+
+  @Override
   public void removeShard(int shard) {
     log.remove(shard);
   }
