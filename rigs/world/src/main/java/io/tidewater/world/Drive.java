@@ -44,6 +44,13 @@ public final class Drive implements Disk {
     }
   }
 
+  /** The failure that {@link #failReads} and {@link #breakSector} cause. */
+  public static final class ReadFailedException extends IOException {
+    ReadFailedException() {
+      super("Input/output error");
+    }
+  }
+
   /** A copy of the data directory, such as a backup. */
   public static final class Snapshot {
     private final Map<String, Inode> files = new TreeMap<>();
@@ -74,12 +81,15 @@ public final class Drive implements Disk {
   private long capacityBytes = 1L << 40;
   private long latencyNanos = 300_000;
   long readQueueNanos;
+  long maintenanceQueueNanos;
   private long peakBytes;
   private long writtenBytes;
   private boolean failNextSync;
   private boolean punches = true;
   private boolean links = true;
   private @Nullable String refusedFolder;
+  private String unreadableFolder = "";
+  private int readsToFail;
   private int changesUntilCrash;
   private @Nullable Crash armed;
 
@@ -144,6 +154,11 @@ public final class Drive implements Disk {
     readQueueNanos = millis * World.MILLI;
   }
 
+  /** The same for spills, compactions and deletions. */
+  public void setMaintenanceQueueMillis(long millis) {
+    maintenanceQueueNanos = millis * World.MILLI;
+  }
+
   /** The mean time of a background task, 300 at first. */
   public void setLatencyMicros(long micros) {
     latencyNanos = micros * 1_000;
@@ -167,6 +182,22 @@ public final class Drive implements Disk {
   /** The next write in a folder finds no room, as even an overwrite may on some file systems. */
   public void refuseNextWriteIn(String folder) {
     refusedFolder = folder;
+  }
+
+  /** The next so many reads in a folder fail, though no byte is damaged. */
+  public void failReads(String folder, int count) {
+    unreadableFolder = folder;
+    readsToFail = count;
+  }
+
+  /** How many of those are still to come. */
+  public int readsToFail() {
+    return readsToFail;
+  }
+
+  /** Every read of this byte's sector fails, until it is written again. */
+  public void breakSector(String name, int position) {
+    Objects.requireNonNull(files.get(name), name).breakSector(position);
   }
 
   /** Calls off a failed sync or an armed crash that has not struck yet. */
@@ -197,6 +228,12 @@ public final class Drive implements Disk {
     wipe();
     copy(snapshot.files, files);
     syncedNames.putAll(files);
+    index.restore(snapshot.tables);
+  }
+
+  /** The same for the index alone. */
+  public void rollBackIndexTo(Snapshot snapshot) {
+    index.clear();
     index.restore(snapshot.tables);
   }
 
@@ -417,6 +454,7 @@ public final class Drive implements Disk {
   static boolean isInjected(@Nullable Throwable failure) {
     return failure != null
         && (failure instanceof SyncFailedException
+            || failure instanceof ReadFailedException
             || failure instanceof DamagedIndexException
             || isInjected(failure.getCause()));
   }
@@ -468,6 +506,13 @@ public final class Drive implements Disk {
     @Override
     public void read(long position, ByteBuffer into) throws IOException {
       checkOpen();
+      if (readsToFail > 0 && folderOf(name).equals(unreadableFolder)) {
+        readsToFail--;
+        throw new ReadFailedException();
+      }
+      if (file.hasBadSector(position, into.remaining())) {
+        throw new ReadFailedException();
+      }
       file.read(position, into);
     }
 

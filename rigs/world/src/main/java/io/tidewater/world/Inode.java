@@ -25,6 +25,7 @@ final class Inode {
 
   private byte[] bytes = new byte[0];
   private final BitSet holes = new BitSet();
+  private final BitSet badSectors = new BitSet();
   private int size;
   private int syncedSize;
 
@@ -51,6 +52,7 @@ final class Inode {
     }
     unsynced.add(new Unsynced(position, Arrays.copyOfRange(bytes, position, position + length)));
     from.get(bytes, position, length);
+    badSectors.clear(position / SECTOR_BYTES, Math.ceilDiv(position + length, SECTOR_BYTES));
     size = Math.max(size, position + length);
   }
 
@@ -149,6 +151,15 @@ final class Inode {
     }
     unsynced.clear();
     syncedSize = size;
+  }
+
+  void breakSector(int position) {
+    badSectors.set(position / SECTOR_BYTES);
+  }
+
+  boolean hasBadSector(long position, int length) {
+    int bad = badSectors.nextSetBit((int) (position / SECTOR_BYTES));
+    return bad >= 0 && (long) bad * SECTOR_BYTES < position + length;
   }
 
   void flipBit(int position, int bit) {

@@ -75,7 +75,12 @@ final class Pools implements Background {
 
     void start() {
       started.add(this);
-      long queued = pool == Pool.READ ? drive.readQueueNanos : 0;
+      long queued =
+          switch (pool) {
+            case READ -> drive.readQueueNanos;
+            case MAINTENANCE -> drive.maintenanceQueueNanos;
+            case WAL, LOOKUP, PROMPT_READ -> 0;
+          };
       world.afterNanos(queued + waitNanos(), () -> offThread.accept(this::run));
     }
 

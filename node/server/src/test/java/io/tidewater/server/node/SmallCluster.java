@@ -20,6 +20,7 @@ import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.world.Host;
+import io.tidewater.world.Program;
 import io.tidewater.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,16 +37,25 @@ final class SmallCluster {
   final List<Host<HostedNode>> hosts = new ArrayList<>();
   private long lastSerial;
 
+  private final Program.Starter<HostedNode> starter;
+
   SmallCluster(long seed) {
+    this(seed, 3, HostedNode::on);
+  }
+
+  /** It starts with a node for each copy. */
+  SmallCluster(long seed, int copies, Program.Starter<HostedNode> starter) {
+    this.starter = starter;
     world = new World(seed);
     world.network().useCodec(Node.codec());
-    IntStream.rangeClosed(1, 3).forEach(this::start);
-    assertThat(ask(1, new ControlRequest.Init(1, 3, 3))).isInstanceOf(ControlReply.Done.class);
+    IntStream.rangeClosed(1, copies).forEach(this::start);
+    assertThat(ask(1, new ControlRequest.Init(1, copies, copies)))
+        .isInstanceOf(ControlReply.Done.class);
     awaitReady();
   }
 
   void start(int id) {
-    hosts.add(world.addHost(id, HostedNode::on));
+    hosts.add(world.addHost(id, starter));
     hosts.getLast().start();
   }
 
@@ -88,6 +98,13 @@ final class SmallCluster {
         .results()
         .getFirst()
         .status();
+  }
+
+  void cancel(String queue, String id) {
+    askShard(
+        JobKey.hashOf(id),
+        shard -> new ShardRequest.Cancel(1, shard, queue, id),
+        ShardReply.Page.class);
   }
 
   /** Dead letters too. */
