@@ -6,6 +6,8 @@ import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.IssuerSearch;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.LimitMessage.Count;
@@ -61,6 +63,11 @@ final class Census {
   private final Platform platform;
   private final Map<Integer, Answer> answers = new TreeMap<>();
   private List<Hashes> gaps = Hashes.gapsBetween(List.of());
+
+  /** What decides which types' leases a shard lists, as of the map with this version. */
+  private final Map<String, Boolean> limitedTypes;
+
+  private long mapVersion;
   private Stage stage = Stage.NEW;
   private long startedAtMillis;
   private boolean hasMost;
@@ -75,6 +82,32 @@ final class Census {
     this.epoch = epoch;
     this.host = host;
     this.platform = platform;
+    mapVersion = host.topology().map().version();
+    limitedTypes = limitedTypesNow();
+  }
+
+  /** Whether the types that are under a concurrency are no longer those that it counts. */
+  boolean isOutdated() {
+    long version = host.topology().map().version();
+    if (version != mapVersion && !limitedTypesNow().equals(limitedTypes)) {
+      return true;
+    }
+    mapVersion = version;
+    return false;
+  }
+
+  /** The queue's own policy stands for all types that have none. */
+  private Map<String, Boolean> limitedTypesNow() {
+    Topology topology = host.topology();
+    boolean byDefault = topology.hasConcurrencyLimit(queue, TypeName.ANY);
+    Map<String, Boolean> limited = new HashMap<>(Map.of(TypeName.ANY, byDefault));
+    for (TypeName name : topology.map().policies().keySet()) {
+      if (name.queue().equals(queue)
+          && topology.hasConcurrencyLimit(queue, name.type()) != byDefault) {
+        limited.put(name.type(), !byDefault);
+      }
+    }
+    return limited;
   }
 
   /** Whether every lease of an earlier epoch is counted, is over, or will never be recorded. */

@@ -102,7 +102,7 @@ final class QueueAccount {
             ? wanted.lostTrack()
             : census.epoch.equals(holder.epoch);
     holder.epoch = wanted.epoch();
-    if (dropSilentHolders(now) || lostTrack || isOvertaken()) {
+    if (dropSilentHolders(now) || lostTrack || isOvertaken() || census.isOutdated()) {
       recount();
     }
     // What a dispatcher says that it holds of another epoch is in the census.
