@@ -128,6 +128,7 @@ public sealed interface RelayMessage extends Message {
    * @param holds types whose fresh jobs are to stay in the log. A pull that comes without one ends
    *     the hold
    * @param returned jobs dropped from the buffer unstarted
+   * @param feedsTaken the number of the last feed, in a round's first demand and after each drop
    */
   @Tag(105)
   record Demand(
@@ -139,8 +140,22 @@ public sealed interface RelayMessage extends Message {
       long[] returned,
       List<Report> reports,
       List<Pull> pulls,
-      List<ListTypes> lists)
+      List<ListTypes> lists,
+      @Extension(value = 152, advisory = true) @Nullable Long feedsTaken)
       implements ToShard {
+    public Demand(
+        int shard,
+        long round,
+        long number,
+        long creditBytes,
+        List<TypeName> holds,
+        long[] returned,
+        List<Report> reports,
+        List<Pull> pulls,
+        List<ListTypes> lists) {
+      this(shard, round, number, creditBytes, holds, returned, reports, pulls, lists, null);
+    }
+
     public static Demand of(Beat beat) {
       return new Demand(
           beat.shard,
@@ -250,8 +265,15 @@ public sealed interface RelayMessage extends Message {
    *
    * @param sharedLoss the lease expired, but any of its worker's jobs may have been the cause; or
    *     it is extended, and is a suspect's that runs beside others
+   * @param losses those with which a suspect's expired lease began, as its record may show fewer
+   * @param leaseMillis the length with which an extended lease began
    */
-  record Report(long id, Outcome outcome, boolean sharedLoss) {}
+  record Report(
+      long id,
+      Outcome outcome,
+      boolean sharedLoss,
+      @Extension(value = 150, advisory = true) @Nullable Integer losses,
+      @Extension(value = 151, advisory = true) @Nullable Long leaseMillis) {}
 
   /** The report is durable ({@code OK}), or had no effect ({@code STALE}). */
   record Verdict(long id, Outcome.Status status) {}

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerTag;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public sealed interface WorkerRequest extends Message {
    * the slots; zero ends the subscription, which an empty delivery then confirms.
    *
    * @param busy leases from an earlier connection that still occupy slots
+   * @param hasOtherSources the process runs other dispatchers' jobs too, and any may crash it
    */
   @Tag(30)
   record Subscribe(
@@ -28,8 +30,20 @@ public sealed interface WorkerRequest extends Message {
       int slots,
       long leaseMillis,
       List<LeaseToken> busy,
-      @Nullable WorkerTag tag)
+      @Nullable WorkerTag tag,
+      @Extension(value = 153, advisory = true) @Nullable Boolean hasOtherSources)
       implements WorkerRequest {
+    public Subscribe(
+        long subscription,
+        String queue,
+        List<String> types,
+        int slots,
+        long leaseMillis,
+        List<LeaseToken> busy,
+        @Nullable WorkerTag tag) {
+      this(subscription, queue, types, slots, leaseMillis, busy, tag, null);
+    }
+
     public Subscribe(
         long subscription,
         String queue,

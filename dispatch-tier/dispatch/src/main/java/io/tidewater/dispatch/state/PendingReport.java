@@ -61,11 +61,15 @@ public final class PendingReport {
   Report toSend(long now) {
     firstSentAt = timesSent++ == 0 ? now : firstSentAt;
     if (outcome.action() != Outcome.Action.EXTEND) {
-      return new Report(id, outcome, sharedLoss);
+      return new Report(id, outcome, sharedLoss, null, null);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
     return new Report(
-        id, new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis), lease.isInGroup());
+        id,
+        new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis),
+        lease.isInGroup(),
+        null,
+        lease.lengthMillis());
   }
 
   public void await(Answer answer, int index) {
