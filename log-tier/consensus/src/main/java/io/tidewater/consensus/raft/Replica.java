@@ -326,7 +326,7 @@ public final class Replica implements Group {
     markDirty();
   }
 
-  void observeTerm(long term) {
+  public void observeTerm(long term) {
     if (term > term()) {
       save(store.hardState().voting(term, HardState.UNCAST));
       stepDown();
