@@ -132,7 +132,7 @@ public final class Limits {
         : checkRange("retry_in_ms", outcome.millis(), 0, DELAY_MILLIS_MAX);
   }
 
-  private static @Nullable String checkHeaders(Map<String, String> headers) {
+  public static @Nullable String checkHeaders(Map<String, String> headers) {
     int bytes = 0;
     for (Map.Entry<String, String> header : headers.entrySet()) {
       bytes += ByteBufUtil.utf8Bytes(header.getKey()) + ByteBufUtil.utf8Bytes(header.getValue());

@@ -78,8 +78,8 @@ final class Api {
     this.headers = headers;
   }
 
-  Api with(String header, String value) {
-    return new Api(http, urls, List.of(header, value));
+  Api with(String... namesAndValues) {
+    return new Api(http, urls, List.of(namesAndValues));
   }
 
   Reply get(String path) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
@@ -28,6 +30,29 @@ class HttpJobsTest {
   HttpJobsTest(LocalCluster cluster) {
     this.cluster = cluster;
     api = new Api(cluster);
+  }
+
+  @Test
+  void anItemIsNotRefusedForWhatComesWithIt() {
+    Map<String, String> headers =
+        IntStream.range(0, 15).boxed().collect(Collectors.toMap(i -> "h" + i, _ -> "v"));
+    Map<String, Object> job = Map.of("queue", queue, "type", "t", "headers", headers);
+    Api traced =
+        api.with(
+            "traceparent",
+            "00-%s-%s-01".formatted("a".repeat(32), "b".repeat(16)),
+            "tracestate",
+            "vendor=1");
+    assertThat(traced.post("/v1/jobs", "{'jobs':[%s,%s]}", job, job).statuses())
+        .containsExactly("saved", "saved");
+    List<JsonNode> jobs = api.lease(queue, 2);
+    Api.Reply reply =
+        api.post(
+            "/v1/outcomes",
+            "{'outcomes':[{'lease':%s,'action':'complete'},{'lease':%s,'action':'extend','lease_ms':46800000}]}",
+            jobs.getFirst().get("lease"),
+            jobs.getLast().get("lease"));
+    assertThat(reply.ok().findValuesAsString("status")).containsExactly("ok", "invalid");
   }
 
   @Test

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a job as a producer writes it: one item of an HTTP batch, or one line of JSON Lines. */
@@ -27,12 +30,20 @@ public final class JobReader {
 
   private final String defaultQueue;
   private final @Nullable String defaultType;
-  private final Map<String, String> defaultHeaders;
+  private final UnaryOperator<Map<String, String>> withDefaults;
   private final long defaultDelayMillis;
 
-  public JobReader(
-      String defaultQueue, @Nullable String defaultType, Map<String, String> defaultHeaders) {
-    this(defaultQueue, defaultType, defaultHeaders, 0);
+  /** The headers are a request's trace context, which a job takes whole, and only if it fits. */
+  public JobReader(String defaultQueue, @Nullable String defaultType, Map<String, String> trace) {
+    this(
+        defaultQueue,
+        defaultType,
+        own -> {
+          boolean lacksIt = Collections.disjoint(own.keySet(), trace.keySet());
+          Map<String, String> all = lacksIt ? over(own, trace) : own;
+          return all.size() == own.size() || Limits.checkHeaders(all) == null ? all : own;
+        },
+        0);
   }
 
   /** The defaults stand in for what a record leaves out. */
@@ -41,9 +52,17 @@ public final class JobReader {
       @Nullable String defaultType,
       Map<String, String> defaultHeaders,
       long defaultDelayMillis) {
+    this(defaultQueue, defaultType, own -> over(own, defaultHeaders), defaultDelayMillis);
+  }
+
+  private JobReader(
+      String defaultQueue,
+      @Nullable String defaultType,
+      UnaryOperator<Map<String, String>> withDefaults,
+      long defaultDelayMillis) {
     this.defaultQueue = defaultQueue;
     this.defaultType = defaultType;
-    this.defaultHeaders = defaultHeaders;
+    this.withDefaults = withDefaults;
     this.defaultDelayMillis = defaultDelayMillis;
   }
 
@@ -62,7 +81,7 @@ public final class JobReader {
     long dueAtMillis = 0;
     long expiresInMillis = 0;
     boolean runsAgain = false;
-    Map<String, String> headers = defaultHeaders;
+    Map<String, String> headers = Map.of();
     byte[] payload = NO_PAYLOAD;
     String payloadField = null;
     String problem = null;
@@ -81,7 +100,7 @@ public final class JobReader {
           runsAgain = in.string().equals("run_again");
           problem = runsAgain ? problem : "if_running must be run_again, or be left out";
         }
-        case "headers" -> headers = overDefaults(in.map(HEADERS_READ_MAX, JsonInput::string));
+        case "headers" -> headers = in.map(HEADERS_READ_MAX, JsonInput::string);
         case "payload", "payload_base64" -> {
           boolean text = field.equals("payload");
           boolean overlong = in.isOverlongString();
@@ -110,7 +129,7 @@ public final class JobReader {
             requireNonNullElse(type, ""),
             requireNonNullElse(delayMillis, dueAtMillis == 0 ? defaultDelayMillis : 0),
             dueAtMillis,
-            headers,
+            withDefaults.apply(headers),
             payload,
             0,
             expiresInMillis,
@@ -126,9 +145,13 @@ public final class JobReader {
     return Limits.check(hasId ? job : job.withId("-"));
   }
 
-  private Map<String, String> overDefaults(Map<String, String> headers) {
-    defaultHeaders.forEach(headers::putIfAbsent);
-    return headers;
+  private static Map<String, String> over(Map<String, String> own, Map<String, String> defaults) {
+    if (own.isEmpty() || defaults.isEmpty()) {
+      return own.isEmpty() ? defaults : own;
+    }
+    Map<String, String> all = new LinkedHashMap<>(own);
+    defaults.forEach(all::putIfAbsent);
+    return all;
   }
 
   private static byte @Nullable [] decodeBase64(String text) {

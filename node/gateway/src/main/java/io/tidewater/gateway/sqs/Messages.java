@@ -50,14 +50,16 @@ final class Messages {
     }
     Map<String, String> headers = new LinkedHashMap<>();
     MessageAttribute.addToHeaders(message.messageAttributes, headers);
-    if (!traceHeaders.isEmpty()
-        && Collections.disjoint(traceHeaders.keySet(), message.messageAttributes.keySet())) {
-      headers.putAll(traceHeaders);
-      headers.put(IMPLIED_HEADER, String.join(" ", traceHeaders.keySet()));
-    }
     MessageAttribute trace = message.systemAttributes.get("AWSTraceHeader");
     if (trace != null) {
       headers.put(TRACE_HEADER, trace.value());
+    }
+    if (!traceHeaders.isEmpty()
+        && Collections.disjoint(traceHeaders.keySet(), message.messageAttributes.keySet())) {
+      Map<String, String> traced = new LinkedHashMap<>(headers);
+      traced.putAll(traceHeaders);
+      traced.put(IMPLIED_HEADER, String.join(" ", traceHeaders.keySet()));
+      headers = Limits.checkHeaders(traced) == null ? traced : headers;
     }
     String deduplicationId = checkedId(message, "MessageDeduplicationId");
     return new NewJob(
