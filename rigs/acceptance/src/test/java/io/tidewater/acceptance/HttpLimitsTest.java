@@ -109,7 +109,7 @@ class HttpLimitsTest {
 
   @Test
   void manyListingsAtOnceAreAllAnswered() {
-    new Api(cluster).post("/v1/jobs", batch(1_000, jobOf("listed", 6_000))).ok();
+    new Api(cluster).post("/v1/jobs", batch(1_000, jobOf("listed", Api.noise(6_000)))).ok();
     HttpRequest list = request("/v1/waiting?queue=listed&limit=1000").build();
     assertThat(atOnce(100, list, HttpResponse.BodyHandlers.discarding()))
         .allMatch(reply -> reply.statusCode() == 200 || reply.statusCode() == 503)
@@ -134,7 +134,8 @@ class HttpLimitsTest {
     String create =
         "{\"QueueName\":\"spent\",\"Attributes\":{\"RedrivePolicy\":\"" + redrive + "\"}}";
     sqsAtOnce(1, "CreateQueue", create);
-    sendAtOnce(20, batch(15, jobOf("spent", 500_000)));
+    // They are small until a gateway has received them.
+    sendAtOnce(20, batch(15, jobOf("spent", "x".repeat(1_000_000))));
     List<String> leases = new ArrayList<>();
     while (leases.size() < 300) {
       String poll = "{'queue':'spent','max':10,'lease_ms':600000}";
@@ -154,9 +155,8 @@ class HttpLimitsTest {
     api.post("/v1/purge", "{'queue':'moved'}").ok();
   }
 
-  private static String jobOf(String queue, int bytes) {
-    return "{\"queue\":\"%s\",\"type\":\"t\",\"payload\":\"%s\"}"
-        .formatted(queue, Api.noise(bytes));
+  private static String jobOf(String queue, String payload) {
+    return "{\"queue\":\"%s\",\"type\":\"t\",\"payload\":\"%s\"}".formatted(queue, payload);
   }
 
   private static String batch(int jobs, String job) {
