@@ -185,3 +185,125 @@ test('no label of an axis is clipped', async () => {
   const least = await page.evaluate(() => Math.min(...[...document.querySelectorAll('#charts text')].map((text) => text.getBBox().x)));
   assert.ok(least >= 0, `a label starts at ${least}`);
 });
+
+const enqueue = (id, type) => call('POST', 'jobs', { jobs: [{ id, queue, type }] });
+
+async function lookUp(id) {
+  await page.getByLabel('Job ID').fill(id);
+  await page.keyboard.press('Enter');
+  await page.locator('#job[open]').getByRole('button', { name: 'Cancel job' }).waitFor({ timeout: 10_000 });
+}
+
+test('Cancel takes only the job that is shown', async () => {
+  await enqueue('reused', 'old');
+  await page.goto(base);
+  await lookUp('reused');
+  await call('DELETE', `jobs/reused?queue=${queue}`);
+  await enqueue('reused', 'new');
+  page.on('dialog', (dialog) => dialog.accept());
+  await page.click('#job-action');
+  await page.locator('#job h2', { hasText: /cancelled/i }).waitFor();
+  assert.equal((await call('GET', `jobs/reused?queue=${queue}`)).type, 'new');
+  await page.keyboard.press('Escape');
+  await lookUp('reused');
+  await page.click('#job-action');
+  await page.locator('#job h2', { hasText: 'Cancelled reused' }).waitFor();
+  assert.equal((await call('GET', `jobs/reused?queue=${queue}`)).status, 404);
+});
+
+test('rows keep their places under the pointer', async () => {
+  const names = ['above', 'aimed', 'below'];
+  await openWith((stats) => (stats.types = names.map((type) => typeWith({ type, cause: 'paused' }))));
+  await page.locator('#backlog-chart polyline').first().waitFor({ state: 'attached' });
+  await rowOf('aimed').getByRole('button', { name: 'Resume' }).hover();
+  names.shift();
+  for (let i = 0; i < 3; i++) await nextStats();
+  const resumed = page.waitForRequest(/v1\/policies/);
+  await page.mouse.down();
+  await page.mouse.up();
+  assert.match((await resumed).url(), /aimed$/);
+});
+
+test('a bulk redrive takes only what it counted', async () => {
+  await bury('counted', 2);
+  await page.click('#redrive-all');
+  await page.locator('#redrive-start:enabled').waitFor();
+  await enqueue('later', 'counted');
+  const { jobs } = await call('POST', 'leases', { queue });
+  await call('POST', 'outcomes', { outcomes: [{ lease: jobs[0].lease, action: 'fail', permanent: true }] });
+  await page.click('#redrive-start');
+  await page.locator('#redrive p', { hasText: 'Redrove' }).waitFor();
+  await page.locator('#redrive-close', { hasText: 'Close' }).waitFor();
+  assert.equal(await deadOf('counted'), 1);
+});
+
+/** Shows the types that `typesAt` gives for each second, and waits until so many have been drawn. */
+async function play(samples, typesAt) {
+  let second = 0;
+  await openWith((stats) => Object.assign(stats, { time_ms: 1e12 + 1000 * second, types: typesAt(second++) }));
+  while (second <= samples) await nextStats();
+  return page.locator('#clears').innerText();
+}
+
+const draining = (type, waiting, completed) => typeWith({ type, cause: 'none', waiting, completed, oldest_age_ms: 9000 });
+
+test('the backlog clears when its slowest type does', async () => {
+  const clears = await play(2, (second) => [
+    draining('quick', 6000 - 500 * second, 500 * second),
+    { ...draining('slow', 1200 - 2 * second, 2 * second), queue: 'other' },
+  ]);
+  assert.match(clears, /10 min/);
+});
+
+test('a backlog that drains after a burst is shrinking', async () => {
+  assert.match(await play(4, (second) => [draining('burst', second && 10_000 - 100 * second, 100 * second)]), /shrinking/);
+});
+
+test('a type whose jobs only fail is not clearing', async () => {
+  const failing = (second) => typeWith({ type: 'doomed', cause: 'none', delayed: 120, failed: 120 * second });
+  assert.match(await play(2, (second) => [failing(second)]), /Not clearing/);
+});
+
+test("a queue's own quota does not make the disk full", async () => {
+  await openWith((stats) => Object.assign(stats, { refusing: true, refusal: 'At its own quota.', queue_quotas_only: true }));
+  await page.locator('#troubles', { hasText: 'At its own quota.' }).waitFor();
+  assert.match(await page.locator('#fills').innerText(), /has room for/);
+});
+
+test('Limits names a shared limit, and gives the focus back', async () => {
+  await call('PUT', 'limits/truthful', { concurrency: 7 });
+  await call('PUT', `policies/${queue}/shares`, { limit: 'truthful' });
+  await enqueue('s', 'shares');
+  await openAt('shares');
+  await rowOf('shares').getByRole('button', { name: 'Limits' }).press('Enter');
+  await page.locator('#limits[open]').waitFor();
+  for (let i = 0; i < 2; i++) await nextStats();
+  const text = await page.locator('#limits p').innerText();
+  await page.keyboard.press('Escape');
+  assert.deepEqual([await page.evaluate(() => document.activeElement.textContent), /truthful: 7 at once/.test(text)], ['Limits', true]);
+});
+
+test('names that are dots, or have a line break, can be reached', async () => {
+  await Promise.all(['.', '..', 'two\nlines'].map((id) => enqueue(id, '.')));
+  await openAt('.');
+  for (const id of ['.', '..', 'two\nlines']) {
+    await lookUp(id);
+    assert.equal(await page.locator('#job h2').textContent(), id);
+    await page.keyboard.press('Escape');
+  }
+  page.on('dialog', (dialog) => dialog.accept());
+  await rowOf('.').getByRole('button', { name: 'Pause' }).click();
+  await rowOf('.').getByRole('button', { name: 'Resume' }).click();
+});
+
+test('on a phone the dialogs can be read', async () => {
+  await page.setViewportSize({ width: 390, height: 800 });
+  await bury('narrow', 2);
+  await page.click('#redrive-all');
+  const [dialog, field] = await Promise.all(['#redrive', '#redrive label'].map((part) => page.locator(part).boundingBox()));
+  await page.keyboard.press('Escape');
+  await enqueue('a-job-whose-id-is-rather-long-and-wraps', 'narrow');
+  await rowOf('narrow').getByRole('button', { name: '1', exact: true }).click();
+  const state = await page.locator('#listing td:nth-child(2)').boundingBox();
+  assert.deepEqual([field.x >= dialog.x + 20, state.width > 60], [true, true]);
+});

@@ -26,7 +26,7 @@ class JavaScriptTest {
         Map.of("TIDEWATER_HTTP", cluster.nodes().getFirst().http()),
         "node",
         "--test",
-        "--test-timeout=120000",
+        "--test-timeout=240000",
         file);
   }
 

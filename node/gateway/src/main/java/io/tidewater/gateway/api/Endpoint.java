@@ -85,6 +85,14 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
     };
   }
 
+  /**
+   * Browsers resolve a segment of dots, however it is encoded, so {@code =} may stand before it.
+   */
+  private static String nameOf(String segment) {
+    boolean dots = segment.equals("=.") || segment.equals("=..");
+    return dots ? segment.substring(1) : PercentCoding.decode(segment, false);
+  }
+
   /** The decoded names in a request's path, or null if it is not this endpoint's. */
   public @Nullable List<String> match(String requestPath) {
     int firstName = path.indexOf('{');
@@ -96,7 +104,7 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
     }
     String[] names = requestPath.substring(firstName).split("/", -1);
     return names.length == path.substring(firstName).split("/", -1).length
-        ? Stream.of(names).map(name -> PercentCoding.decode(name, false)).toList()
+        ? Stream.of(names).map(Endpoint::nameOf).toList()
         : null;
   }
 }

@@ -16,7 +16,7 @@ public final class Refusals {
 
   /** A few sentences for an operator, or null if nothing is refused. */
   public static @Nullable String describe(ClusterStats stats) {
-    if (stats.nodes().stream().anyMatch(node -> node.space().exhausted())) {
+    if (isDiskExhausted(stats)) {
       return "Enqueues are refused, as the disk quota is exhausted. "
           + (stats.unfinished() + stats.dead() == 0
               ? "No job holds it, so the file system may be full of something else."
@@ -38,6 +38,10 @@ public final class Refusals {
             stats.logTypes().stream()
                 .filter(type -> queues.contains(type.name().queue()))
                 .toList());
+  }
+
+  static boolean isDiskExhausted(ClusterStats stats) {
+    return stats.nodes().stream().anyMatch(node -> node.space().exhausted());
   }
 
   static List<String> fullQueues(ClusterStats stats) {

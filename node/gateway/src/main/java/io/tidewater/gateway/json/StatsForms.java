@@ -20,6 +20,7 @@ public final class StatsForms {
           out.writeBooleanProperty("refusing", refusal != null);
           if (refusal != null) {
             out.writeStringProperty("refusal", refusal);
+            out.writeBooleanProperty("queue_quotas_only", !Refusals.isDiskExhausted(stats));
           }
           out.writeNumberProperty("time_ms", stats.timeMillis());
           out.writeNumberProperty("copies", members.map().copies());

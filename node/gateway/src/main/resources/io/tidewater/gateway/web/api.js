@@ -19,6 +19,9 @@ function signIn(refused) {
   return signingIn;
 }
 
+/** A name as one segment of a path. A browser would resolve one that is only dots. */
+export const segment = (name) => (/^\.\.?$/.test(name) ? `=${name}` : encodeURIComponent(name));
+
 /** Calls the HTTP API. Throws the server's message, with its `status`. */
 export async function call(method, path, body, signal = AbortSignal.timeout(30_000)) {
   const token = sessionStorage.getItem('token');

@@ -7,6 +7,8 @@ const PAGE = 8;
 const JOBS_MAX = 1000;
 const RELOAD_MS = 10_000;
 const AIM_MS = 2000;
+/** Covers a commit, and the difference between the nodes' clocks. */
+const SETTLE_MS = 400;
 const view = { scope: {}, jobs: [], cursor: undefined, total: undefined, loads: 0, loadedAt: 0, aimedAt: -AIM_MS };
 const note = (text) => ($('#dead-note').textContent = text);
 
@@ -93,7 +95,7 @@ async function openRedrive() {
   const [progress, start, close] = ['#redrive progress', '#redrive-start', '#redrive-close'].map($);
   const say = (text) => (dialog.querySelector('p').textContent = text);
   const sayError = ({ message }) => say(message);
-  const request = view.scope.queue ? view.scope : { all: true };
+  const request = view.scope.queue ? { ...view.scope } : { all: true };
   const what = (total) => `${plural(total, 'dead letter')} of ${request.all ? 'every type' : `${request.type} in ${request.queue}`}`;
   let open = true;
   dialog.onclose = () => (open = false);
@@ -103,12 +105,21 @@ async function openRedrive() {
   say('Counting…');
   dialog.showModal();
 
-  progress.max =
-    (await sweep(
+  try {
+    // Only those that have died by now are counted, and so only those are redriven.
+    request.to_ms = (await call('GET', 'stats?partial=true')).time_ms;
+    await new Promise((resolve) => setTimeout(resolve, SETTLE_MS));
+    const total = await sweep(
       { ...request, dry_run: true },
       () => open,
-      (total) => say(`${what(total)} would run again.`),
-    ).catch(sayError)) || 1;
+      (counted) => say(`${what(counted)} would run again.`),
+    );
+    progress.max = total || 1;
+  } catch (error) {
+    sayError(error);
+    return;
+  }
+  if (!open) return;
   start.disabled = false;
   start.form.onsubmit = async (event) => {
     event.preventDefault();

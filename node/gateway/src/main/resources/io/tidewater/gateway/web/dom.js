@@ -15,13 +15,18 @@ export function svg(tag, attributes, ...children) {
   return element;
 }
 
+/** The focus, or while a dialog is open, where it goes back to. */
+let focus;
+addEventListener('focusin', ({ target }) => target.closest('dialog') || (focus = target));
+const focused = () => ($('dialog[open]') ? focus : document.activeElement);
+
 /**
  * Replaces an element's children, but keeps the one that has the keyboard's focus, and brings it up to date.
  * A child is matched by its `key`, or else by its place.
  */
 export function redraw(parent, children) {
   const old = [...parent.children];
-  const held = old.find((child) => child.contains(document.activeElement));
+  const held = old.find((child) => child.contains(focused()));
   const at = held?.key === undefined ? old.indexOf(held) : children.findIndex(({ key }) => key === held.key);
   const twin = children[at];
   if (!twin || twin.tagName !== held.tagName) {
@@ -33,15 +38,20 @@ export function redraw(parent, children) {
   held.after(...children.slice(at + 1));
   for (const { name, value } of twin.attributes) held.setAttribute(name, value);
   held.onclick = twin.onclick;
-  if (held === document.activeElement) held.replaceChildren(...twin.childNodes);
+  if (held === focused()) held.replaceChildren(...twin.childNodes);
   else redraw(held, [...twin.children]);
 }
 
-export const focusedKey = (parent) => [...parent.children].find((child) => child.contains(document.activeElement))?.key;
+export const focusedKey = (parent) => [...parent.children].find((child) => child.contains(focused()))?.key;
 
 export const pill = (text, tone) => el('span', { className: `pill ${tone}` }, text);
 
-/** The second half of a double click would act on whatever the first half has put in that place. */
-export const link = (text, action) => el('button', { className: 'link', onclick: ({ detail }) => detail > 1 || action() }, text);
+const rowKeyOf = ({ target }) => target.closest('tr')?.key;
+let aimedKey;
+addEventListener('pointermove', (event) => (aimedKey = rowKeyOf(event)));
+
+/** A row may have slid under the pointer, as it does between the halves of a double click. */
+const isAimed = (event) => event.detail <= 1 && (event.pointerType !== 'mouse' || rowKeyOf(event) === aimedKey);
+export const link = (text, action) => el('button', { className: 'link', onclick: (event) => isAimed(event) && action() }, text);
 export const row = (key, ...cells) => el('tr', { key }, ...cells.map((cell) => el('td', {}, cell)));
 export const typeName = ({ queue, type }) => el('span', { title: `${type} in ${queue}` }, el('b', {}, type), el('small', {}, queue));

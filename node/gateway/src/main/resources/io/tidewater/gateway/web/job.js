@@ -1,4 +1,4 @@
-import { call } from './api.js';
+import { call, segment } from './api.js';
 import { $, el } from './dom.js';
 
 const PAYLOAD_CHARS_SHOWN = 20_000;
@@ -22,9 +22,15 @@ function offer(textContent, action) {
 }
 
 /** Resolves to a sentence that says what happened. */
-export async function redriveOne({ id, key }) {
-  const { redriven } = await call('POST', 'dead/redrive', { keys: [key] });
+export async function redriveOne({ id, key, queue }) {
+  const { redriven } = await call('POST', 'dead/redrive', { queue, keys: [key] });
   return redriven ? `Redrove ${id}` : `${id} was not redriven: it is gone, or a live job has its ID`;
+}
+
+/** By key, since the ID may be another job's by now. */
+async function cancel({ id, key, queue }) {
+  const { purged } = await call('POST', 'purge', { queue, keys: [key] });
+  return purged ? `Cancelled ${id}` : `${id} was not cancelled: it has finished`;
 }
 
 export function showJob(job) {
@@ -36,14 +42,18 @@ export function showJob(job) {
   if (job.state === 'dead') {
     offer('Redrive', () => redriveOne(job));
   } else {
-    offer(
-      'Cancel job',
-      async () => confirm(`Cancel ${id}? It will not run.`) && (await call('DELETE', pathOf(id, job.queue))) && `Cancelled ${id}`,
-    );
+    offer('Cancel job', async () => confirm(`Cancel ${id}? It will not run.`) && cancel(job));
   }
 }
 
-const pathOf = (id, queue) => `jobs/${encodeURIComponent(id)}?queue=${encodeURIComponent(queue)}`;
+const pathOf = (id, queue) => `jobs/${segment(id)}?queue=${encodeURIComponent(queue)}`;
+
+// The field has several lines only so that an ID with a line break can be pasted.
+$('#lookup textarea').onkeydown = (event) => {
+  if (event.key !== 'Enter' || event.shiftKey) return;
+  event.preventDefault();
+  event.target.form.requestSubmit();
+};
 
 $('#lookup').onsubmit = (event) => {
   event.preventDefault();

@@ -1,4 +1,4 @@
-import { call } from './api.js';
+import { call, segment } from './api.js';
 import { $ } from './dom.js';
 
 const FIELDS = ['rate_per_s', 'concurrency'];
@@ -6,7 +6,7 @@ const dialog = $('#limits');
 const form = dialog.querySelector('form');
 const say = (text) => (dialog.querySelector('p').textContent = text);
 
-const pathOf = ({ queue, type }) => `policies/${encodeURIComponent(queue)}/${encodeURIComponent(type)}`;
+const pathOf = ({ queue, type }) => `policies/${segment(queue)}/${segment(type)}`;
 
 export async function pause(name) {
   if (confirm(`Pause ${name.type} in ${name.queue}? Its jobs will wait until it is resumed.`)) {
@@ -22,10 +22,17 @@ export async function resume(name) {
   }
 }
 
+/** Reading a shared limit takes a wider right than naming it. */
+async function describeShared(name) {
+  const { rate_per_s, concurrency } = await call('GET', `limits/${segment(name)}`).catch(() => ({}));
+  const figures = [rate_per_s && `${rate_per_s} a second`, concurrency && `${concurrency} at once`].filter(Boolean);
+  return `It is also under the shared limit ${name}${figures.length ? `: ${figures.join(', ')}` : ''}.`;
+}
+
 export async function editLimits(name) {
   const policy = await call('GET', pathOf(name));
   dialog.querySelector('h2').textContent = `Limits of ${name.type} in ${name.queue}`;
-  say("An empty field takes the queue's default.");
+  say(`An empty field takes the queue's default.${policy.limit ? ` ${await describeShared(policy.limit)}` : ''}`);
   for (const field of FIELDS) {
     Object.assign(form[field], { value: policy.own[field] ?? '', placeholder: policy.own[field] ? '' : (policy[field] ?? 'none') });
   }

@@ -56,22 +56,23 @@ export function showSummary(stats, history) {
   drawChart($('#age-chart'), history, [['oldest', 'age', 'warn']], duration);
 }
 
-function showClearing({ clearsInMs, growthPerSecond }, behind) {
-  const stuck = behind.filter((type) => type.stuck);
-  if (behind.length === 0) figure('#clears', 'Clear', 'there is no backlog', 'good');
-  else if (stuck.length > 0) figure('#clears', 'Not clearing', `${stuck[0].type} · ${plural(stuck.length, 'type')} stuck`, 'warn');
+function showClearing({ clearsInMs, growthPerSecond, types }, behind) {
+  const stuck = types.filter((type) => type.stuck).sort((a, b) => b.oldest_age_ms - a.oldest_age_ms);
+  const pace = `${growthPerSecond < 0 ? 'shrinking' : 'growing'} by ${count(Math.abs(growthPerSecond))} jobs a second`;
+  if (stuck.length > 0) figure('#clears', 'Not clearing', `${stuck[0].type} · ${plural(stuck.length, 'type')} stuck`, 'warn');
+  else if (behind.length === 0) figure('#clears', 'Clear', 'there is no backlog', 'good');
   else if (clearsInMs === undefined) figure('#clears', '–', 'measuring');
-  else if (clearsInMs < Infinity) figure('#clears', duration(clearsInMs), `shrinking by ${count(-growthPerSecond)} jobs a second`);
-  else figure('#clears', 'Not clearing', growthPerSecond ? `growing by ${count(growthPerSecond)} jobs a second` : 'holding steady', 'warn');
+  else if (clearsInMs < Infinity) figure('#clears', duration(clearsInMs), pace);
+  else figure('#clears', 'Not clearing', growthPerSecond ? pace : 'holding steady', 'warn');
 }
 
-function showFilling({ nodes, refusing }) {
+function showFilling({ nodes, refusing, queue_quotas_only }) {
   const share = (node) => node.disk_room_bytes / node.disk_quota_bytes;
   const [node] = nodes.filter(storesJobs).toSorted((a, b) => (a.fillsInMs ?? Infinity) - (b.fillsInMs ?? Infinity) || share(a) - share(b));
   if (!node) return;
   const full = nodes.find((other) => other.disk_room_bytes === 0);
   const note = `node ${node.id} has room for ${bytes(node.disk_room_bytes)} of jobs`;
-  if (refusing) figure('#fills', 'Full', 'enqueues are refused', 'bad');
+  if (refusing && !queue_quotas_only) figure('#fills', 'Full', 'enqueues are refused', 'bad');
   else if (full) figure('#fills', 'Full', `node ${full.id} has no room`, 'bad');
   else if (node.fillsInMs === undefined) figure('#fills', '–', note);
   else if (node.fillsInMs < FORECAST_MS_MAX) figure('#fills', duration(node.fillsInMs), note, node.fillsInMs < 3_600_000 ? 'bad' : '');

@@ -20,7 +20,8 @@ export class Trends {
   add(stats) {
     const types = new Map(stats.types.map((type) => [keyOf(type), type]));
     const room = new Map(stats.nodes.filter(storesJobs).map((node) => [node.id, node.disk_room_bytes]));
-    const now = { time: stats.time_ms, types, room, waiting: sum(stats.types, 'waiting') };
+    const queues = new Map([...Map.groupBy(stats.types, ({ queue }) => queue)].map(([queue, own]) => [queue, sum(own, 'waiting')]));
+    const now = { time: stats.time_ms, types, queues, room, waiting: sum(stats.types, 'waiting') };
     // Sums that lack a shard would look like a sudden drain.
     if (stats.missing_shards.length > 0) {
       this.#recent = [];
@@ -38,16 +39,24 @@ export class Trends {
       const rate = (field) => (1000 * Math.max(0, type[field] - (last.types.get(key)?.[field] ?? 0))) / (now.time - last.time);
       Object.assign(type, { inRate: rate('enqueued'), outRate: rate('completed'), failRate: rate('failed') });
       const earlier = first.types.get(key);
-      type.clearsInMs = timeToZero(earlier?.waiting ?? 0, type.waiting, spanMs);
-      type.stuck = isBehind(type) && type.clearsInMs === Infinity && (HELD.has(type.cause) || type.completed === earlier?.completed);
+      const completesNothing = type.completed === (earlier?.completed ?? 0);
+      // Jobs that fail stop waiting, and are no nearer their end.
+      const onlyFails = completesNothing && (type.cause === 'failing' || type.failed > (earlier?.failed ?? 0));
+      type.clearsInMs = onlyFails ? Infinity : this.#trend((sample) => sample.types.get(key)?.waiting ?? 0).clearsInMs;
+      type.stuck = onlyFails
+        ? type.waiting + type.delayed > 0
+        : isBehind(type) && type.clearsInMs === Infinity && (HELD.has(type.cause) || completesNothing);
     }
     for (const node of stats.nodes.filter(({ id }) => first.room.has(id) && now.room.has(id))) {
       node.fillsInMs = timeToZero(first.room.get(node.id), node.disk_room_bytes, spanMs);
     }
-    stats.clearsInMs = stats.types
-      .filter((type) => isBehind(type) && HELD.has(type.cause))
-      .reduce((longest, type) => Math.max(longest, type.clearsInMs), timeToZero(first.waiting, now.waiting, spanMs));
-    stats.growthPerSecond = (1000 * (now.waiting - first.waiting)) / spanMs;
+    // Types need not share workers, so the slowest decides. One that only awaits its turn goes by its queue.
+    const clearsInMs = (type) =>
+      type.clearsInMs < Infinity || HELD.has(type.cause)
+        ? type.clearsInMs
+        : this.#trend(({ queues }) => queues.get(type.queue) ?? 0).clearsInMs;
+    stats.clearsInMs = stats.types.filter(isBehind).reduce((longest, type) => Math.max(longest, clearsInMs(type)), 0);
+    stats.growthPerSecond = this.#trend(({ waiting }) => waiting).growthPerSecond;
 
     this.history = this.history.filter(({ time }) => now.time - time < HISTORY_MS);
     this.history.push({
@@ -59,6 +68,17 @@ export class Trends {
       failed: sum(stats.types, 'failRate'),
       oldest: stats.types.reduce((most, type) => Math.max(most, type.oldest_age_ms), 0),
     });
+  }
+
+  /** Over the recent samples, or since a burst among them that has been draining ever since. */
+  #trend(waitingIn) {
+    const samples = this.#recent;
+    let peak = samples.length - 1;
+    while (peak > 0 && waitingIn(samples[peak - 1]) > waitingIn(samples[peak])) peak--;
+    const afterBurst = peak < samples.length - 2 && waitingIn(samples[peak]) > waitingIn(samples[0]);
+    const [from, to] = [samples[afterBurst ? peak : 0], samples.at(-1)];
+    const [before, after, spanMs] = [waitingIn(from), waitingIn(to), to.time - from.time];
+    return { clearsInMs: timeToZero(before, after, spanMs), growthPerSecond: (1000 * (after - before)) / spanMs };
   }
 }
 

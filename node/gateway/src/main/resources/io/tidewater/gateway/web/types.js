@@ -21,19 +21,28 @@ const CAUSES = {
   none: ['Catching up', 'accent'],
 };
 
-const view = { types: [], sort: 'oldest_age_ms', cause: undefined, rows: PAGE };
+const view = { types: [], sort: 'oldest_age_ms', cause: undefined, rows: PAGE, listed: [], pointedAt: false };
 const ALWAYS_SHOWN = new Set(['paused', 'failing', 'hung']);
 const causeOf = (type) => (isBehind(type) || ALWAYS_SHOWN.has(type.cause) ? type.cause : undefined);
 const control = (text, action) => link(text, () => action().catch(({ message }) => alert(message)));
 
 function change(part) {
   Object.assign(view, { rows: PAGE }, part);
-  draw();
+  draw(false);
 }
 
-export const showTypes = (types) => change({ types, rows: view.rows });
+/** The rows keep their places while the pointer is among them. */
+export function showTypes(types) {
+  view.types = types;
+  draw(view.pointedAt);
+}
 
-function draw() {
+function refreshed(listed) {
+  const now = new Map(view.types.map((type) => [keyOf(type), type]));
+  return listed.map(({ queue, type }) => now.get(keyOf({ queue, type })) ?? { queue, type });
+}
+
+function draw(holdsStill) {
   const words = $('#search').value.toLowerCase().split(/\s+/);
   const found = view.types.filter((type) => words.every((word) => `${type.queue}/${type.type}`.toLowerCase().includes(word)));
   const shown = found.filter((type) => !view.cause || causeOf(type) === view.cause);
@@ -56,7 +65,8 @@ function draw() {
     button.parentElement.ariaSort = button.dataset.sort === view.sort ? 'other' : null;
   }
   const focused = focusedKey($('#types tbody'));
-  redraw($('#types tbody'), shown.filter((type, place) => place < view.rows || keyOf(type) === focused).map(rowOf));
+  view.listed = holdsStill ? refreshed(view.listed) : shown.filter((type, place) => place < view.rows || keyOf(type) === focused);
+  redraw($('#types tbody'), view.listed.map(rowOf));
   $('#types-shown').textContent = `${Math.min(view.rows, shown.length)} of ${plural(shown.length, 'type')}`;
   $('#more-types').hidden = shown.length <= view.rows;
 }
@@ -86,6 +96,8 @@ function rowOf(type) {
   );
 }
 
+$('#types tbody').onpointerenter = ({ pointerType }) => (view.pointedAt = pointerType === 'mouse');
+$('#types tbody').onpointerleave = () => (view.pointedAt = false);
 $('#search').oninput = () => change({});
 $('#more-types').onclick = () => change({ rows: view.rows + 50 });
 for (const button of document.querySelectorAll('[data-sort]')) {
