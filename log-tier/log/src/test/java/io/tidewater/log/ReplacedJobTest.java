@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.message.ShardReply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,6 +73,58 @@ class ReplacedJobTest {
     assertThat(fresh.show("doc").attempts()).isZero();
     assertThat(fresh.show("doc").atMillis())
         .isEqualTo(Math.max(before.atMillis(), before.job().dueAtMillis()));
+  }
+
+  @ParameterizedTest(name = "to {0} ms")
+  @ValueSource(longs = {0, 1_000})
+  void aNewPayloadShortensTheDelayOfTheLast(long delayMillis) {
+    user.cluster.setFormat(4);
+    user.cluster.enqueue(ShardUser.job("doc", "old", HOUR));
+    user.edit("doc", "new", delayMillis);
+
+    JobView shown = user.show("doc");
+    assertThat(shown.atMillis()).isEqualTo(shown.job().dueAtMillis());
+  }
+
+  @ParameterizedTest(name = "{0} in format {1}")
+  @CsvSource({"RELEASE, 3", "RELEASE, 4", "FAIL, 4"})
+  void aNewPayloadKeepsToAWaitThatTheWorkerAskedFor(Action action, int format) {
+    user.cluster.setFormat(format);
+    user.enqueue("doc", "old");
+    user.report(user.lease("doc"), action, 60_000);
+    long waitsUntil = user.show("doc").atMillis();
+
+    user.edit("doc", "new", 1_000);
+    assertThat(user.show("doc").atMillis()).isEqualTo(waitsUntil);
+    if (format == 4) {
+      user.edit("doc", "much later", HOUR);
+      assertThat(user.show("doc").atMillis()).isGreaterThan(waitsUntil);
+      user.edit("doc", "at once", 0);
+      assertThat(user.show("doc").atMillis()).isEqualTo(waitsUntil);
+    }
+  }
+
+  @Test
+  void theExpiryOfANewPayloadAppliesAfterAFailure() {
+    user.enqueue("doc", "old");
+    user.run("doc", Action.FAIL);
+    user.cluster.enqueue(ShardUser.job("doc", "new", 0).withOptions(500, true));
+
+    user.cluster.world.runFor(2_000);
+    assertThat(user.contents()).containsExactly("new DEAD");
+  }
+
+  @Test
+  void anExpiryThatIsSetLaterCountsFromTheNewestPayload() {
+    user.enqueue("doc", "old");
+    user.cluster.world.runFor(10_000);
+    user.edit("doc", "new", 0);
+    user.cluster.setRarePolicy(Policy.EMPTY.withExpiry(5_000L));
+
+    user.cluster.world.runFor(3_000);
+    assertThat(user.contents()).containsExactly("new WAITING");
+    user.cluster.world.runFor(3_000);
+    assertThat(user.contents()).containsExactly("new DEAD");
   }
 
   @Test

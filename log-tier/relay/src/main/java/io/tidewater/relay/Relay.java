@@ -109,7 +109,10 @@ final class Relay implements ShardLeader.Listener {
     Dispatched out = inFlight.get(after.sequence());
     if (out != null) {
       JobRef sent = out.job();
-      if (after.version() != null && (sent == null || !after.version().equals(sent.version()))) {
+      boolean replaced =
+          after.version() != null && (sent == null || !after.version().equals(sent.version()));
+      // A restore can make a dead letter of a job that has not started.
+      if (replaced || !after.isUnfinished()) {
         out.session().jobReplaced(after.sequence());
       }
       out.changedTo(after);

@@ -129,6 +129,24 @@ final class Session {
     holdsOnly(kept);
     relay.sessions().changed();
     referrals.forEach(this::sendReferral);
+    reportReplaced(kept.stream().mapToLong(Long::longValue).sorted().toArray());
+  }
+
+  /** The dispatcher keeps its jobs between rounds, when it can be told nothing about them. */
+  private void reportReplaced(long[] held) {
+    long opened = round;
+    leader
+        .reads()
+        .promptly()
+        .findChanged(
+            held,
+            found -> {
+              for (JobRef job : found.values()) {
+                if ((job.version() != null || !job.isUnfinished()) && round == opened) {
+                  jobReplaced(job.sequence());
+                }
+              }
+            });
   }
 
   private void holdsOnly(LongHashSet kept) {
@@ -234,6 +252,7 @@ final class Session {
     }
   }
 
+  /** The dispatcher is to give the job back, unless it has started. */
   void jobReplaced(long sequence) {
     if (phase == Phase.OPEN) {
       outbox.addReplaced(sequence);

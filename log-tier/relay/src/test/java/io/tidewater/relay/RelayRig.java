@@ -95,12 +95,16 @@ final class RelayRig {
 
   void enqueue(String id, TypeName name, long delayMillis) {
     var job = new NewJob(id, name.queue(), name.type(), delayMillis, 0, Map.of(), new byte[10]);
+    assertThat(enqueue(job)).isEqualTo(EnqueueResult.SAVED);
+  }
+
+  EnqueueResult enqueue(NewJob job) {
     long serial = ++serials;
     Message reply =
         call(
             new ShardRequest.Enqueue(
-                serial, shardOf(id), 7, serial, new long[] {serial}, List.of(job)));
-    assertThat(((ShardReply.Enqueued) reply).results()).containsExactly(EnqueueResult.SAVED);
+                serial, shardOf(job.id()), 7, serial, new long[] {serial}, List.of(job)));
+    return ((ShardReply.Enqueued) reply).results().getFirst();
   }
 
   void cancel(TypeName name) {

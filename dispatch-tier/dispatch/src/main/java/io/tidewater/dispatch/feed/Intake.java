@@ -92,6 +92,8 @@ public final class Intake {
     for (long sequence : feed.replaced()) {
       if (session.jobs().get(sequence) instanceof BufferedJob job) {
         prefetcher.giveBack(job);
+        job.type().backlog().wantBack(session);
+        prefetcher.consider(job.type(), now);
       }
     }
     for (TypeName name : feed.emptied()) {

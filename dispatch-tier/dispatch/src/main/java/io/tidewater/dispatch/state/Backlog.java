@@ -4,6 +4,9 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import io.tidewater.protocol.message.RelayMessage.Pulled;
 import java.util.BitSet;
+import java.util.Objects;
+import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A type's jobs in the log, as far as they are known here, and how many to fetch ahead. It keeps a
@@ -36,6 +39,9 @@ public final class Backlog {
 
   /** The session whose jobs a look for retries has shown to be oldest, which is pulled next. */
   private int laggard = -1;
+
+  /** By session, how many jobs went back for their new payloads, and are to be pulled at once. */
+  private @Nullable Int2IntHashMap wantedBack;
 
   /** Jobs asked for, plus pulled ones still buffered. */
   private int aheadJobs;
@@ -80,7 +86,29 @@ public final class Backlog {
   }
 
   public boolean wantsPull() {
-    return !pullable.isEmpty() && (aheadJobs <= windowJobs / 2 || retryPullsLeft > 0);
+    return (!pullable.isEmpty() && (isRunningLow() || retryPullsLeft > 0)) || owingSession() >= 0;
+  }
+
+  private boolean isRunningLow() {
+    return aheadJobs <= windowJobs / 2;
+  }
+
+  /** Were it to wait until the buffer runs low, the next edit could always come before its turn. */
+  public void wantBack(Session session) {
+    wantedBack = wantedBack == null ? new Int2IntHashMap(0) : wantedBack;
+    wantedBack.put(session.index(), wantedBack.get(session.index()) + 1);
+  }
+
+  /** A session that can be pulled and has a job that is wanted back; else -1. */
+  private int owingSession() {
+    if (wantedBack != null && retryPullsLeft == 0) {
+      for (int session : wantedBack.keySet()) {
+        if (pullable.get(session)) {
+          return session;
+        }
+      }
+    }
+    return -1;
   }
 
   /** Has the next pulls ask each shard for retries only, unless they have just found none. */
@@ -127,6 +155,11 @@ public final class Backlog {
   public Pull nextPull(TypeName type, int usualJobBytes, long bufferBytesMax) {
     int jobBytes = meanJobBytes > 0 ? meanJobBytes : usualJobBytes;
     int jobs = retryPullsLeft > 0 ? RETRY_PULL_JOBS : Math.min(windowJobs / 2, pullJobs);
+    int owing = owingSession();
+    if (owing >= 0) {
+      int owed = Math.min(Objects.requireNonNull(wantedBack).get(owing), PULL_JOBS_MAX);
+      jobs = isRunningLow() ? Math.max(jobs, owed) : owed;
+    }
     long bytesMax = Math.min(PULL_BYTES_MAX, bufferBytesMax / 8);
     long bytes = Math.min(bytesMax, jobs * (jobBytes + jobBytes / 4L));
     long oneJobBytes = Math.max(nextJobBytes, Math.min(jobBytes, bufferBytesMax / 2));
@@ -135,7 +168,12 @@ public final class Backlog {
 
   /** Returns the index of the session to send it to. Shards take turns. */
   public int open(Pull pull) {
-    if (laggard >= 0 && !pull.retriesOnly()) {
+    int owing = owingSession();
+    if (owing >= 0) {
+      nextSession = owing;
+      Objects.requireNonNull(wantedBack).remove(owing);
+      wantedBack = wantedBack.isEmpty() ? null : wantedBack;
+    } else if (laggard >= 0 && !pull.retriesOnly()) {
       nextSession = laggard;
       laggard = -1;
     }
@@ -184,6 +222,10 @@ public final class Backlog {
     pullJobs = Math.clamp(2L * got, pullJobs, PULL_JOBS_MAX);
     pullable.set(session.index());
     nextJobBytes = Math.max(nextJobBytes, pulled.nextBytes());
+    if (got == 0 && pulled.nextBytes() > 0 && !isRunningLow()) {
+      // What was wanted back has grown.
+      wantBack(session);
+    }
     // A shard whose jobs are older than the last one's goes again, so that ages stay level.
     if (got == 0 || pulled.oldestDueAtMillis() < oldestDueAtMillis) {
       nextSession = session.index();

@@ -312,9 +312,10 @@ public final class JobType implements Throttle.Owner {
     buffered++;
     // While the breaker is open, the jobs that may pass it must stand first.
     BufferedJob before = breaker.isOpen() && job.isRetry() ? null : newest;
-    while (breaker.isOpen()
-        && before != null
-        && !before.isRetry()
+    // A job that went back for its new payload takes its place again.
+    boolean isReplaced = job.relayed().job().version() != null;
+    while (before != null
+        && (breaker.isOpen() ? !before.isRetry() : isReplaced)
         && before.dueAt() > job.dueAt()) {
       before = before.older();
     }

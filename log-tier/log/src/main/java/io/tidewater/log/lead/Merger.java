@@ -29,7 +29,7 @@ final class Merger {
 
   void take(JobView view, List<JobRef> sameId) {
     Job job = view.job();
-    Status status = Status.of(view);
+    Status status = statusOf(view);
     long time = job.enqueuedAtMillis();
     List<CurrentJob> here =
         sameId.stream()
@@ -57,6 +57,12 @@ final class Merger {
         leader.idHolders.forgetStandIns(sameId);
       }
     }
+  }
+
+  private Status statusOf(JobView view) {
+    Status status = Status.of(view);
+    boolean isSnoozed = status.isUnstarted() && status.atMillis() > view.job().dueAtMillis();
+    return isSnoozed ? Versions.held(leader, status, status.atMillis()) : status;
   }
 
   private static @Nullable CurrentJob find(List<CurrentJob> jobs, Predicate<CurrentJob> test) {

@@ -107,7 +107,7 @@ public final class Settlement {
    */
   public void expire(JobRef job) {
     Status status = job.statusOrInitial();
-    if (Versions.awaitsRerun(status)) {
+    if (status.awaitsRerun()) {
       requeue(job, 0);
     } else if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
       handBack(job, status.attempts(), 0, EXPIRED, 0);
@@ -376,7 +376,8 @@ public final class Settlement {
       case RELEASE -> {
         if (millis > 0) {
           long dueAt = now + millis + 1;
-          proposals.setStatus(job.with(status.next(State.WAITING, attempt - 1, dueAt, 0)));
+          Status snoozed = status.next(State.WAITING, attempt - 1, dueAt, 0);
+          proposals.setStatus(job.with(Versions.held(leader, snoozed, dueAt)));
         } else if (recorded) {
           proposals.setStatus(job.with(uncharged(status, attempt)));
         }
@@ -405,10 +406,10 @@ public final class Settlement {
   /** A wait that the worker asked for still holds, as it may be for the sake of a downstream. */
   private void requeue(JobRef job, long waitMillis) {
     long now = leader.clock.wallMillis();
+    long earliest = waitMillis > 0 ? now + waitMillis + 1 : now;
+    Status status = job.statusOrInitial().afterOutdatedRun(earliest);
     proposals.setStatus(
-        job.with(
-            Versions.afterOutdatedRun(
-                job.statusOrInitial(), waitMillis > 0 ? now + waitMillis + 1 : now)));
+        job.with(waitMillis > 0 ? Versions.held(leader, status, earliest) : status));
   }
 
   private static boolean isFailure(Outcome.Action action) {

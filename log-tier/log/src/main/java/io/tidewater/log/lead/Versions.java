@@ -5,6 +5,7 @@ import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Status.State;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.LeaseToken;
+import java.util.Objects;
 
 /**
  * The rules for a job whose payload is replaced. The shard cannot know whether it has started, and
@@ -18,34 +19,44 @@ final class Versions {
     return job.version() != null && !job.version().equals(lease.version());
   }
 
-  /** Whether the recorded lease is of an older version. */
-  static boolean awaitsRerun(Status status) {
-    return status.awaitsRerun();
+  /** Marks a wait that is not the payload's own delay, so that a later payload keeps to it. */
+  static Status held(ShardLeader leader, Status status, long untilMillis) {
+    return marksHolds(leader) ? status.heldUntil(untilMillis) : status;
+  }
+
+  private static boolean marksHolds(ShardLeader leader) {
+    return leader.topology().map().hasFormat(4);
   }
 
   /** Gives an unfinished job a later payload. */
   static void replace(ShardLeader leader, JobRef job, Job payload) {
-    boolean mayExpire =
-        payload.expiresInMillis() != null || leader.policies().expiresInMillis(job.name()) > 0;
+    Status status = job.statusOrInitial().withExpiry(payload.expiresInMillis());
     leader.proposals.addVersion(
         job,
         payload,
-        version -> afterReplacing(job.statusOrInitial(), payload, version, mayExpire));
+        version ->
+            status.state() == State.LEASED
+                ? status.withVersion(version, payload.dueAtMillis())
+                : waitingWith(leader, job, status, payload).withVersion(version, 0));
   }
 
-  private static Status afterReplacing(
-      Status status, Job payload, long version, boolean mayExpire) {
-    Status replaced = status.withExpiry(payload.expiresInMillis());
-    if (status.state() == State.LEASED) {
-      return replaced.withVersion(version, payload.dueAtMillis());
-    }
-    // Otherwise it keeps its place in line, or a job that is often replaced would never start.
-    boolean moves =
-        mayExpire || Status.ifDelayed(payload.enqueuedAtMillis(), payload.dueAtMillis()) != null;
-    long dueAt = moves ? Math.max(status.atMillis(), payload.dueAtMillis()) : status.atMillis();
-    return replaced
-        .next(State.WAITING, status.attempts(), dueAt, status.leaseId())
-        .withVersion(version, 0);
+  private static Status waitingWith(ShardLeader leader, JobRef job, Status status, Job payload) {
+    long heldUntil =
+        Objects.requireNonNullElse(
+            status.heldUntilMillis(),
+            status.attempts() > 0 || !marksHolds(leader) ? status.atMillis() : 0);
+    long dueAt = Math.max(heldUntil, payload.dueAtMillis());
+    // With no delay it keeps its place in line, or a job that is often replaced would never start.
+    boolean isDelayed = Status.ifDelayed(payload.enqueuedAtMillis(), payload.dueAtMillis()) != null;
+    long at = isDelayed ? dueAt : Math.min(status.atMillis(), dueAt);
+    // Only a first attempt can expire.
+    boolean mayExpire =
+        payload.expiresInMillis() != null || leader.policies().expiresInMillis(job.name()) > 0;
+    Status waiting =
+        status
+            .next(State.WAITING, mayExpire ? 0 : status.attempts(), at, status.leaseId())
+            .expiringFrom(at < dueAt ? dueAt : null);
+    return heldUntil > 0 ? held(leader, waiting, heldUntil) : waiting;
   }
 
   /** The status with which a lease is recorded, given the one that the job has. */
@@ -55,10 +66,5 @@ final class Versions {
     return version == null || status.state() == State.LEASED
         ? status
         : status.withVersion(version, isOutdated(lease, job) ? status.atMillis() : 0);
-  }
-
-  /** The status once a run of an older version has ended, with no start before the given time. */
-  static Status afterOutdatedRun(Status status, long earliestMillis) {
-    return status.afterOutdatedRun(earliestMillis);
   }
 }

@@ -107,6 +107,18 @@ public final class StoreReads {
             });
   }
 
+  /** Like {@link #find}, but saves the read of the cold jobs that have no status. */
+  public void findChanged(long[] sequences, Consumer<Map<Long, JobRef>> done) {
+    find(
+        Arrays.stream(sequences)
+            .filter(sequence -> {
+              SpillFile file = store.cold().fileOf(sequence);
+              return file == null || file.withStatus().contains(file.bit(sequence));
+            })
+            .toArray(),
+        done);
+  }
+
   private void addResidents(long[] sequences, Map<Long, JobRef> found) {
     for (long sequence : sequences) {
       JobRef job = store.resident(sequence);

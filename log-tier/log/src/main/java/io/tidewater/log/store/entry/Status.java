@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  *     a worker last reported on it; null for never
  * @param expiresInMillis a copy of the job's, so that finding it takes no read of the record
  * @param fellDueAtMillis what its expiry counts from, once a lease at its first attempt has taken
- *     that time out of {@code atMillis}
+ *     that time out of {@code atMillis}, or a later payload has taken its place in line
+ * @param heldUntilMillis the end of a snooze or a backoff, which no later payload's delay shortens;
+ *     null for a backoff that ends at {@code atMillis}. Stored from cluster format 4
  */
 public record Status(
     State state,
@@ -28,7 +30,8 @@ public record Status(
     @Extension(50) @Nullable Integer sharedLosses,
     @Extension(88) @Nullable Long expiresInMillis,
     @Extension(89) @Nullable Version version,
-    @Extension(92) @Nullable Long fellDueAtMillis) {
+    @Extension(92) @Nullable Long fellDueAtMillis,
+    @Extension(120) @Nullable Long heldUntilMillis) {
   /** The status of a record that is only a later payload of another job, and goes with that job. */
   public static final Status PAYLOAD = new Status(State.REMEMBERED, 0, Long.MAX_VALUE, 0, "");
 
@@ -56,7 +59,7 @@ public record Status(
   public static final long LEASE_GRACE_MILLIS = 500;
 
   public Status(State state, int attempts, long atMillis, long leaseId, String error) {
-    this(state, attempts, atMillis, leaseId, error, null, null, null, null);
+    this(state, attempts, atMillis, leaseId, error, null, null, null, null, null);
   }
 
   public int losses() {
@@ -73,7 +76,8 @@ public record Status(
         losses == 0 ? null : losses,
         expiresInMillis,
         version,
-        fellDueAtMillis);
+        fellDueAtMillis,
+        heldUntilMillis);
   }
 
   public Status withError(String text) {
@@ -86,12 +90,22 @@ public record Status(
         sharedLosses,
         expiresInMillis,
         version,
-        fellDueAtMillis);
+        fellDueAtMillis,
+        heldUntilMillis);
   }
 
   public Status withExpiry(@Nullable Long millis) {
     return new Status(
-        state, attempts, atMillis, leaseId, error, sharedLosses, millis, version, fellDueAtMillis);
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        sharedLosses,
+        millis,
+        version,
+        fellDueAtMillis,
+        heldUntilMillis);
   }
 
   public Status withVersion(long sequence, long rerunAtMillis) {
@@ -104,13 +118,19 @@ public record Status(
         sharedLosses,
         expiresInMillis,
         new Version(sequence, rerunAtMillis),
-        fellDueAtMillis);
+        fellDueAtMillis,
+        heldUntilMillis);
   }
 
   /** Undoes what {@link #next} did to the clock of its expiry. */
   public Status withExpiryClockOf(Status earlier) {
-    Long fellDueAt =
-        earlier.isUnstarted() ? Long.valueOf(earlier.expiresFromMillis()) : earlier.fellDueAtMillis;
+    return expiringFrom(
+        earlier.isUnstarted()
+            ? Long.valueOf(earlier.expiresFromMillis())
+            : earlier.fellDueAtMillis);
+  }
+
+  public Status expiringFrom(@Nullable Long fellDueAt) {
     return new Status(
         state,
         attempts,
@@ -120,7 +140,22 @@ public record Status(
         sharedLosses,
         expiresInMillis,
         version,
-        fellDueAt);
+        fellDueAt,
+        heldUntilMillis);
+  }
+
+  public Status heldUntil(long millis) {
+    return new Status(
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        version,
+        fellDueAtMillis,
+        millis);
   }
 
   /**
@@ -137,6 +172,7 @@ public record Status(
         sharedLosses,
         expiresInMillis,
         version,
+        null,
         null);
   }
 
