@@ -58,7 +58,7 @@ public final class Simulation {
     if (tracer != null) {
       world.traceTo(tracer);
     }
-    Scenario scenario = draw(world);
+    Scenario scenario = draw(seed, world);
     Throwable failure = null;
     try {
       ScopedValue.where(LogTap.WORLD, world).run(() -> new Simulation(world, scenario).play());
@@ -70,11 +70,11 @@ public final class Simulation {
   }
 
   static Scenario.Weather weatherOf(long seed) {
-    return draw(new World(seed)).weather();
+    return draw(seed, new World(seed)).weather();
   }
 
-  private static Scenario draw(World world) {
-    return Scenario.draw(world.random().split());
+  private static Scenario draw(long seed, World world) {
+    return Scenario.draw(seed, world.random().split());
   }
 
   private void play() {

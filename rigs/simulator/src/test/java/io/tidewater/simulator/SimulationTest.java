@@ -2,6 +2,7 @@ package io.tidewater.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.simulator.cluster.Scenario;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,7 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
   static LongStream seeds() throws IOException {
-    return LongStream.concat(LongStream.range(0, 200), onceFailed()).distinct();
+    LongStream lopsided =
+        LongStream.range(0, 20).map(i -> Scenario.FIRST_SEED_WITH_LOPSIDED_EDITS + 2 * i);
+    return LongStream.concat(LongStream.concat(LongStream.range(0, 200), lopsided), onceFailed())
+        .distinct();
   }
 
   private static LongStream onceFailed() throws IOException {

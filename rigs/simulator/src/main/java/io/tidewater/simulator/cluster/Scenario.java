@@ -14,6 +14,8 @@ import java.util.random.RandomGenerator;
  * @param asIfLarge whether control acts as among hundreds of nodes: with deputies, and few shards
  * @param minorQueues how many further queues, each with a small worker, compete for dispatch memory
  * @param denseBacklog whether most jobs are large and wait, so that the log's segments are kept
+ * @param lopsidedEdits whether many jobs have their payloads replaced, by ones of very different
+ *     sizes and delays
  */
 public record Scenario(
     Weather weather,
@@ -35,7 +37,10 @@ public record Scenario(
     boolean wideQueues,
     boolean asIfLarge,
     int minorQueues,
-    boolean denseBacklog) {
+    boolean denseBacklog,
+    boolean lopsidedEdits) {
+  /** Lower seeds have none, so that those which once failed keep their workloads. */
+  public static final long FIRST_SEED_WITH_LOPSIDED_EDITS = 1_000_000_000;
 
   /** Which faults a run may have. The milder it is, the stricter the checks. */
   public enum Weather {
@@ -59,7 +64,7 @@ public record Scenario(
     }
   }
 
-  public static Scenario draw(RandomGenerator random) {
+  public static Scenario draw(long seed, RandomGenerator random) {
     int die = random.nextInt(14);
     Weather weather = die < 6 ? Weather.values()[die] : Weather.STORM;
     boolean apart =
@@ -89,7 +94,8 @@ public record Scenario(
         random.nextInt(4) == 0,
         random.nextInt(3) == 0,
         minorQueues,
-        random.nextInt(4) == 0);
+        random.nextInt(4) == 0,
+        seed >= FIRST_SEED_WITH_LOPSIDED_EDITS && seed % 2 == 0);
   }
 
   /** Impatient enough to replace a silent node, split a deep shard and widen a queue in one run. */

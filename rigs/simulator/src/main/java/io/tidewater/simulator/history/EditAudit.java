@@ -31,6 +31,11 @@ final class EditAudit {
         () -> edit + " passes for " + version);
   }
 
+  /** The payload that a lease runs, which for any other kind of job is its first. */
+  Submission of(LeaseToken lease, Submission first) {
+    return edits.getOrDefault(Version.of(lease), first);
+  }
+
   /** A worker has completed it, or it is a dead letter. */
   void settled(Version version) {
     Submission edit = edits.get(version);

@@ -54,7 +54,7 @@ public final class RunAudit {
     long now = history.now();
     Run run = new Run(delivery.lease(), now, now + delivery.leaseMillis() * History.MILLI);
     world.count("delivery");
-    checkTiming(story);
+    checkTiming(story, history.edits.of(delivery.lease(), story.submission));
     checkNotExpired(story, run, delivery.job());
     checkAttempt(story, run);
     if (!story.runs.isEmpty()) {
@@ -101,8 +101,7 @@ public final class RunAudit {
     }
   }
 
-  private void checkTiming(JobStory story) {
-    Submission submission = story.submission;
+  private void checkTiming(JobStory story, Submission submission) {
     long dueAt = submission.calledAt + submission.job.delayMillis() * History.MILLI;
     Check.NOTHING_EARLY.require(
         history.now() >= dueAt - history.clockToleranceNanos() || history.mayRunEarly(submission),

@@ -62,7 +62,7 @@ final class Mix {
     deal(Kind.POISON, 3);
     deal(Kind.SLOW, 2);
     deal(Kind.PERISHABLE, 8);
-    deal(Kind.EDITED, 8);
+    deal(Kind.EDITED, scenario.lopsidedEdits() ? 40 : 8);
     deal(Kind.SHARING, 6);
     deal(Kind.SHARING_LONG, 2);
     deal(Kind.BEACON, 2);
@@ -76,6 +76,14 @@ final class Mix {
     Kind kind = name != null ? name.kind : deck.get(world.random().nextInt(deck.size()));
     if (kind == Kind.BEACON) {
       return beacon();
+    }
+    if (kind == Kind.EDITED && scenario.lopsidedEdits()) {
+      return history.submit(
+          "edited-" + world.random().nextInt(24),
+          queueFor(kind),
+          kind,
+          world.chance(0.3) ? world.random().nextLong(1, 5_000) : 0,
+          world.chance(0.3) ? world.random().nextInt(8_000, 12_000) : 0);
     }
     if (kind == Kind.EDITED) {
       int payloadBytes = world.random().nextInt(scenario.payloadBytesMax());
