@@ -1,15 +1,19 @@
 import { setTimeout as sleep } from 'node:timers/promises';
-import { NotDone, type TidewaterError, Unknown } from './errors.js';
+import { NotDone, TidewaterError, Unknown } from './errors.js';
+import { Fence, RESEND_MS_MAX } from './fence.js';
 import { mayPass, type Nodes, pauseMs, type Result } from './nodes.js';
 
 const BATCH_ITEMS_MAX = 1000;
 
 /** Three bytes a character would still fit in a request. */
 const BATCH_CHARS_MAX = 2 << 20;
-const BATCHES_MAX = 4;
+
+/** Jobs go one batch at a time, which keeps them in order. */
+const BATCHES_MAX = { jobs: 1, outcomes: 4 };
 
 interface Item {
   json: string;
+  serial: number;
   deadline: number;
   mayBeDone: boolean;
   resolve(result: Result): void;
@@ -20,18 +24,24 @@ interface Item {
 export class Batcher {
   readonly #waiting: Item[] = [];
   readonly #senders = new Set<Promise<void>>();
+  readonly #fence: Fence | undefined;
   #taken = 0;
+  #lastSerial = 0;
 
   constructor(
     private readonly nodes: Nodes,
     private readonly field: 'jobs' | 'outcomes',
     private readonly timeoutMs: number,
-  ) {}
+  ) {
+    this.#fence = field === 'jobs' ? new Fence() : undefined;
+  }
 
   send(value: object): Promise<Result> {
     return new Promise((resolve, reject) => {
-      this.#waiting.push({ json: JSON.stringify(value), deadline: performance.now() + this.timeoutMs, mayBeDone: false, resolve, reject });
-      if (this.#senders.size < BATCHES_MAX) this.#startSender();
+      const json = JSON.stringify(value);
+      const deadline = performance.now() + this.timeoutMs;
+      this.#waiting.push({ json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resolve, reject });
+      if (this.#senders.size < BATCHES_MAX[this.field]) this.#startSender();
     });
   }
 
@@ -42,60 +52,95 @@ export class Batcher {
   #startSender(): void {
     // Starting after the caller's turn lets all that it sends share a batch.
     const sender: Promise<void> = Promise.resolve().then(async () => {
-      while (this.#taken < this.#waiting.length) await this.#settle(this.#nextBatch());
+      let open: Item[] = [];
+      let failures = 0;
+      while (this.#fill(open)) {
+        const count = open.length;
+        open = await this.#try(open);
+        if (open.length < count) failures = 0;
+        if (open.length > 0) await sleep(pauseMs(++failures));
+      }
       this.#senders.delete(sender);
     });
     this.#senders.add(sender);
   }
 
-  #nextBatch(): Item[] {
-    const batch: Item[] = [];
-    let chars = 0;
-    for (const item of this.#waiting.slice(this.#taken, this.#taken + BATCH_ITEMS_MAX)) {
+  /** Adds waiting items as far as they fit, and returns whether the batch has any. */
+  #fill(batch: Item[]): boolean {
+    let chars = batch.reduce((sum, { json }) => sum + json.length, 0);
+    for (const item of this.#waiting.slice(this.#taken, this.#taken + BATCH_ITEMS_MAX - batch.length)) {
       chars += item.json.length;
       if (batch.length > 0 && chars > BATCH_CHARS_MAX) break;
       batch.push(item);
+      this.#taken++;
     }
-    this.#taken += batch.length;
     if (2 * this.#taken >= this.#waiting.length) {
       this.#waiting.splice(0, this.#taken);
       this.#taken = 0;
     }
-    return batch;
+    return batch.length > 0;
   }
 
-  async #settle(batch: Item[]): Promise<void> {
-    let open = batch;
-    for (let failures = 0; open.length > 0; failures++) {
-      if (failures > 0) await sleep(pauseMs(failures));
-      try {
-        const { results = [] } = await this.nodes.post(`/v1/${this.field}`, `{"${this.field}":[${open.map(({ json }) => json)}]}`);
-        open = open.filter((item, i) => !answer(item, results[i]));
-      } catch (error) {
-        if (open.length > 1 && error instanceof NotDone && error.code === 'invalid') {
-          // A value of the wrong type refuses the whole request, which must not fail its neighbours.
-          const half = open.length >> 1;
-          await this.#settle(open.slice(0, half));
-          return this.#settle(open.slice(half));
-        }
-        open = open.filter((item) => !fail(item, error as TidewaterError));
+  /** Returns the items that are to be sent again. */
+  async #try(batch: Item[]): Promise<Item[]> {
+    const sentAt = performance.now();
+    let verdicts: (Result | TidewaterError)[];
+    try {
+      verdicts = await this.#post(batch);
+    } catch (thrown) {
+      const error = thrown instanceof TidewaterError ? thrown : new Unknown('unavailable', String(thrown));
+      if (batch.length > 1 && error instanceof NotDone && error.code === 'invalid') {
+        // A value of the wrong type refuses the whole request, which must not fail its neighbours.
+        const rest = batch.splice(batch.length >> 1);
+        const open = await this.#try(batch);
+        return open.length > 0 ? [...open, ...rest] : this.#try(rest);
       }
+      verdicts = batch.map(() => error);
     }
+    const now = performance.now();
+    const open = batch.filter((item, i) => !this.#conclude(item, verdicts[i] as Result | TidewaterError, sentAt, now));
+    const trouble = verdicts.find(mayPass) as TidewaterError | undefined;
+    // Each would otherwise get a try of its own, long after its time.
+    for (let item = this.#waiting[this.#taken]; trouble && item && item.deadline <= now; item = this.#waiting[++this.#taken]) {
+      item.reject(new Unknown('unavailable', trouble.message));
+    }
+    return open;
+  }
+
+  async #post(batch: Item[]): Promise<(Result | TidewaterError)[]> {
+    const body = `{"${this.field}":[${batch.map(({ json }) => json)}]}`;
+    const headers = this.#fence?.headersFor(batch.map(({ serial }) => serial));
+    const { results } = await this.nodes.post(`/v1/${this.field}`, body, undefined, {
+      headers,
+      heard: (reply) => this.#fence?.learn(reply['tidewater-time']),
+    });
+    if (results?.length !== batch.length) throw new Unknown('unavailable', 'the reply lacks a result for each item');
+    return results.map(verdictOf);
+  }
+
+  /** Returns whether that is the item's last word. */
+  #conclude(item: Item, verdict: Result | TidewaterError, sentAt: number, now: number): boolean {
+    if (!(verdict instanceof TidewaterError)) {
+      item.resolve(verdict);
+      return true;
+    }
+    if (verdict instanceof Unknown) {
+      item.mayBeDone = true;
+      if (this.#fence) item.deadline = Math.min(item.deadline, sentAt + RESEND_MS_MAX);
+    }
+    if (!mayPass(verdict)) {
+      item.reject(new (item.mayBeDone && verdict.code !== 'invalid' ? Unknown : NotDone)(verdict.code, verdict.message));
+    } else if (now >= item.deadline) {
+      item.reject(new Unknown(verdict.code, verdict.message));
+    } else {
+      return false;
+    }
+    return true;
   }
 }
 
-/** Returns whether that is the item's last word. */
-function answer(item: Item, result: Result = { status: 'unknown' }): boolean {
-  const { status, message = status } = result;
-  if (status === 'unknown') return fail(item, new Unknown('unavailable', message));
-  if (status === 'invalid' || status === 'quota_exhausted') return fail(item, new NotDone(status, message));
-  item.resolve(result);
-  return true;
-}
-
-function fail(item: Item, error: TidewaterError): boolean {
-  item.mayBeDone ||= error instanceof Unknown;
-  if (mayPass(error) && performance.now() < item.deadline) return false;
-  item.reject(new (item.mayBeDone && error.code !== 'invalid' ? Unknown : NotDone)(error.code, error.message));
-  return true;
+function verdictOf(result: Result): Result | TidewaterError {
+  const { status, code = status, message = status } = result;
+  if (['saved', 'duplicate', 'ok', 'stale'].includes(status)) return result;
+  return status === 'invalid' || status === 'quota_exhausted' ? new NotDone(code, message) : new Unknown('unavailable', message);
 }

@@ -48,7 +48,7 @@ export class Tidewater {
   /** Resolves once the job is saved, and rejects with `NotDone` or `Unknown`. */
   async enqueue(job: NewJob): Promise<Receipt> {
     // The ID is chosen here so that every resend has the same one.
-    const { id = randomUUID() } = job;
+    const id = job.id ?? randomUUID();
     try {
       this.#checkOpen();
       const { status } = await this.#jobs.send(formOf(id, job));
@@ -85,11 +85,20 @@ function formOf(id: string, job: NewJob): object {
   const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, headers, ...unknown } = job;
   const [misspelt] = Object.keys(unknown);
   if (misspelt) throw new NotDone('invalid', `unknown field ${misspelt}`);
-  const numbers = { delay_ms: delayMs, due_at_ms: dueAt?.getTime(), expires_in_ms: expiresInMs };
-  for (const [name, value] of Object.entries(numbers)) {
-    // JSON would write it as null, which counts as absent.
-    if (value !== undefined && !Number.isFinite(value)) throw new NotDone('invalid', `${name} must be a number, got ${value}`);
-  }
+  const numbers = {
+    delay_ms: wholeMs('delay_ms', delayMs),
+    due_at_ms: wholeMs('due_at_ms', dueAt?.getTime()),
+    expires_in_ms: wholeMs('expires_in_ms', expiresInMs),
+  };
+  // JSON would write a Map or a Headers as an empty object.
+  const pairs = headers && Symbol.iterator in Object(headers) ? Object.fromEntries(headers as unknown as Map<string, string>) : headers;
   const body = payload instanceof Uint8Array ? { payload_base64: Buffer.from(payload).toString('base64') } : { payload };
-  return { id, type, queue, headers, if_running: ifRunning, ...numbers, ...body };
+  return { id, type, queue, headers: pairs, if_running: ifRunning, ...numbers, ...body };
+}
+
+function wholeMs(name: string, value: number | null | undefined): number | undefined {
+  if (value === undefined || value === null) return undefined;
+  // JSON would write it as null, which counts as absent.
+  if (!Number.isFinite(value)) throw new NotDone('invalid', `${name} must be a number, got ${value}`);
+  return Math.ceil(value);
 }

@@ -16,14 +16,20 @@ export interface Reply {
 
 export interface Result {
   status: string;
+  code?: string;
   message?: string;
   type?: string;
 }
 
 export interface Access {
   token?: string;
-  /** The PEM text of the authority that signed the nodes' certificates. */
+  /** The PEM text of the authority that signed the nodes' certificates. With it, nothing is sent in clear. */
   ca?: string | Buffer;
+}
+
+interface Extras {
+  headers?: Record<string, string>;
+  heard?: (headers: http.IncomingHttpHeaders) => void;
 }
 
 /** Sends each request to one node, and turns to the next node when that one fails. */
@@ -34,9 +40,10 @@ export class Nodes {
   #turn: number;
 
   constructor(servers: readonly string[], { token, ca }: Access) {
-    this.#urls = servers.map((server) => new URL(server.includes('://') ? server : `http://${server}`));
+    this.#urls = servers.map((server) => urlOf(server, ca !== undefined && ca !== null));
     if (this.#urls.length === 0) throw new NotDone('invalid', 'servers must name a node');
     this.#agents = { http: new http.Agent({ keepAlive: true }), https: new https.Agent({ keepAlive: true, ca }) };
+    if (token && /[^ -~]/.test(token)) throw new NotDone('invalid', 'token must be printable ASCII');
     this.#headers = token ? { authorization: `Bearer ${token}` } : {};
     this.#turn = Math.floor(Math.random() * this.#urls.length);
   }
@@ -45,19 +52,24 @@ export class Nodes {
    * Makes one try. It throws `NotDone` with the code `unreachable` if nothing was sent.
    * `endWait` asks a poll to reply now: hanging up instead could lose jobs that are already on their way.
    */
-  async post(path: string, body: string, endWait?: AbortSignal): Promise<Reply> {
+  async post(path: string, body: string, endWait?: AbortSignal, { headers, heard }: Extras = {}): Promise<Reply> {
     const turn = this.#turn;
     const node = this.#urls[turn % this.#urls.length] as URL;
-    const request = this.#open(new URL(path, node), 'POST', REPLY_MS_MAX);
+    const request = this.#open(new URL(path, node), 'POST', REPLY_MS_MAX, headers);
     const halfClose = () => request.end(() => request.socket?.end());
     endWait?.addEventListener('abort', halfClose);
     // A busy node still answers a probe, and a resend would only add to its load.
-    const probing = setInterval(() => this.#probe(node).catch((cause) => request.destroy(cause)), endWait ? POLL_PROBE_MS : PROBE_MS);
+    // The probe's own error would pass for this request's, and could say that nothing was sent.
+    const giveUp = ({ message }: Error) => request.destroy(new Error(message));
+    const probing = setInterval(() => this.#probe(node).catch(giveUp), endWait ? POLL_PROBE_MS : PROBE_MS);
     try {
-      const [status, text] = await exchange(request, body);
-      const reply: Reply = JSON.parse(text);
+      const [response, text] = await exchange(request, body);
+      const status = response.statusCode ?? 0;
+      heard?.(response.headers);
+      const reply: Reply | null = JSON.parse(text);
       if (status === 503) this.#turn = turn + 1;
-      if (reply.results || !reply.error) return reply;
+      if (reply && Array.isArray(path === '/v1/leases' ? reply.jobs : reply.results)) return reply;
+      if (typeof reply?.error?.code !== 'string') throw new Error(`a reply with status ${status} is not a node's`);
       throw new (status === 408 || status >= 500 ? Unknown : NotDone)(reply.error.code, reply.error.message);
     } catch (cause) {
       if (cause instanceof NotDone) throw cause;
@@ -79,21 +91,27 @@ export class Nodes {
     return exchange(this.#open(new URL('/healthz', node), 'GET', PROBE_MS));
   }
 
-  #open(url: URL, method: string, timeout: number): http.ClientRequest {
+  #open(url: URL, method: string, timeout: number, headers: Record<string, string> = {}): http.ClientRequest {
     const [protocol, agent] = url.protocol === 'https:' ? [https, this.#agents.https] : [http, this.#agents.http];
-    const request = protocol.request(url, { method, agent, timeout, headers: this.#headers });
+    const request = protocol.request(url, { method, agent, timeout, headers: { ...this.#headers, ...headers } });
     // Timers run before sockets are read, so a process that was busy first looks for the reply.
     return request.on('timeout', () => setImmediate(() => request.destroy(new Error('no answer'))));
   }
 }
 
-function exchange(request: http.ClientRequest, body?: string): Promise<[number, string]> {
+function urlOf(server: string, secure: boolean): URL {
+  const url = new URL(server.includes('://') ? server : `${secure ? 'https' : 'http'}://${server}`);
+  if (secure && url.protocol !== 'https:') throw new NotDone('invalid', `ca is given, so ${url.host} must be reached by https`);
+  return url;
+}
+
+function exchange(request: http.ClientRequest, body?: string): Promise<[http.IncomingMessage, string]> {
   return new Promise((resolve, reject) => {
     request.on('error', reject).end(body);
     request.on('response', (response) => {
       const chunks: Buffer[] = [];
       response.on('data', (chunk) => chunks.push(chunk)).on('error', reject);
-      response.on('end', () => resolve([response.statusCode ?? 0, Buffer.concat(chunks).toString()]));
+      response.on('end', () => resolve([response, Buffer.concat(chunks).toString()]));
     });
   });
 }

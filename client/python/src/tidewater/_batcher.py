@@ -8,19 +8,25 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ._errors import Json, NotDone, TidewaterError, Unknown
+from ._fence import RESEND_S_MAX, Fence
 from ._nodes import Nodes, pause_s
 
 BATCH_ITEMS_MAX = 1000
 BATCH_BYTES_MAX = 4 << 20
 BUFFER_BYTES_MAX = 64 << 20
-SENDERS = 2
+
+# Jobs go one batch at a time, which keeps them in order.
+SENDERS = {"jobs": 1, "outcomes": 2}
+
+Verdict = Json | TidewaterError
 
 
 @dataclass
 class _Item:
     text: bytes
+    serial: int
     deadline: float
-    done: Callable[[Json | TidewaterError], None]
+    done: Callable[[Verdict], None]
     may_be_done: bool = False
 
 
@@ -31,20 +37,22 @@ class Batcher:
         self._nodes = nodes
         self._field = field
         self._timeout = timeout
+        self._fence = Fence() if field == "jobs" else None
         lock = threading.Lock()
         self._added = threading.Condition(lock)
         self._settled = threading.Condition(lock)
         self._waiting: deque[_Item] = deque()
+        self._last_serial = 0
         self._open_bytes = 0
         self._closed = False
         self._senders = [
-            threading.Thread(target=self._send, name=f"tidewater-{field}", daemon=True) for _ in range(SENDERS)
+            threading.Thread(target=self._send, name=f"tidewater-{field}", daemon=True) for _ in range(SENDERS[field])
         ]
         for sender in self._senders:
             sender.start()
 
-    def send(self, value: Json, done: Callable[[Json | TidewaterError], None]) -> None:
-        """Blocks while the buffer is full. `done` runs on a sender's thread."""
+    def send(self, value: Json, done: Callable[[Verdict], None]) -> None:
+        """Blocks while the buffer is full. `done` runs on a sender's thread, and must not wait."""
         text = json.dumps(value).encode()
         with self._added:
             # A sender that waited for room would wait for itself.
@@ -53,7 +61,8 @@ class Batcher:
             if self._closed:
                 raise NotDone("closed", "the client is closed")
             self._open_bytes += len(text)
-            self._waiting.append(_Item(text, time.monotonic() + self._timeout, done))
+            self._last_serial += 1
+            self._waiting.append(_Item(text, self._last_serial, time.monotonic() + self._timeout, done))
             self._added.notify()
 
     def flush(self) -> None:
@@ -67,58 +76,86 @@ class Batcher:
         self.flush()
 
     def _send(self) -> None:
-        while batch := self._next_batch():
-            self._settle(batch)
-            with self._settled:
-                self._open_bytes -= sum(len(item.text) for item in batch)
-                self._settled.notify_all()
-
-    def _next_batch(self) -> list[_Item]:
         batch: list[_Item] = []
-        size = 0
+        failures = 0
+        while self._fill(batch):
+            count = len(batch)
+            batch = self._try(batch)
+            if len(batch) < count:
+                failures = 0
+            if batch:
+                failures += 1
+                time.sleep(pause_s(failures))
+
+    def _fill(self, batch: list[_Item]) -> bool:
+        """Adds waiting items as far as they fit, and returns whether the batch has any."""
+        size = sum(len(item.text) for item in batch)
         with self._added:
-            self._added.wait_for(lambda: self._waiting or self._closed)
+            self._added.wait_for(lambda: batch or self._waiting or self._closed)
             while self._waiting and len(batch) < BATCH_ITEMS_MAX:
                 size += len(self._waiting[0].text)
                 if batch and size > BATCH_BYTES_MAX:
                     break
                 batch.append(self._waiting.popleft())
-        return batch
+        return bool(batch)
 
-    def _settle(self, batch: list[_Item]) -> None:
-        failures = 0
-        while batch:
-            body = b'{"%s":[%s]}' % (self._field.encode(), b",".join(item.text for item in batch))
-            try:
-                results = self._nodes.post(f"/v1/{self._field}", body)["results"]
-                batch = [item for item, result in zip(batch, results) if not _answer(item, result)]
-            except TidewaterError as error:
-                if len(batch) > 1 and error.code == "invalid":
-                    # A value of the wrong type refuses the whole request, which must not fail its neighbours.
-                    half = len(batch) // 2
-                    self._settle(batch[:half])
-                    batch = batch[half:]
-                    continue
-                batch = [item for item in batch if not _fail(item, error)]
-            if batch:
-                failures += 1
-                time.sleep(pause_s(failures))
+    def _try(self, batch: list[_Item]) -> list[_Item]:
+        """Returns the items that are to be sent again."""
+        sent_at = time.monotonic()
+        try:
+            verdicts = self._post(batch)
+        except TidewaterError as error:
+            if len(batch) > 1 and isinstance(error, NotDone) and error.code == "invalid":
+                # A value of the wrong type refuses the whole request, which must not fail its neighbours.
+                half = len(batch) // 2
+                again = self._try(batch[:half])
+                return again + batch[half:] if again else self._try(batch[half:])
+            verdicts = [error] * len(batch)
+        except Exception as surprise:
+            verdicts = [Unknown("unavailable", repr(surprise))] * len(batch)
+        now = time.monotonic()
+        words = [(item, self._last_word(item, verdict, sent_at, now)) for item, verdict in zip(batch, verdicts)]
+        ended = [(item, word) for item, word in words if word is not None]
+        if trouble := next((v for v in verdicts if isinstance(v, TidewaterError) and v.may_pass()), None):
+            # Each would otherwise get a try of its own, long after its time.
+            with self._added:
+                while self._waiting and self._waiting[0].deadline <= now:
+                    ended.append((self._waiting.popleft(), Unknown("unavailable", trouble.message)))
+        for item, word in ended:
+            item.done(word)
+        with self._settled:
+            self._open_bytes -= sum(len(item.text) for item, _ in ended)
+            self._settled.notify_all()
+        return [item for item, word in words if word is None]
+
+    def _post(self, batch: list[_Item]) -> list[Verdict]:
+        body = b'{"%s":[%s]}' % (self._field.encode(), b",".join(item.text for item in batch))
+        headers = self._fence.headers_for([item.serial for item in batch]) if self._fence else None
+        heard = self._fence.learn if self._fence else None
+        results = self._nodes.post(f"/v1/{self._field}", body, headers=headers, heard=heard)["results"]
+        if len(results) != len(batch):
+            raise Unknown("unavailable", "the reply lacks a result for each item")
+        return [_verdict_of(result) for result in results]
+
+    def _last_word(self, item: _Item, verdict: Verdict, sent_at: float, now: float) -> Verdict | None:
+        """None if the item is to be sent again."""
+        if not isinstance(verdict, TidewaterError):
+            return verdict
+        if isinstance(verdict, Unknown):
+            item.may_be_done = True
+            if self._fence:
+                item.deadline = min(item.deadline, sent_at + RESEND_S_MAX)
+        if not verdict.may_pass():
+            kind = Unknown if item.may_be_done and verdict.code != "invalid" else NotDone
+            return kind(verdict.code, verdict.message)
+        return Unknown(verdict.code, verdict.message) if now >= item.deadline else None
 
 
-def _answer(item: _Item, result: Json) -> bool:
-    """Returns whether that is the item's last word."""
+def _verdict_of(result: Json) -> Verdict:
     status = result["status"]
-    if status == "unknown":
-        return _fail(item, Unknown("unavailable", result.get("message", status)))
+    if status in ("saved", "duplicate", "ok", "stale"):
+        return result
+    message = str(result.get("message", status))
     if status in ("invalid", "quota_exhausted"):
-        return _fail(item, NotDone(status, result.get("message", status)))
-    item.done(result)
-    return True
-
-
-def _fail(item: _Item, error: TidewaterError) -> bool:
-    item.may_be_done |= isinstance(error, Unknown)
-    if error.may_pass() and time.monotonic() < item.deadline:
-        return False
-    item.done((Unknown if item.may_be_done and error.code != "invalid" else NotDone)(error.code, error.message))
-    return True
+        return NotDone(result.get("code", status), message)
+    return Unknown("unavailable", message)

@@ -4,14 +4,16 @@ import base64
 import os
 import socket
 import ssl
+import threading
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Literal
 
 from ._batcher import Batcher
+from ._callbacks import Callbacks, Pending
 from ._errors import Json, NotDone, TidewaterError, millis
 from ._nodes import Nodes
 from ._run import Handler
@@ -26,8 +28,20 @@ class Receipt:
     status: Literal["saved", "duplicate"]
 
 
+class _Parts:
+    """What a client has in one process. Its threads do not survive a fork, and its sockets must not be shared."""
+
+    def __init__(self, nodes: Nodes, timeout: float) -> None:
+        self.pid = os.getpid()
+        self.nodes = nodes
+        self.jobs = Batcher(nodes, "jobs", timeout)
+        self.outcomes = Batcher(nodes, "outcomes", timeout)
+        self.callbacks = Callbacks()
+        self.workers: list[Worker] = []
+
+
 class Tidewater:
-    """A client of one cluster. One is enough for a process, and is thread-safe. Make it after any fork."""
+    """A client of one cluster. One is enough for a process, is thread-safe, and may be used after a fork."""
 
     def __init__(
         self,
@@ -38,11 +52,10 @@ class Tidewater:
         timeout: float = 60,
     ) -> None:
         """`servers` are the HTTP addresses of several nodes. `timeout` is how many seconds a call is tried."""
-        addresses = servers.replace(",", " ").split() if isinstance(servers, str) else servers
-        self._nodes = Nodes(addresses, token, tls)
-        self._jobs = Batcher(self._nodes, "jobs", timeout)
-        self._outcomes = Batcher(self._nodes, "outcomes", timeout)
-        self._workers: list[Worker] = []
+        addresses = servers.replace(",", " ").split() if isinstance(servers, str) else list(servers)
+        self._new_parts: Callable[[], _Parts] = lambda: _Parts(Nodes(addresses, token, tls), timeout)
+        self._parts = self._new_parts()
+        self._locks_by_pid: dict[int, threading.Lock] = {}
 
     def enqueue(
         self,
@@ -100,8 +113,8 @@ class Tidewater:
             "if_running": if_running,
             "headers": dict(headers) if headers else None,
         }
-        receipt: Future[Receipt] = Future()
-        receipt.set_running_or_notify_cancel()
+        parts = self._own_parts()
+        receipt: Future[Receipt] = Pending(parts.callbacks)
 
         def done(result: Json | TidewaterError) -> None:
             if isinstance(result, TidewaterError):
@@ -110,7 +123,7 @@ class Tidewater:
             else:
                 receipt.set_result(Receipt(job_id, result["status"]))
 
-        self._jobs.send({name: value for name, value in job.items() if value is not None}, done)
+        parts.jobs.send({name: value for name, value in job.items() if value is not None}, done)
         return receipt
 
     def work(
@@ -131,19 +144,31 @@ class Tidewater:
         """
         own_name = f"{os.getpid()}@{socket.gethostname()}"[:64]
         demand = {"queue": queue, "worker": name or own_name, "lease_ms": millis(lease)}
-        worker = Worker(self._nodes, self._outcomes, handlers, demand, slots, grace)
-        self._workers.append(worker)
+        parts = self._own_parts()
+        worker = Worker(parts.nodes, parts.outcomes, handlers, demand, slots, grace)
+        parts.workers.append(worker)
         return worker
 
     def close(self) -> None:
         """Closes the workers, and waits for the results of all enqueues."""
-        for worker in self._workers:
+        parts = self._own_parts()
+        for worker in parts.workers:
             worker.stop()
-        for worker in self._workers:
+        for worker in parts.workers:
             worker.close()
-        self._jobs.close()
-        self._outcomes.close()
-        self._nodes.close()
+        parts.jobs.close()
+        parts.outcomes.close()
+        parts.nodes.close()
+        parts.callbacks.close()
+
+    def _own_parts(self) -> _Parts:
+        pid = os.getpid()
+        if self._parts.pid != pid:
+            # An inherited lock could be held by a thread that is gone.
+            with self._locks_by_pid.setdefault(pid, threading.Lock()):
+                if self._parts.pid != pid:
+                    self._parts = self._new_parts()
+        return self._parts
 
     def __enter__(self) -> Tidewater:
         return self

@@ -7,9 +7,10 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from email.message import Message
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import Json, NotDone, Unknown
@@ -42,9 +43,11 @@ class Nodes:
     """Sends each request to one node, and turns to the next node when that one fails."""
 
     def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None) -> None:
-        self._nodes = [urlsplit(s if "://" in s else f"http://{s}") for s in servers]
+        self._nodes = [_url_of(server, secure=tls is not None) for server in servers]
         if not self._nodes:
             raise NotDone("invalid", "servers must name a node")
+        if token and not (token.isascii() and token.isprintable()):
+            raise NotDone("invalid", "token must be printable ASCII")
         self._tls = tls
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._turn = random.randrange(len(self._nodes))
@@ -54,27 +57,41 @@ class Nodes:
         self._closed = threading.Event()
         threading.Thread(target=self._watch, name="tidewater-probes", daemon=True).start()
 
-    def post(self, path: str, body: bytes, end_wait: threading.Event | None = None) -> Json:
+    def post(
+        self,
+        path: str,
+        body: bytes,
+        end_wait: threading.Event | None = None,
+        *,
+        headers: Mapping[str, str] | None = None,
+        heard: Callable[[Message], None] | None = None,
+    ) -> Json:
         """Makes one try. Raises `NotDone` with the code `unreachable` if nothing was sent."""
         turn = self._turn
         node = self._nodes[turn % len(self._nodes)]
         try:
             connection = self._take_idle(node) or self._connect(node, CONNECT_S)
-        except OSError as cause:
+        except (OSError, HTTPException, ValueError) as cause:
             self._turn = turn + 1
             raise NotDone("unreachable", f"{node.netloc}: {cause}") from cause
         try:
-            status, reply = self._exchange(node, connection, path, body, end_wait)
+            response, reply = self._exchange(node, connection, path, body, headers or {}, end_wait)
         except (OSError, HTTPException, ValueError) as cause:
             connection.close()
             self._turn = turn + 1
             raise Unknown("unavailable", f"{node.netloc}: {cause!r}") from cause
-        undecided = status == 408 or (status >= 500 and status != 507)
+        if heard:
+            heard(response.headers)
+        undecided = response.status == 408 or (response.status >= 500 and response.status != 507)
         if undecided:
             self._turn = turn + 1
-        if "results" in reply or "error" not in reply:
+        if isinstance(reply, dict) and isinstance(reply.get("jobs" if path == "/v1/leases" else "results"), list):
             return reply
-        raise (Unknown if undecided else NotDone)(reply["error"]["code"], reply["error"]["message"])
+        match reply:
+            case {"error": {"code": str(code), "message": str(message)}}:
+                raise (Unknown if undecided else NotDone)(code, message)
+        self._turn = turn + 1
+        raise Unknown("unavailable", f"{node.netloc}: a reply with status {response.status} is not a node's")
 
     def end_waits(self) -> None:
         """Asks polls whose `end_wait` is set to reply now. Hanging up could lose jobs on their way."""
@@ -90,14 +107,20 @@ class Nodes:
                 connection.close()
 
     def _exchange(
-        self, node: SplitResult, connection: HTTPConnection, path: str, body: bytes, end_wait: threading.Event | None
-    ) -> tuple[int, Json]:
+        self,
+        node: SplitResult,
+        connection: HTTPConnection,
+        path: str,
+        body: bytes,
+        headers: Mapping[str, str],
+        end_wait: threading.Event | None,
+    ) -> tuple[HTTPResponse, object]:
         exchange = _Exchange(node, connection.sock, end_wait, time.monotonic())
         exchange.sock.settimeout(REPLY_S_MAX)
         with self._lock:
             self._open.add(exchange)
         try:
-            connection.request("POST", path, body, self._headers)
+            connection.request("POST", path, body, {**self._headers, **headers})
             if end_wait and end_wait.is_set():
                 self.end_waits()
             response = connection.getresponse()
@@ -110,7 +133,7 @@ class Nodes:
         else:
             with self._lock:
                 self._idle[node].append((connection, time.monotonic()))
-        return response.status, reply
+        return response, reply
 
     def _take_idle(self, node: SplitResult) -> HTTPConnection | None:
         with self._lock:
@@ -152,6 +175,13 @@ class Nodes:
             return True
         except (OSError, HTTPException):
             return False
+
+
+def _url_of(server: str, secure: bool) -> SplitResult:
+    url = urlsplit(server if "://" in server else f"{'https' if secure else 'http'}://{server}")
+    if secure and url.scheme != "https":
+        raise NotDone("invalid", f"tls is given, so {url.netloc} must be reached by https")
+    return url
 
 
 def pause_s(failures: int) -> float:
