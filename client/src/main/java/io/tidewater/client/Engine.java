@@ -99,12 +99,18 @@ final class Engine {
 
   /** The value of a call that this makes, unless the wait for it would block the I/O thread. */
   <T extends @Nullable Object> T await(Supplier<CompletableFuture<T>> call) {
+    return await(call, () -> null);
+  }
+
+  /** Likewise, for a call whose caller needs a job's ID if the wait is interrupted. */
+  <T extends @Nullable Object> T await(
+      Supplier<CompletableFuture<T>> call, Supplier<@Nullable String> jobId) {
     checkMayBlock();
     try {
       return call.get().get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new TidewaterException.Unknown("interrupted", "the wait was interrupted", null);
+      throw new TidewaterException.Unknown("interrupted", "the wait was interrupted", jobId.get());
     } catch (ExecutionException e) {
       if (e.getCause() instanceof TidewaterException known) {
         // Its own stack is the I/O thread's, which says nothing about the call.

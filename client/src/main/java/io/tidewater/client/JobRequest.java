@@ -19,7 +19,7 @@ public final class JobRequest {
     this.job = job;
   }
 
-  /** The payload is not copied, and must stay as it is until the enqueue has its result. */
+  /** The payload is read when the job is enqueued, and the array is then free for other use. */
   public static JobRequest of(String type, byte[] payload) {
     return new JobRequest(
         new NewJob(

@@ -4,12 +4,16 @@ import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 
 /**
  * Compresses jobs on their callers' threads, hands them to the core, and bounds the bytes that
@@ -29,14 +33,14 @@ final class Producer {
   }
 
   /** Waits for room, except on the I/O thread, which is the one that makes room. */
-  CompletableFuture<Receipt> submitWithinBound(NewJob given) {
-    if (engine.isOwnThread()) {
-      return submit(given);
-    }
+  CompletableFuture<Receipt> submitWithinBound(NewJob given, JobId id) {
+    id.sending(given.id());
     NewJob job = prepare(given);
-    int bytes = Math.min(ClientCore.bytesOf(job), bufferBytes);
+    int bytes = engine.isOwnThread() ? 0 : Math.min(ClientCore.bytesOf(job), bufferBytes);
     try {
-      room.acquire(bytes);
+      if (bytes > 0) {
+        room.acquire(bytes);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new TidewaterException.NotDone("interrupted", "the wait for room was interrupted");
@@ -47,7 +51,11 @@ final class Producer {
           room.release(bytes);
           result.complete(receipt);
         };
-    engine.run(() -> engine.core().enqueue(job, hearing));
+    engine.run(() -> {
+      ClientCore core = engine.core();
+      core.enqueue(
+          job.id().isEmpty() ? job.withId(id.choose(() -> core.newIdFor(job))) : job, hearing);
+    });
     return result;
   }
 
@@ -59,7 +67,7 @@ final class Producer {
     return result;
   }
 
-  CompletableFuture<List<Receipt>> submitAll(List<NewJob> given) {
+  CompletableFuture<List<Receipt>> submitAll(List<NewJob> given, List<Origin> origins) {
     List<NewJob> jobs = given.stream().map(this::prepare).toList();
     if (jobs.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
@@ -67,25 +75,34 @@ final class Producer {
     CompletableFuture<List<Receipt>> result = new CompletableFuture<>();
     Receipt[] receipts = new Receipt[jobs.size()];
     AtomicInteger missing = new AtomicInteger(receipts.length);
-    engine.run(() -> {
-      for (int i = 0; i < receipts.length; i++) {
-        int place = i;
-        Hearing hearing =
-            receipt -> {
-              receipts[place] = receipt;
-              if (missing.decrementAndGet() == 0) {
-                result.complete(Arrays.asList(receipts));
-              }
-            };
-        engine.core().enqueue(jobs.get(i), hearing);
-      }
-    });
+    IntFunction<ClientCore.EnqueueListener> hearings =
+        place ->
+            (Hearing)
+                receipt -> {
+                  receipts[place] = receipt;
+                  if (missing.decrementAndGet() == 0) {
+                    result.complete(Arrays.asList(receipts));
+                  }
+                };
+    engine.run(() -> engine.core().enqueueAll(jobs, origins, hearings));
     return result;
   }
 
-  private NewJob prepare(NewJob job) {
-    checkComplete(job);
-    return compression ? Compression.compress(job) : job;
+  /** Shares nothing with the caller, as a job may be sent after its call has ended as unknown. */
+  private NewJob prepare(NewJob given) {
+    checkComplete(given);
+    NewJob job = compression ? Compression.compress(given) : given;
+    return new NewJob(
+        job.id(),
+        job.queue(),
+        job.type(),
+        job.delayMillis(),
+        job.dueAtMillis(),
+        job.headers().isEmpty() ? Map.of() : new LinkedHashMap<>(job.headers()),
+        job.plainBytes() == given.plainBytes() ? job.payload().clone() : job.payload(),
+        job.plainBytes(),
+        job.expiresInMillis(),
+        job.runsAgain());
   }
 
   /** A null must fail its caller here, not the thread that serves every caller. */

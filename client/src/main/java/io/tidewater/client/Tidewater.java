@@ -9,12 +9,14 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Topology;
 import io.tidewater.transport.Addresses;
 import io.tidewater.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -89,7 +91,8 @@ public final class Tidewater implements AutoCloseable {
    * @throws TidewaterException if it is not saved, or not known to be
    */
   public Receipt enqueue(JobRequest job) {
-    return engine.await(() -> hooked(job.toNewJob(), producer::submitWithinBound)).orThrow();
+    JobId id = new JobId(job.toNewJob().id());
+    return engine.await(() -> submitWithinBound(job, id), id::reveal).orThrow();
   }
 
   /**
@@ -97,7 +100,11 @@ public final class Tidewater implements AutoCloseable {
    * future fails with a {@link TidewaterException}.
    */
   public CompletableFuture<Receipt> enqueueAsync(JobRequest job) {
-    return hooked(job.toNewJob(), producer::submitWithinBound).thenApply(Receipt::orThrow);
+    return submitWithinBound(job, new JobId("")).thenApply(Receipt::orThrow);
+  }
+
+  private CompletableFuture<Receipt> submitWithinBound(JobRequest job, JobId id) {
+    return hooked(job.toNewJob(), each -> producer.submitWithinBound(each, id));
   }
 
   /**
@@ -111,11 +118,21 @@ public final class Tidewater implements AutoCloseable {
   /** Like {@link #submit}, for jobs that apply in order. Each has its own receipt. */
   public CompletableFuture<List<Receipt>> submitAll(List<NewJob> jobs) {
     if (enqueueHook == null) {
-      return producer.submitAll(jobs);
+      return producer.submitAll(jobs, Collections.nCopies(jobs.size(), Origin.NONE));
     }
     List<CompletableFuture<Receipt>> receipts = jobs.stream().map(this::submit).toList();
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new))
         .thenApply(all -> receipts.stream().map(CompletableFuture::join).toList());
+  }
+
+  /**
+   * For Tidewater's own gateway: {@link #submitAll} of jobs that others may resend, with no hook.
+   */
+  public CompletableFuture<List<Receipt>> passOn(List<NewJob> jobs, List<Origin> origins) {
+    if (origins.size() != jobs.size()) {
+      throw new IllegalArgumentException("each job needs one origin");
+    }
+    return producer.submitAll(jobs, List.copyOf(origins));
   }
 
   private CompletableFuture<Receipt> hooked(

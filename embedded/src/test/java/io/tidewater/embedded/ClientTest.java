@@ -2,6 +2,7 @@ package io.tidewater.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.client.Admin;
 import io.tidewater.client.BulkOperation;
@@ -28,12 +29,14 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -64,6 +67,42 @@ final class ClientTest {
     assertThat(got.headers()).containsEntry("traceparent", "00");
     assertThat(confirmed.take()).isEqualTo("COMPLETE OK");
     assertThat(client.enqueue(job).status()).isEqualTo(Receipt.Status.SAVED);
+  }
+
+  @Test
+  void anInterruptedEnqueueNamesTheJobThatItGoesOnToSave() throws Exception {
+    client.freeze();
+    TidewaterException.Unknown generated = interrupt(job("t"));
+    TidewaterException.Unknown given = interrupt(job("t").id("given"));
+    client.thaw();
+    client.flush();
+    assertThat(given.jobId()).isEqualTo("given");
+    assertThat(generated.jobId()).isNotNull();
+    assertThat(client.admin().lookUp(Objects.requireNonNull(generated.jobId()))).isPresent();
+  }
+
+  @Test
+  void aPayloadsArrayIsFreeOnceItsCallHasEnded() throws Exception {
+    byte[] payload = {1};
+    client.freeze();
+    assertThat(interrupt(JobRequest.of("t", payload).queue(queue).id(queue))).isNotNull();
+    payload[0] = 2;
+    client.thaw();
+    client.flush();
+    assertThat(client.admin().lookUp(queue).orElseThrow().job().payload()).containsExactly(1);
+  }
+
+  private TidewaterException.Unknown interrupt(JobRequest job) throws Exception {
+    var call =
+        new FutureTask<>(() ->
+            catchThrowableOfType(TidewaterException.Unknown.class, () -> client.enqueue(job)));
+    Thread caller = new Thread(call);
+    caller.start();
+    while (caller.getState() != Thread.State.WAITING) {
+      Thread.sleep(1);
+    }
+    caller.interrupt();
+    return call.get();
   }
 
   @Test

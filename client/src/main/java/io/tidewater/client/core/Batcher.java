@@ -45,6 +45,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
   private final ArrayDeque<Lane> stirred = new ArrayDeque<>();
   private final Set<Lane> awaitingChannel = new LinkedHashSet<>();
+  private final Set<Lane> awaitingItem = new LinkedHashSet<>();
   private List<T> unrouted = new ArrayList<>();
   private Topology routedBy;
 
@@ -84,6 +85,24 @@ abstract class Batcher<T extends PendingRequest> implements Part {
 
   /** Called on an item that is about to be tried again; it may finish it instead. */
   void beforeResend(T item) {}
+
+  /** The time within which a lane's {@link SendWindow} tries to have items answered. */
+  long timeoutMillis() {
+    return Scheduler.NEVER;
+  }
+
+  /** Whether an item whose turn has come is to be left unsent, until its timeout ends it. */
+  boolean isTooLate(T item, int shard) {
+    return false;
+  }
+
+  /** Whether an item must wait, with those behind it, for one that is out in another batch. */
+  boolean mustWait(T item) {
+    return false;
+  }
+
+  /** Called on each item of a batch that is no longer out. */
+  void returned(T item) {}
 
   final void carry(T item) {
     ClusterMap.Shard shard = routedBy.shardOf(hashOf(item));
@@ -130,11 +149,13 @@ abstract class Batcher<T extends PendingRequest> implements Part {
       awaitingChannel.remove(lane);
       lane.send();
     }
+    awaitingItem.forEach(Lane::stir);
+    awaitingItem.clear();
     for (Lane lane = stirred.poll(); lane != null; lane = stirred.poll()) {
       lane.isStirred = false;
       lane.send();
     }
-    mayHaveWork = !unrouted.isEmpty() || !awaitingChannel.isEmpty();
+    mayHaveWork = !unrouted.isEmpty() || !awaitingChannel.isEmpty() || !awaitingItem.isEmpty();
   }
 
   @Override
@@ -171,6 +192,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     private final PriorityQueue<T> queued =
         new PriorityQueue<>((a, b) -> Long.compare(a.serial(), b.serial()));
     private final List<Batch> inFlight = new ArrayList<>();
+    private final SendWindow window = new SendWindow(timeoutMillis());
     private long queuedBytes;
     private long inFlightBytes;
     private long tookMillis;
@@ -201,7 +223,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
       if ((shard == null || leader != null) && !inFlight.isEmpty()) {
         recallAllBut(leader);
       }
-      while (hasQueued() && shard != null && leader != null && hasRoom(shard)) {
+      while (hasQueued() && shard != null && leader != null && hasRoom(shard) && hasNext()) {
         if (!leader.hasChannelFor(kind) && !cluster.channels.makeRoom()) {
           awaitingChannel.add(this);
           return;
@@ -209,6 +231,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
         Batch batch = new Batch(this, leader);
         inFlight.add(batch);
         inFlightBytes += batch.bytes;
+        window.sent(batch.items.size());
         leader.start(batch);
       }
     }
@@ -226,6 +249,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
       return inFlight.isEmpty()
           || (!leaders.isInDoubt(shard)
               && inFlightBytes < WINDOW_BYTES
+              && window.room() > 0
               && (inFlight.size() < smallBatchesMax() || queuedBytes >= BATCH_BYTES / 4));
     }
 
@@ -240,6 +264,18 @@ abstract class Batcher<T extends PendingRequest> implements Part {
         take();
       }
       return !queued.isEmpty();
+    }
+
+    /** Whether the first in line may be sent now. */
+    private boolean hasNext() {
+      while (hasQueued() && isTooLate(queued.element(), shardId)) {
+        take();
+      }
+      if (hasQueued() && mustWait(queued.element())) {
+        awaitingItem.add(this);
+        return false;
+      }
+      return hasQueued();
     }
 
     private T take() {
@@ -265,8 +301,8 @@ abstract class Batcher<T extends PendingRequest> implements Part {
         T item = lane.take();
         items.add(item);
         bytes += bytesOf(item);
-      } while (lane.hasQueued()
-          && items.size() < BATCH_ITEMS_MAX
+      } while (items.size() < Math.min(BATCH_ITEMS_MAX, lane.window.room())
+          && lane.hasNext()
           && bytes + bytesOf(lane.queued.element()) <= BATCH_BYTES
           && mayShare(items.get(0), lane.queued.element()));
     }
@@ -304,6 +340,7 @@ abstract class Batcher<T extends PendingRequest> implements Part {
         firstTries.forEach(item -> item.setMayHaveLanded(false));
         items.forEach(item -> inFlight.fail(item, rejected.code(), rejected.message()));
       } else {
+        lane.window.answered(items.size(), sentAtMillis, lane.answeredAtMillis);
         unpack(reply, items);
         if (items.stream().allMatch(item -> item.isDone())) {
           leaders.served(lane.shardId);
@@ -324,7 +361,9 @@ abstract class Batcher<T extends PendingRequest> implements Part {
     private void end() {
       lane.inFlight.remove(this);
       lane.inFlightBytes -= bytes;
+      lane.window.ended(items.size());
       for (T item : items) {
+        returned(item);
         if (!item.isDone()) {
           beforeResend(item);
           carry(item);

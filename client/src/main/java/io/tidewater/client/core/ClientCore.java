@@ -5,6 +5,7 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.WorkerView;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +110,17 @@ public final class ClientCore {
   /** Saves a job. An empty ID is replaced by a generated one. */
   public void enqueue(NewJob job, EnqueueListener listener) {
     enqueues.enqueue(job, listener);
+  }
+
+  /** Saves jobs in order. Each has an origin, and a listener, at its place. */
+  public void enqueueAll(
+      List<NewJob> jobs, List<Origin> origins, IntFunction<EnqueueListener> listeners) {
+    enqueues.enqueueAll(jobs, origins, listeners);
+  }
+
+  /** An ID such as {@link #enqueue} would generate for the job. */
+  public String newIdFor(NewJob job) {
+    return enqueues.newIdFor(job);
   }
 
   /** Completes once every enqueue and {@link #report} so far has its result. */

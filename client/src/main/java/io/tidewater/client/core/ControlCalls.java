@@ -58,6 +58,11 @@ final class ControlCalls implements Part {
         .thenApply(update -> cluster.topology());
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Either way the edit goes on, to its own timeout.
+  private void resendWithNewMap(Pending edit) {
+    refreshMap().whenComplete((map, failure) -> waiting.add(edit));
+  }
+
   @Override
   public void reconsider() {
     for (Try open : List.copyOf(tries)) {
@@ -113,7 +118,9 @@ final class ControlCalls implements Part {
       ControlRequest request = pending.question.apply(requestId);
       repeatable = !(request instanceof ControlRequest.Init);
       pending.setMayHaveLanded(true);
-      return request;
+      return request instanceof ControlRequest.Edit edit
+          ? edit.knowing(cluster.topology().map().version())
+          : request;
     }
 
     @Override
@@ -121,12 +128,21 @@ final class ControlCalls implements Part {
       cluster.learn(reply);
       if (reply instanceof Refusal.Rejected rejected) {
         pending.setMayHaveLanded(landedBefore);
+        if (rejected.code().equals(ControlRequest.Edit.STALE)) {
+          tries.remove(this);
+          resendWithNewMap(pending);
+          return;
+        }
         inFlight.fail(pending, rejected.code(), rejected.message());
       } else if (reply instanceof ControlReply answer) {
         if (inFlight.finish(pending)) {
           cluster.scheduler.complete(pending.result, answer);
         }
       } else {
+        if (reply instanceof Refusal.Redirect redirect
+            && redirect.mapVersion() > cluster.topology().map().version()) {
+          peer.probe();
+        }
         pause.ringWithin(RETRY_MILLIS);
       }
       end();

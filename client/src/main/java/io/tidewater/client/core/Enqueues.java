@@ -5,25 +5,43 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 
-/** Names, checks and saves jobs. A job keeps its serial, by which a shard knows a resend. */
+/**
+ * Names, checks and saves jobs. A job keeps its serial, by which a shard knows a resend. Jobs with
+ * one ID are out in one batch at a time, since a shard may turn a batch away and take the next.
+ */
 final class Enqueues extends Batcher<Enqueues.Pending> {
   private static final long SEARCH_ROUND_MILLIS = 50;
 
+  /** Jobs that were handed over together. */
+  private static final class Group {
+    /** One has run out of time. Its caller may repeat it, so no later one may go ahead. */
+    boolean isLate;
+  }
+
   final class Pending extends PendingRequest {
     private final NewJob job;
+    private final Origin origin;
+    private final Group group;
     private final long hash;
     private final int bytes;
     private final ClientCore.EnqueueListener listener;
+    private boolean mayHaveLandedBefore;
 
-    private Pending(NewJob job, ClientCore.EnqueueListener listener) {
+    private Pending(NewJob job, Origin origin, Group group, ClientCore.EnqueueListener listener) {
       this.job = job;
+      this.origin = origin;
+      this.group = group;
       this.listener = listener;
       hash = JobKey.hashOf(job.id());
       bytes = ClientCore.bytesOf(job);
@@ -31,30 +49,84 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
 
     @Override
     void failed(Failure failure) {
-      cluster.scheduler.defer(() -> listener.failed(job.id(), failure));
+      // A timeout is no refusal, even if the job never left.
+      boolean timedOut = failure.code().equals(Failure.UNAVAILABLE);
+      group.isLate |= timedOut;
+      Failure told = timedOut ? new Failure(failure.code(), failure.reason(), true) : failure;
+      cluster.scheduler.defer(() -> listener.failed(job.id(), told));
     }
   }
 
   private final long sender;
+  private final long timeoutMillis;
   private final HomeShards homes;
+  private final Map<Long, Pending> lastOutByHash = new HashMap<>();
 
   Enqueues(Cluster cluster, long timeoutMillis) {
     super(cluster, new InFlight<>(cluster, timeoutMillis), Call.Kind.BULK, SEARCH_ROUND_MILLIS);
+    this.timeoutMillis = timeoutMillis;
     sender = cluster.random.nextLong();
     homes = new HomeShards(cluster, sender, this::delayMillisAt);
   }
 
-  void enqueue(NewJob given, ClientCore.EnqueueListener listener) {
-    NewJob job = given.id().isEmpty() ? named(given) : given;
+  void enqueue(NewJob job, ClientCore.EnqueueListener listener) {
+    enqueue(job, Origin.NONE, new Group(), listener);
+  }
+
+  void enqueueAll(
+      List<NewJob> jobs, List<Origin> origins, IntFunction<ClientCore.EnqueueListener> listeners) {
+    Group group = new Group();
+    for (int i = 0; i < jobs.size(); i++) {
+      enqueue(jobs.get(i), origins.get(i), group, listeners.apply(i));
+    }
+  }
+
+  String newIdFor(NewJob job) {
+    return homes.nextId(ClientCore.bytesOf(job));
+  }
+
+  private void enqueue(
+      NewJob given, Origin origin, Group group, ClientCore.EnqueueListener listener) {
+    NewJob job = given.id().isEmpty() ? given.withId(newIdFor(given)) : given;
     String problem = Limits.check(job);
     if (problem != null) {
       Failure failure = new Failure(Failure.INVALID, problem, false);
       cluster.scheduler.defer(() -> listener.failed(given.id(), failure));
       return;
     }
-    Pending pending = new Pending(job, listener);
+    Pending pending = new Pending(job, origin, group, listener);
     inFlight.add(pending);
     carry(pending);
+  }
+
+  @Override
+  long timeoutMillis() {
+    return timeoutMillis;
+  }
+
+  /** It would be saved just after its caller gave up, and the caller's repeat would be too. */
+  @Override
+  boolean isTooLate(Pending pending, int shard) {
+    if (pending.mayHaveLanded()) {
+      return false;
+    }
+    long leftMillis = pending.deadlineMillis() - cluster.scheduler.now();
+    pending.group.isLate |=
+        leftMillis < timeoutMillis / 2
+            && leftMillis < timeoutMillis / 60 + 2 * delayMillisAt(shard);
+    return pending.group.isLate;
+  }
+
+  /** One that has ended is below the floor, or fenced, so no copy of it can follow this one. */
+  @Override
+  boolean mustWait(Pending pending) {
+    Pending earlier = lastOutByHash.get(pending.hash);
+    return earlier != null && !earlier.isDone();
+  }
+
+  @Override
+  void returned(Pending pending) {
+    lastOutByHash.remove(pending.hash, pending);
   }
 
   @Override
@@ -82,11 +154,18 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   Request pack(long requestId, int shard, List<Pending> items) {
     long[] serials = new long[items.size()];
     List<NewJob> jobs = new ArrayList<>(serials.length);
+    boolean hasOrigins = false;
     for (int i = 0; i < serials.length; i++) {
-      serials[i] = items.get(i).serial();
-      jobs.add(items.get(i).job);
+      Pending pending = items.get(i);
+      serials[i] = pending.serial();
+      jobs.add(pending.job);
+      hasOrigins |= !pending.origin.equals(Origin.NONE);
+      pending.mayHaveLandedBefore = pending.mayHaveLanded();
+      lastOutByHash.put(pending.hash, pending);
     }
-    return new ShardRequest.Enqueue(requestId, shard, sender, inFlight.floor(), serials, jobs);
+    List<Origin> origins = hasOrigins ? items.stream().map(each -> each.origin).toList() : null;
+    return new ShardRequest.Enqueue(
+        requestId, shard, sender, inFlight.floor(), serials, jobs, origins);
   }
 
   @Override
@@ -114,16 +193,15 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   private void conclude(Pending pending, EnqueueResult result) {
     switch (result.status()) {
       case INVALID -> pending.failed(new Failure(Failure.INVALID, result.message(), false));
-      case FORBIDDEN -> pending.failed(new Failure(Failure.FORBIDDEN, result.message(), false));
+      // The token may have had the right at an earlier try.
+      case FORBIDDEN ->
+          pending.failed(
+              new Failure(Failure.FORBIDDEN, result.message(), pending.mayHaveLandedBefore));
       // Room may free up before a copy that is still on its way arrives.
       case QUOTA_EXHAUSTED ->
           pending.failed(
               new Failure(Failure.QUOTA_EXHAUSTED, result.message(), pending.isAstray()));
       default -> cluster.scheduler.defer(() -> pending.listener.saved(pending.job.id(), result));
     }
-  }
-
-  private NewJob named(NewJob job) {
-    return job.withId(homes.nextId(ClientCore.bytesOf(job)));
   }
 }

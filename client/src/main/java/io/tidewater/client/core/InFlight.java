@@ -26,6 +26,10 @@ final class InFlight<T extends InFlight.Entry> {
       return done;
     }
 
+    final long deadlineMillis() {
+      return deadlineMillis;
+    }
+
     abstract boolean mayHaveLanded();
 
     /** Tells the caller. Only the table calls this, once. */

@@ -63,19 +63,26 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
   }
 
   /**
-   * A blind repeat could remove a later job of the same ID, or deny that the first try worked. So
-   * each try follows a look-up that finds the same job.
+   * A blind repeat could deny that the first try worked, so each try follows a look-up that finds
+   * the same job. It names that job, as it may arrive after a later one has taken the ID.
    */
   CompletableFuture<Optional<JobView>> cancel(@Nullable String queue, String id) {
     return lookUp(queue, id, false)
         .thenCompose(found ->
             found
-                .map(job -> cancel(job.job().queue(), id, job.key()))
+                .map(job -> cancelOrItsSuccessor(job.job().queue(), id, job.key()))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
   }
 
+  private CompletableFuture<Optional<JobView>> cancelOrItsSuccessor(
+      String queue, String id, JobKey key) {
+    return cancel(queue, id, key)
+        .thenCompose(
+            gone -> gone.isPresent() ? CompletableFuture.completedFuture(gone) : cancel(queue, id));
+  }
+
   private CompletableFuture<Optional<JobView>> cancel(String queue, String id, JobKey key) {
-    Question question = (request, shard) -> new ShardRequest.Cancel(request, shard, queue, id);
+    Question question = (request, shard) -> new ShardRequest.Cancel(request, shard, queue, id, key);
     return start(new Pending(key.hash(), question, false))
         .thenApply(ShardCalls::firstJob)
         .exceptionallyCompose(thrown -> {

@@ -90,6 +90,8 @@ final class Sweeps {
     private int count;
     private long bytes;
     private int requests;
+    private long call;
+    private long tries;
 
     /** Of the shard last asked, which answers only if it agrees. */
     private long lastHash;
@@ -119,6 +121,8 @@ final class Sweeps {
         return page(print(left));
       }
       Position position = left.get(0);
+      call = cluster.random.nextLong();
+      tries = 0;
       return shards
           .ask(position.hash, (requestId, shard) -> request(requestId, shard, position))
           .thenCompose(page -> after(left, page));
@@ -147,7 +151,10 @@ final class Sweeps {
           sweep.dryRun(),
           Math.min(limit - count, jobsPerRequestMax),
           position.cursor,
-          lastHash);
+          lastHash,
+          sweep.dryRun() || sweep.operation().lists()
+              ? null
+              : new ShardRequest.Attempt(call, ++tries));
     }
 
     private CompletableFuture<JobPage> after(List<Position> left, ShardReply.Page page) {

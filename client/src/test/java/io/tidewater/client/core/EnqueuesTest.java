@@ -10,6 +10,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.NullUnmarked;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,73 @@ final class EnqueuesTest {
   }
 
   @Test
+  void jobsWithOneIdKeepTheirOrderWhenASplitTurnsTheFirstAway() {
+    warmUp();
+    enqueue("doc", 1, (id, result) -> {});
+    Arrival<Enqueue> first = cluster.expect(Enqueue.class, 1);
+    enqueue("doc", 2, (id, result) -> {});
+    enqueue("doc", 3, (id, result) -> {});
+    cluster.run(50);
+    assertThat(cluster.take(Enqueue.class))
+        .as("what the shard could take before the first")
+        .isEmpty();
+    cluster.publish(2, Map.of());
+    first.answer(new Refusal.Redirect(first.message().requestId(), 1, 2));
+    assertThat(cluster.expect(Enqueue.class, 100).message().jobs())
+        .extracting(job -> job.payload().length)
+        .containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aJobThatWaitsForAnotherGoesOnceThatIsBelowTheFloor() {
+    warmUp();
+    enqueue("doc", 1, (id, result) -> {});
+    long first = cluster.expect(Enqueue.class, 1).message().serials()[0];
+    cluster.run(9_000);
+    enqueue("doc", 2);
+    assertThat(cluster.expect(Enqueue.class, 1_100).message().floor()).isGreaterThan(first);
+  }
+
+  /** The shard saves 512 jobs a second, and is offered three times that for five timeouts. */
+  @Test
+  void underLastingOverloadNoJobIsSavedAfterItsCallerGaveUp() {
+    warmUp();
+    ArrayDeque<Arrival<Enqueue>> line = new ArrayDeque<>();
+    List<String> saved = new ArrayList<>();
+    double credit = 0;
+    for (int step = 0; step < 700; step++) {
+      for (int i = 0; step < 500 && i < 150; i++) {
+        enqueue(step + "-" + i, 10);
+      }
+      cluster.run(100);
+      line.addAll(cluster.take(Enqueue.class));
+      credit = line.isEmpty() ? 0 : credit + 51.2;
+      while (!line.isEmpty() && line.element().message().jobs().size() <= credit) {
+        credit -= line.element().message().jobs().size();
+        line.element().message().jobs().forEach(job -> saved.add(job.id()));
+        answer(line.remove(), EnqueueResult.SAVED);
+      }
+    }
+    assertThat(saved.stream().filter(id -> !"saved".equals(results.get(id))).count()).isZero();
+    assertThat(line).isEmpty();
+    assertThat(saved.size()).isGreaterThan(50 * 512);
+  }
+
+  @Test
+  void aRightThatIsLostBetweenTriesLeavesTheResultUnknown() {
+    EnqueueResult forbidden = EnqueueResult.failed(EnqueueResult.Status.FORBIDDEN, "no right");
+    warmUp();
+    enqueue("plain", 10);
+    answer(cluster.expect(Enqueue.class, 1), forbidden);
+    enqueue("resent", 10);
+    cluster.expect(Enqueue.class, 1).link().breakOff();
+    answer(cluster.expect(Enqueue.class, 100), forbidden);
+    assertThat(results)
+        .containsEntry("plain", "not done: forbidden")
+        .containsEntry("resent", "unknown: forbidden");
+  }
+
+  @Test
   void generatedIdsAreUuidsThatShareABatchAndAvoidADeadLeader() {
     cluster.publish(3, Map.of());
     cluster.dead.add(2);
@@ -226,7 +295,7 @@ final class EnqueuesTest {
   }
 
   @Test
-  void atTheDeadlineASentJobIsUnknownAndAnUnsentOneIsNotDone() {
+  void atTheDeadlineAJobIsUnknownWhetherOrNotItWasSent() {
     warmUp();
     enqueue("sent", 10);
     cluster.expect(Enqueue.class, 1);
@@ -236,7 +305,7 @@ final class EnqueuesTest {
     cluster.run(10_001);
     assertThat(results)
         .containsEntry("sent", "unknown: unavailable")
-        .containsEntry("unsent", "not done: unavailable");
+        .containsEntry("unsent", "unknown: unavailable");
   }
 
   @Test
@@ -316,21 +385,21 @@ final class EnqueuesTest {
   }
 
   private void enqueue(String id, int bytes) {
+    enqueue(id, bytes, (given, result) -> assertThat(results.put(given, result)).isNull());
+  }
+
+  private void enqueue(String id, int bytes, BiConsumer<String, String> told) {
     cluster.core.enqueue(
         new NewJob(id, FakeCluster.QUEUE, "t", 0, 0, Map.of(), new byte[bytes]),
         new ClientCore.EnqueueListener() {
           @Override
           public void saved(String given, EnqueueResult result) {
-            assertThat(results.put(given, result.status().name().toLowerCase(Locale.ROOT)))
-                .isNull();
+            told.accept(given, result.status().name().toLowerCase(Locale.ROOT));
           }
 
           @Override
           public void failed(String given, Failure failure) {
-            assertThat(
-                    results.put(
-                        given, (failure.mayBeDone() ? "unknown: " : "not done: ") + failure.code()))
-                .isNull();
+            told.accept(given, (failure.mayBeDone() ? "unknown: " : "not done: ") + failure.code());
           }
         });
   }

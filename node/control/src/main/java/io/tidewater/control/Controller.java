@@ -8,6 +8,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import java.util.ArrayDeque;
@@ -42,6 +43,7 @@ final class Controller {
   private final long term;
   private final Roster roster;
   private final Operations operations;
+  private final RecentEdits recentEdits = new RecentEdits();
   private final ArrayDeque<Asked> queued = new ArrayDeque<>();
   private final List<Decided> decided = new ArrayList<>();
 
@@ -138,7 +140,7 @@ final class Controller {
           && decided.size() < REQUESTS_PER_DELTA_MAX
           && draft.policyBytes() < POLICY_BYTES_PER_DELTA) {
         Asked asked = queued.remove();
-        decided.add(new Decided(asked, operations.decide(asked.forward().request(), draft)));
+        decided.add(new Decided(asked, decide(asked.forward().request(), draft)));
       }
       if (draft.hasChanges()
           || decided.stream()
@@ -149,6 +151,15 @@ final class Controller {
         flush();
       }
     }
+  }
+
+  private Function<Topology, Reply> decide(ControlRequest.ForLeader request, Draft draft) {
+    if (request instanceof ControlRequest.Edit edit && !recentEdits.admit(edit, draft)) {
+      return _ ->
+          new Refusal.Rejected(
+              edit.requestId(), ControlRequest.Edit.STALE, "the cluster map has changed");
+    }
+    return operations.decide(request, draft);
   }
 
   private boolean canPropose() {

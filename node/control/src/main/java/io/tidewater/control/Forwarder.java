@@ -24,6 +24,7 @@ final class Forwarder {
     final ControlMessage.Forward forward;
     final long deadlineMillis;
     long sendAtMillis = Long.MIN_VALUE;
+    int sends;
     @Nullable Answer answer;
 
     Pending(Link client, ControlMessage.Forward forward, long deadlineMillis) {
@@ -83,8 +84,7 @@ final class Forwarder {
       if (!late && cache.version() < answer.mapVersion()) {
         return false;
       }
-      entry.client.send(
-          answer.reply() != null ? answer.reply() : Objects.requireNonNull(answer.rejection()));
+      entry.client.send(answer.reply() != null ? answer.reply() : refusalOf(entry, answer));
     } else if (late) {
       entry.client.send(unanswered(entry.forward.request()));
     } else if (nowMillis >= entry.sendAtMillis) {
@@ -94,8 +94,17 @@ final class Forwarder {
     return answer != null || late;
   }
 
+  /** A rejection says that nothing was done, but an earlier leader may have made the edit. */
+  private Reply refusalOf(Pending entry, Answer answer) {
+    Refusal.Rejected rejection = Objects.requireNonNull(answer.rejection());
+    return entry.sends > 1 && rejection.code().equals(ControlRequest.Edit.STALE)
+        ? unanswered(entry.forward.request())
+        : rejection;
+  }
+
   private void send(Pending entry, long nowMillis) {
     if (heartbeats.leader() != 0) {
+      entry.sends++;
       entry.sendAtMillis = nowMillis + RESEND_MILLIS;
       platform.network().send(heartbeats.leader(), entry.forward);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,7 +32,6 @@ import tools.jackson.databind.JsonNode;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ConformanceTest {
-  private static final Path DRIVERS = Path.of("conformance").toAbsolutePath();
   private static final int JOBS = 6_000;
 
   enum Client {
@@ -49,16 +47,7 @@ class ConformanceTest {
   @BeforeAll
   void install(@TempDir Path directory) throws Exception {
     installed = directory;
-    Program.run(Path.of("."), Map.of(), "../../scripts/client-packages", installed.toString());
-    Program.run(
-        installed,
-        Map.of(),
-        "sh",
-        "-c",
-        "npm install --prefix . --offline --no-audit --no-fund ./*.tgz && python3 -m pip install --no-index --target . ./*.whl");
-    for (String driver : List.of("driver.mjs", "driver.py", "Driver.java")) {
-      Files.copy(DRIVERS.resolve(driver), installed.resolve(driver));
-    }
+    ClientPackages.install(installed, "driver.mjs", "driver.py", "Driver.java");
     cluster =
         LocalCluster.start(
             new LocalCluster.Settings(directory.resolve("cluster"))

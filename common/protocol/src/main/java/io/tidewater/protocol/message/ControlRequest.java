@@ -5,6 +5,7 @@ import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,19 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ControlRequest extends Request {
   /** A request that the control group's leader answers. */
   sealed interface ForLeader extends ControlRequest {}
+
+  /**
+   * Sets one named thing. So that a late copy undoes nothing, it is rejected as {@link #STALE} if
+   * that thing may have changed since {@code knownVersion} of the map. Fetch the map and resend it.
+   */
+  sealed interface Edit extends ForLeader {
+    String STALE = "stale_map";
+
+    /** Null for no such check. */
+    @Nullable Long knownVersion();
+
+    Edit knowing(long version);
+  }
 
   /**
    * Answered from the node's cache by {@link ControlReply.MapUpdate}, or by a redirect if the node
@@ -50,7 +64,21 @@ public sealed interface ControlRequest extends Request {
 
   /** Answered by {@link ControlReply.PolicyFound}. {@link PolicyChange#DELETE} deletes. */
   @Tag(52)
-  record ChangePolicy(long requestId, TypeName name, PolicyChange change) implements ForLeader {}
+  record ChangePolicy(
+      long requestId,
+      TypeName name,
+      PolicyChange change,
+      @Extension(value = 114, advisory = true) @Nullable Long knownVersion)
+      implements Edit {
+    public ChangePolicy(long requestId, TypeName name, PolicyChange change) {
+      this(requestId, name, change, null);
+    }
+
+    @Override
+    public Edit knowing(long version) {
+      return new ChangePolicy(requestId, name, change, version);
+    }
+  }
 
   /**
    * Answered by {@link ControlReply.PolicyFound}, from the node's cache if the control group is
@@ -81,7 +109,21 @@ public sealed interface ControlRequest extends Request {
    * recorded; {@link ListNodes} shows the progress.
    */
   @Tag(56)
-  record SetDuty(long requestId, int node, ClusterMap.Duty duty) implements ForLeader {}
+  record SetDuty(
+      long requestId,
+      int node,
+      ClusterMap.Duty duty,
+      @Extension(value = 115, advisory = true) @Nullable Long knownVersion)
+      implements Edit {
+    public SetDuty(long requestId, int node, ClusterMap.Duty duty) {
+      this(requestId, node, duty, null);
+    }
+
+    @Override
+    public Edit knowing(long version) {
+      return new SetDuty(requestId, node, duty, version);
+    }
+  }
 
   /** Answered by {@link ControlReply.StopVerdict}: may these nodes stop together? */
   @Tag(57)
@@ -100,14 +142,41 @@ public sealed interface ControlRequest extends Request {
 
   /** Answered by {@link ControlReply.DefinitionsFound} with that limit alone. Null deletes it. */
   @Tag(62)
-  record PutLimit(long requestId, String name, @Nullable Limit limit) implements ForLeader {}
+  record PutLimit(
+      long requestId,
+      String name,
+      @Nullable Limit limit,
+      @Extension(value = 116, advisory = true) @Nullable Long knownVersion)
+      implements Edit {
+    public PutLimit(long requestId, String name, @Nullable Limit limit) {
+      this(requestId, name, limit, null);
+    }
+
+    @Override
+    public Edit knowing(long version) {
+      return new PutLimit(requestId, name, limit, version);
+    }
+  }
 
   /**
    * Answered by {@link ControlReply.DefinitionsFound} with that schedule alone. Null deletes it.
    */
   @Tag(63)
-  record PutSchedule(long requestId, String name, @Nullable Schedule schedule)
-      implements ForLeader {}
+  record PutSchedule(
+      long requestId,
+      String name,
+      @Nullable Schedule schedule,
+      @Extension(value = 117, advisory = true) @Nullable Long knownVersion)
+      implements Edit {
+    public PutSchedule(long requestId, String name, @Nullable Schedule schedule) {
+      this(requestId, name, schedule, null);
+    }
+
+    @Override
+    public Edit knowing(long version) {
+      return new PutSchedule(requestId, name, schedule, version);
+    }
+  }
 
   /**
    * Answered by {@link ControlReply.DefinitionsFound}: those with this name, or all if it is empty.

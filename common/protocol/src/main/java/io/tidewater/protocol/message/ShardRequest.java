@@ -1,13 +1,17 @@
 package io.tidewater.protocol.message;
 
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a client asks of a shard's leader. */
 public sealed interface ShardRequest extends Request {
@@ -19,15 +23,27 @@ public sealed interface ShardRequest extends Request {
    * only grow.
    *
    * @param floor the sender's lowest serial that still awaits an answer
+   * @param origins one for each job, if the sender passes on jobs that their producers may resend
    */
   @Tag(12)
   record Enqueue(
-      long requestId, int shard, long sender, long floor, long[] serials, List<NewJob> jobs)
+      long requestId,
+      int shard,
+      long sender,
+      long floor,
+      long[] serials,
+      List<NewJob> jobs,
+      @Extension(value = 110, advisory = true) @Nullable List<Origin> origins)
       implements ShardRequest {
     public Enqueue {
-      if (serials.length != jobs.size()) {
+      if (serials.length != jobs.size() || (origins != null && origins.size() != jobs.size())) {
         throw new IllegalArgumentException("each job needs one serial");
       }
+    }
+
+    public Enqueue(
+        long requestId, int shard, long sender, long floor, long[] serials, List<NewJob> jobs) {
+      this(requestId, shard, sender, floor, serials, jobs, null);
     }
 
     /** About the heap that it takes until it is answered. */
@@ -64,9 +80,23 @@ public sealed interface ShardRequest extends Request {
   record Lookup(long requestId, int shard, List<String> queues, String id, boolean withDead)
       implements ShardRequest {}
 
-  /** Answered by {@link ShardReply.Page} with the unfinished job that was removed, if any. */
+  /**
+   * Answered by {@link ShardReply.Page} with the unfinished job that was removed, if any.
+   *
+   * @param only the job that is meant, so that a late copy spares a later one with its ID
+   */
   @Tag(15)
-  record Cancel(long requestId, int shard, String queue, String id) implements ShardRequest {}
+  record Cancel(
+      long requestId,
+      int shard,
+      String queue,
+      String id,
+      @Extension(value = 112, advisory = true) @Nullable JobKey only)
+      implements ShardRequest {
+    public Cancel(long requestId, int shard, String queue, String id) {
+      this(requestId, shard, queue, id, null);
+    }
+  }
 
   /**
    * One bounded step of an operation on many jobs, answered by {@link ShardReply.Page}. The caller
@@ -75,6 +105,7 @@ public sealed interface ShardRequest extends Request {
    * @param cursor empty at first
    * @param lastHash where the caller believes that the shard's range ends, and will go on from. It
    *     is redirected unless that is so, since it would pass over a shard that has been split off.
+   * @param attempt once a shard has heard one, it turns away the step's earlier ones
    */
   @Tag(16)
   record Sweep(
@@ -85,8 +116,24 @@ public sealed interface ShardRequest extends Request {
       boolean dryRun,
       int limit,
       byte[] cursor,
-      long lastHash)
-      implements ShardRequest {}
+      long lastHash,
+      @Extension(value = 113, advisory = true) @Nullable Attempt attempt)
+      implements ShardRequest {
+    public Sweep(
+        long requestId,
+        int shard,
+        Operation operation,
+        Selection selection,
+        boolean dryRun,
+        int limit,
+        byte[] cursor,
+        long lastHash) {
+      this(requestId, shard, operation, selection, dryRun, limit, cursor, lastHash, null);
+    }
+  }
+
+  /** One of the tries, numbered from 1, at a call that has a random name. */
+  record Attempt(long call, long number) {}
 
   /**
    * Saves jobs that were saved before, with their times and states. Senders and serials are as in

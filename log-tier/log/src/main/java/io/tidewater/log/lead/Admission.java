@@ -3,7 +3,6 @@ package io.tidewater.log.lead;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
-import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.ClusterMap;
@@ -41,8 +40,6 @@ final class Admission {
       EnqueueResult.failed(
           Status.QUOTA_EXHAUSTED,
           "the queue's disk quota is exhausted; enqueue resumes as its jobs finish");
-  private static final EnqueueResult OVERTAKEN =
-      EnqueueResult.failed(Status.UNKNOWN, "a later request of the same sender came first");
 
   private static final EnqueueResult IN_DOUBT =
       EnqueueResult.failed(
@@ -57,6 +54,7 @@ final class Admission {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final QueueQuotas queueQuotas;
+  private final Resends resends;
   private final Histogram times;
   private final int batchBytes;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -70,6 +68,7 @@ final class Admission {
     this.batchBytes = batchBytes;
     proposals = leader.proposals;
     queueQuotas = new QueueQuotas(leader);
+    resends = new Resends(leader);
   }
 
   boolean isRefusing() {
@@ -151,6 +150,7 @@ final class Admission {
         return;
       }
     }
+    queueQuotas.recountIfDue();
     List<EnqueueResult> results = new ArrayList<>(next.ids().size());
     for (int i = 0; i < next.ids().size(); i++) {
       results.add(decide(next, i, jobsWithId, hasRoom));
@@ -164,7 +164,6 @@ final class Admission {
   private EnqueueResult decide(Waiting next, int i, IdMatches jobsWithId, boolean hasRoom) {
     Enqueue request = next.request();
     NewJob job = request.jobs().get(i);
-    long serial = request.serials()[i];
     String problem = Limits.check(job);
     if (problem != null) {
       return EnqueueResult.failed(Status.INVALID, problem);
@@ -173,19 +172,16 @@ final class Admission {
       return EnqueueResult.failed(
           Status.INVALID, ClusterMap.needsFormat("expires_in_ms or if_running", 3));
     }
-    if (proposals.marks().isSaved(request.sender(), serial)) {
+    EnqueueResult earlier = resends.recognise(request, i);
+    if (earlier != null) {
       LOG.debug("shard {} recognised a resend", leader.shard());
-      return EnqueueResult.SAVED;
+      return earlier;
     }
     long now = leader.clock.wallMillis();
     if (job.dueAtMillis() > now + Limits.DELAY_MILLIS_MAX) {
       return EnqueueResult.failed(
           Status.INVALID, "due_at_ms must be within ten years, got " + job.dueAtMillis());
     }
-    if (proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
-      return OVERTAKEN;
-    }
-    long floor = Math.max(0, request.floor());
     ScopedId id = next.ids().get(i);
     List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
     JobRef replaced =
@@ -193,24 +189,24 @@ final class Admission {
             ? sameId.stream().filter(JobRef::isUnfinished).findAny().orElse(null)
             : null;
     if (replaced != null && !replaced.name().type().equals(job.type())) {
-      proposals.mark(new Changes.Mark(request.sender(), floor, request.requestId(), new long[0]));
-      return EnqueueResult.failed(
-          Status.INVALID,
-          "if_running cannot change a job's type, and this ID's is " + replaced.name().type());
+      String why =
+          "if_running cannot change a job's type, and this ID's is " + replaced.name().type();
+      return resends.turnedDown(request, i, EnqueueResult.failed(Status.INVALID, why));
     }
     JobRef existing = job.runsAgain() ? null : leader.idHolders.among(sameId);
     List<JobRef> damaged = jobsWithId.damagedWith(id);
     boolean inDoubt =
         !damaged.isEmpty() && leader.idHolders.among(proposals.withId(id, damaged)) != null;
     if (existing != null || inDoubt || !hasRoom || !queueQuotas.tryAdmit(job)) {
-      // The fence keeps a delayed copy of an earlier request from making a job later.
-      proposals.mark(new Changes.Mark(request.sender(), floor, request.requestId(), new long[0]));
       if (inDoubt && leader.isOnlyCopy()) {
-        return HELD_BY_DAMAGED;
+        return resends.turnedDown(request, i, HELD_BY_DAMAGED);
       }
-      return existing != null
-          ? EnqueueResult.duplicateOf(job.queue(), existing.name().type())
-          : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : refuse();
+      return resends.turnedDown(
+          request,
+          i,
+          existing != null
+              ? EnqueueResult.duplicateOf(job.queue(), existing.name().type())
+              : inDoubt ? IN_DOUBT : hasRoom ? NO_ROOM_IN_QUEUE : refuse());
     }
     // The clock rounds down, so a delay gains a millisecond in order never to end early.
     long dueAt =
@@ -222,10 +218,12 @@ final class Admission {
       long enqueuedAt = Math.max(now, replaced.enqueuedAtMillis() + 1);
       Versions.replace(leader, replaced, Job.of(job, enqueuedAt, dueAt));
     }
-    proposals.mark(new Changes.Mark(request.sender(), floor, 0, new long[] {serial}));
-    return replaced == null
-        ? EnqueueResult.SAVED
-        : EnqueueResult.duplicateOf(job.queue(), job.type());
+    return resends.stored(
+        request,
+        i,
+        replaced == null
+            ? EnqueueResult.SAVED
+            : EnqueueResult.duplicateOf(job.queue(), job.type()));
   }
 
   /**

@@ -75,7 +75,12 @@ final class Lookups {
         applied -> {
           List<JobRef> jobs = withSuccessors(request.id(), applied);
           List<CurrentJob> found =
-              holderAmong(jobs.stream().filter(JobRef::isUnfinished).toList(), jobs);
+              holderAmong(
+                  jobs.stream()
+                      .filter(JobRef::isUnfinished)
+                      .filter(job -> request.only() == null || job.key().equals(request.only()))
+                      .toList(),
+                  jobs);
           for (CurrentJob cancelled : found) {
             leader.counters.of(cancelled.job().name()).countRemoved();
             leader.idHolders.cancel(cancelled.job(), request.id(), jobs);

@@ -37,21 +37,26 @@ final class QueueQuotas {
   }
 
   List<String> fullQueues() {
+    recountIfDue();
     refusingUntilMillis.values().removeIf(until -> until <= leader.clock.monotonicMillis());
     return leader.policies().queuesWithQuota().stream()
         .filter(queue -> refusingUntilMillis.containsKey(queue) || isFull(queue))
         .toList();
   }
 
-  private boolean isFull(String queue) {
+  /** Not amid a request, whose refused job could then be resent over a later one with its ID. */
+  void recountIfDue() {
     long now = leader.clock.monotonicMillis();
-    if (now >= recountAtMillis) {
+    if (now >= recountAtMillis && !leader.policies().queuesWithQuota().isEmpty()) {
       recountAtMillis = now + RECOUNT_MILLIS;
       usedBytes.clear();
       coldBytes.clear();
       leader.store.forEachHotType(
           (name, tally) -> usedBytes.merge(name.queue(), tally.bytes(), Long::sum));
     }
+  }
+
+  private boolean isFull(String queue) {
     Changes.Range range = Objects.requireNonNull(leader.proposals.range());
     double share = (double) (range.lastHash() - range.firstHash()) / (double) Long.MAX_VALUE;
     return usedBytes.getOrDefault(queue, 0L)

@@ -41,6 +41,7 @@ final class Sweeps {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final Lookups lookups;
+  private final Resends resends;
   private final int stepBytes;
 
   Sweeps(ShardLeader leader, Lookups lookups, int stepBytes) {
@@ -48,6 +49,7 @@ final class Sweeps {
     this.lookups = lookups;
     this.stepBytes = stepBytes;
     proposals = leader.proposals;
+    resends = new Resends(leader);
   }
 
   void step(Call call, Sweep request) {
@@ -69,7 +71,8 @@ final class Sweeps {
             leader.reads.findWithVersions(
                 listed.sequences(),
                 jobs -> {
-                  if (!endsAt(request.lastHash())) {
+                  if (!endsAt(request.lastHash())
+                      || (request.attempt() != null && !resends.isLatest(request.attempt()))) {
                     call.redirect();
                     return;
                   }

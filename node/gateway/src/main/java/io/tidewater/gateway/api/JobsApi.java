@@ -8,26 +8,58 @@ import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JobReader;
+import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.Origin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Enqueues, looks up and cancels jobs. */
 final class JobsApi {
+  private static final String TOO_OLD = "by this node's clock it was sent over a minute ago";
+
   private JobsApi() {}
 
   static CompletableFuture<Response> enqueue(Call call) {
+    CompletableFuture<Response> reply =
+        Origins.isTooOld(call.request(), System.currentTimeMillis())
+            ? CompletableFuture.completedFuture(new HttpError(408, "too_old", TOO_OLD).toResponse())
+            : save(call);
+    return call.request().header(Origins.TIME) == null
+        ? reply
+        : reply.thenApply(it -> it.with(Origins.TIME, Long.toString(System.currentTimeMillis())));
+  }
+
+  private static CompletableFuture<Response> save(Call call) {
     JobReader reader =
         new JobReader(JobReader.DEFAULT_QUEUE, null, Tracing.headersOf(call.request()));
     List<JobReader.Item> items = BatchForms.read(call.request(), "jobs", reader::read);
-    return Batches.<JobReader.Item, Receipt>apply(
-            items,
-            JobsApi::refusalOf,
-            valid -> call.cluster().client().submitAll(Batches.map(valid, JobReader.Item::job)))
-        .thenApply(results ->
-            BatchForms.reply(
-                "jobs", results, job -> JobForms.of(job.id(), job.result()), Failures::of));
+    List<Origin> origins = Origins.of(call.request(), items.size());
+    return Batches.<Integer, Receipt>apply(
+            IntStream.range(0, items.size()).boxed().toList(),
+            i -> refusalOf(items.get(i)),
+            valid ->
+                call.cluster()
+                    .client()
+                    .passOn(
+                        Batches.map(valid, i -> items.get(i).job()),
+                        Batches.map(valid, origins::get)))
+        .thenApply(results -> BatchForms.reply("jobs", results, JobsApi::formOf, Failures::of));
+  }
+
+  /** A job that is {@code invalid} for its token alone may have been saved by an earlier try. */
+  private static JsonObject formOf(Receipt receipt) {
+    EnqueueResult result = receipt.result();
+    JsonObject form = JobForms.of(receipt.id(), result);
+    HttpError failure = Failures.of(receipt);
+    return failure != null
+            && result.status() == EnqueueResult.Status.INVALID
+            && !failure.code().equals("invalid")
+        ? form.and(out -> out.writeStringProperty("code", failure.code()))
+        : form;
   }
 
   static CompletableFuture<Response> get(Call call) {

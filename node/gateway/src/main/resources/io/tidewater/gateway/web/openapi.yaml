@@ -12,6 +12,9 @@ paths:
       summary: Enqueue jobs
       parameters:
         - {name: traceparent, in: header, description: Copied to each job that has none, schema: {type: string}}
+        - {name: Tidewater-Sender, in: header, description: A random name for this producer. With it a resend has no second effect, schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}
+        - {name: Tidewater-Serials, in: header, description: "The first job's serial, then the step to each next job's, separated by commas. Steps that are left out are 1", schema: {type: string}}
+        - {name: Tidewater-Time, in: header, description: When this try was sent. One that is over a minute old gets 408. The reply then has the node's time, schema: {type: integer, format: int64}}
       requestBody:
         required: true
         content:
@@ -443,6 +446,7 @@ components:
                     queue: {type: string, description: "The existing job's, for a duplicate"}
                     type: {type: string, description: "The existing job's, for a duplicate"}
                     message: {type: string}
+                    code: {type: string, description: "`forbidden` or `unauthenticated`, if the job is invalid only for this token"}
     Reported:
       description: A result for each outcome, in order. If none was decided there is also an error; a malformed request has only that.
       content:

@@ -3,6 +3,7 @@ package io.tidewater.server.security;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
@@ -138,10 +139,17 @@ public final class Guard implements Link {
                 : reply;
     mends.put(id, mend);
     long[] serials = batch.positions().mapToLong(i -> request.serials()[i]).toArray();
+    List<Origin> origins = request.origins();
     node.accept(
         this,
         new ShardRequest.Enqueue(
-            id, request.shard(), request.sender(), request.floor(), serials, batch.kept()));
+            id,
+            request.shard(),
+            request.sender(),
+            request.floor(),
+            serials,
+            batch.kept(),
+            origins == null ? null : batch.positions().mapToObj(origins::get).toList()));
   }
 
   private EnqueueResult forbidden(NewJob job) {

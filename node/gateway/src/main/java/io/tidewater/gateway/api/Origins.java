@@ -1,0 +1,65 @@
+package io.tidewater.gateway.api;
+
+import io.tidewater.gateway.http.HttpError;
+import io.tidewater.gateway.http.Request;
+import io.tidewater.protocol.Origin;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Reads the headers with which a producer numbers its jobs, so that it can resend them safely. */
+final class Origins {
+  static final String TIME = "tidewater-time";
+
+  private static final String SENDER = "tidewater-sender";
+  private static final String SERIALS = "tidewater-serials";
+
+  /** Shards could have forgotten a later copy of a request that has waited for much longer. */
+  private static final long AGE_MILLIS_MAX = 60_000;
+
+  private Origins() {}
+
+  /** One for each of so many jobs. */
+  static List<Origin> of(Request request, int jobs) {
+    String sender = request.header(SENDER);
+    String serials = request.header(SERIALS);
+    if (sender == null && serials == null) {
+      return Collections.nCopies(jobs, Origin.NONE);
+    }
+    if (sender == null || serials == null || !sender.matches("\\p{XDigit}{16}")) {
+      throw HttpError.invalid(SENDER + " must be 16 hexadecimal digits, and come with " + SERIALS);
+    }
+    String[] steps = serials.split(",", -1);
+    if (steps.length > Math.max(1, jobs)) {
+      throw HttpError.invalid(SERIALS + " has more numbers than there are jobs");
+    }
+    long id = HexFormat.fromHexDigitsToLong(sender);
+    long floor = positive(SERIALS, steps[0]);
+    List<Origin> origins = new ArrayList<>(jobs);
+    long serial = 0;
+    for (int i = 0; i < jobs; i++) {
+      serial += i < steps.length ? positive(SERIALS, steps[i]) : 1;
+      origins.add(new Origin(id, floor, serial));
+    }
+    return origins;
+  }
+
+  static boolean isTooOld(Request request, long nowMillis) {
+    String sentAt = request.header(TIME);
+    return sentAt != null && nowMillis - positive(TIME, sentAt) > AGE_MILLIS_MAX;
+  }
+
+  /** The bound keeps a batch's sum from overflowing. */
+  private static long positive(String header, String text) {
+    try {
+      long value = Long.parseLong(text.strip());
+      if (value > 0 && value < Long.MAX_VALUE / BatchForms.ITEMS_MAX) {
+        return value;
+      }
+    } catch (NumberFormatException e) {
+      // Refused below, like a number out of range.
+    }
+    throw HttpError.invalid(header + " must hold positive numbers of at most 13 digits");
+  }
+}

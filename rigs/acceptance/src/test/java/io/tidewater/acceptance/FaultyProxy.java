@@ -1,0 +1,130 @@
+package io.tidewater.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Stands before a node, and lets a test decide what becomes of each next POST. */
+final class FaultyProxy implements AutoCloseable {
+  private static final String TIME = "Tidewater-Time";
+
+  /** Gives the reply, or null to hang up. */
+  interface Fault {
+    @Nullable Reply strike(Post post) throws InterruptedException;
+  }
+
+  record Reply(int status, String body, Map<String, String> headers) {
+    Reply(int status, String body) {
+      this(status, body, Map.of());
+    }
+  }
+
+  /** A request, which can reach the node at any time. */
+  interface Post {
+    Reply deliver();
+  }
+
+  private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpServer server;
+  private final String node;
+  private volatile long aheadMillis;
+
+  FaultyProxy(String node) throws IOException {
+    this.node = node;
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", this::serve);
+    server.start();
+  }
+
+  String address() {
+    return "127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  void next(Fault fault) {
+    faults.add(fault);
+  }
+
+  /** Makes it seem that the node's clock is ahead of the caller's. */
+  void setNodeAhead(long millis) {
+    aheadMillis = millis;
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Reply reply = new Reply(200, "ok");
+      if (exchange.getRequestMethod().equals("POST")) {
+        HttpRequest request = requestOf(exchange);
+        Fault fault = faults.poll();
+        reply = fault == null ? deliver(request) : fault.strike(() -> deliver(request));
+      }
+      if (reply != null) {
+        byte[] body = reply.body().getBytes(UTF_8);
+        reply.headers().forEach(exchange.getResponseHeaders()::add);
+        exchange.sendResponseHeaders(reply.status(), body.length);
+        exchange.getResponseBody().write(body);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private HttpRequest requestOf(HttpExchange exchange) throws IOException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(node + exchange.getRequestURI()))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+    exchange
+        .getRequestHeaders()
+        .forEach((name, values) -> {
+          if (name.equalsIgnoreCase(TIME)) {
+            request.header(name, shift(values.getFirst(), -aheadMillis));
+          } else if (name.startsWith("Tidewater-")) {
+            request.header(name, values.getFirst());
+          }
+        });
+    return request.build();
+  }
+
+  private Reply deliver(HttpRequest request) {
+    try {
+      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      Map<String, String> headers = new TreeMap<>();
+      response
+          .headers()
+          .firstValue(TIME)
+          .ifPresent(time -> headers.put(TIME, shift(time, aheadMillis)));
+      return new Reply(response.statusCode(), response.body(), headers);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static String shift(String time, long millis) {
+    return Long.toString(Long.parseLong(time) + millis);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    http.shutdownNow();
+  }
+}
