@@ -55,6 +55,10 @@ public final class ClusterClock implements Clock {
   private final Set<Integer> asked = new LinkedHashSet<>();
   private final Map<Integer, Heard> heard = new TreeMap<>();
   private volatile long offsetMillis;
+
+  /** What most machines last showed. However small its steps, this one is followed only so far. */
+  private Reading anchor;
+
   private boolean agreed;
   private boolean outvoted;
   private boolean askAgain;
@@ -70,7 +74,8 @@ public final class ClusterClock implements Clock {
     this.platform = platform;
     machine = platform.clock();
     boot = platform.random().nextLong();
-    offsetMillis = ownMachine().offsetMillis();
+    anchor = ownMachine();
+    offsetMillis = anchor.offsetMillis();
     Passed passed = FILE.read(platform.disk());
     passedOffsetMillis = (passed == null ? 0 : passed.millis()) - monotonicMillis();
     askedAtMillis = monotonicMillis() - ASK_MILLIS_AT_REST;
@@ -152,17 +157,18 @@ public final class ClusterClock implements Clock {
     long nowMillis = monotonicMillis();
     Reading own = ownMachine();
     boolean wrong = !own.agreesWith(current());
-    if (!wrong && !outvoted && Math.abs(own.offsetMillis() - offsetMillis) > ROUNDING_MILLIS) {
+    boolean strays = wrong || outvoted || !own.agreesWith(anchor);
+    if (!strays && Math.abs(own.offsetMillis() - offsetMillis) > ROUNDING_MILLIS) {
       offsetMillis = own.offsetMillis();
     }
     warn(agreed && wrong);
-    boolean inDoubt = wrong || outvoted || askAgain || doubtedAtMillis != NEVER;
+    boolean inDoubt = strays || askAgain || doubtedAtMillis != NEVER;
     long intervalMillis =
         !agreed ? ASK_MILLIS_AT_START : inDoubt ? ASK_MILLIS_IN_DOUBT : ASK_MILLIS_AT_REST;
     if (nowMillis - askedAtMillis >= intervalMillis) {
       askedAtMillis = nowMillis;
       askAgain = false;
-      askPeers(map, !agreed || inDoubt);
+      askPeers(map);
     }
     if (agreed && !storing && nowMillis >= storeAtMillis) {
       store(map.formatVersion());
@@ -170,15 +176,12 @@ public final class ClusterClock implements Clock {
   }
 
   /** Prefers live nodes that share a group with this one, and so a connection. */
-  private void askPeers(ClusterMap map, boolean evenIfIdle) {
+  private void askPeers(ClusterMap map) {
     int self = platform.self();
     Set<Integer> partners = new HashSet<>();
     map.groups().stream()
         .filter(group -> group.replicas().contains(self))
         .forEach(group -> partners.addAll(group.replicas()));
-    if (partners.isEmpty() && !evenIfIdle) {
-      return;
-    }
     List<Integer> chosen =
         map.members().stream()
             .filter(member -> member.id() != self)
@@ -238,7 +241,10 @@ public final class ClusterClock implements Clock {
       if (majority == null && !middle.agreesWith(current())) {
         adopt(middle);
       }
-      outvoted = majority != null ? !majority.agreesWith(ownMachine()) : outvoted;
+      if (majority != null) {
+        anchor = vote.asPeersHave(majority);
+        outvoted = !majority.agreesWith(ownMachine());
+      }
       if (majority != null && outvoted) {
         // The reading that was adopted may have come by a slow round trip, as at a start.
         offsetMillis = majority.nearestTo(offsetMillis);
@@ -258,6 +264,7 @@ public final class ClusterClock implements Clock {
     }
     // The next question shows the new time to any peer that keeps another.
     askAgain = true;
+    anchor = time;
     offsetMillis = time.offsetMillis();
     outvoted = !time.agreesWith(ownMachine());
     agreed = true;

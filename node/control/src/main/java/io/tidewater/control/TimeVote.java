@@ -55,6 +55,12 @@ final class TimeVote {
         .findFirst();
   }
 
+  /** The middle one of the peers' wall clocks that agree with this, or itself if none does. */
+  Reading asPeersHave(Reading time) {
+    List<Reading> alike = machines.stream().skip(1).filter(time::agreesWith).toList();
+    return alike.isEmpty() ? time : median(alike);
+  }
+
   /** Whether a peer already keeps this time. */
   boolean isKept(Reading time) {
     return agreedTimes.stream().anyMatch(time::agreesWith);

@@ -3,22 +3,28 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.world.Host;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterTimeTest {
   private static final long HOUR = 3_600_000;
 
   private final SmallCluster cluster = new SmallCluster(1);
 
+  private long errorOf(int node) {
+    return cluster.node(node).timeMillis() - Host.EPOCH_MILLIS - cluster.world.nowMillis();
+  }
+
   private void assertTimeIsOffBy(long millis, int... nodes) {
     for (int node : nodes) {
-      assertThat(cluster.node(node).timeMillis() - Host.EPOCH_MILLIS - cluster.world.nowMillis())
-          .as("node " + node)
-          .isCloseTo(millis, within(10L));
+      assertThat(errorOf(node)).as("node " + node).isCloseTo(millis, within(10L));
     }
   }
 
@@ -78,6 +84,58 @@ class ClusterTimeTest {
     assertTimeIsOffBy(0, 1, 2, 3);
     cluster.world.runFor(15_000);
     assertTimeIsOffBy(HOUR, 1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50, -50})
+  void aClockThatCreepsAwayIsNotFollowedEvenWithAPeerDown(long stepMillis) {
+    cluster.host(3).crash();
+    for (int step = 0; step < 600; step++) {
+      cluster.host(1).jumpWallClock(stepMillis);
+      cluster.world.runFor(100);
+      assertThat(errorOf(1)).isBetween(-260L, 260L);
+    }
+    assertThat(cluster.node(1).stats(false).clockErrorMillis()).isNotZero();
+  }
+
+  @Test
+  void aNodeWithNoReplicaComparesItsClockToo() {
+    IntStream.rangeClosed(4, 9).forEach(cluster::start);
+    cluster.world.runFor(1_000);
+    cluster.ask(1, new ControlRequest.SetDuty(1, 9, ClusterMap.Duty.DRAINING));
+    cluster.world.runFor(20_000);
+    assertThat(cluster.node(9).stats(false).replicas()).isEmpty();
+    for (int step = 0; step < 120; step++) {
+      cluster.host(9).jumpWallClock(50);
+      cluster.world.runFor(100);
+    }
+    assertTimeIsOffBy(0, 9);
+  }
+
+  /** To them it looks just like a cluster whose other clock is ahead. */
+  @Test
+  @ExpectedToFail(value = "two-clocks-at-a-cold-start", withExceptions = AssertionError.class)
+  void twoNodesThatStartTogetherAfterALongOutagePickTheRightClock() {
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.world.runFor(2 * HOUR);
+    cluster.host(1).jumpWallClock(-HOUR);
+    cluster.host(1).start();
+    cluster.host(2).start();
+    cluster.world.runFor(5_000);
+    assertTimeIsOffBy(0, 1, 2);
+  }
+
+  @Test
+  void aThirdNodePutsTheWrongOfTwoClocksRightAtOnce() {
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.world.runFor(2 * HOUR);
+    cluster.host(1).jumpWallClock(-HOUR);
+    cluster.host(1).start();
+    cluster.host(2).start();
+    cluster.world.runFor(5_000);
+    cluster.host(3).start();
+    cluster.world.runFor(3_000);
+    assertTimeIsOffBy(0, 1, 2, 3);
   }
 
   @Test
