@@ -59,8 +59,8 @@ public interface Group {
   void install(Checkpoint checkpoint);
 
   /**
-   * While it leads, this replica works toward these voters through learners, one change at a time,
-   * and hands over to the preferred leader once that one is steadily caught up. 0 prefers none.
+   * While it leads, this replica works toward these voters through learners, and hands over to the
+   * preferred leader once that one is steadily caught up. 0 prefers none.
    */
   void aimFor(List<Integer> voters, int preferredLeader);
 

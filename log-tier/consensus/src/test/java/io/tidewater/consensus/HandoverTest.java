@@ -57,6 +57,18 @@ class HandoverTest {
   }
 
   @Seeds
+  void aGroupOutlivesTheLossOfBothEndsOfAMoveAtAnyMoment(long seed) {
+    for (int millis = 0; millis < 60; millis += 4) {
+      Cluster cluster = busyAndPreferringNodeOne(seed, 4);
+      cluster.aim(1, List.of(2, 3, 4), (int) (seed % 2));
+      cluster.world.runUntil(() -> cluster.replica(2).voters().contains(4), millis + seed % 4);
+      cluster.host(1).crash();
+      cluster.host(4).crash();
+      cluster.await("a survivor leads", () -> cluster.leader(1) > 1, 5_000);
+    }
+  }
+
+  @Seeds
   void aDeadFollowerSoonCountsAsNoRoom(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 3);
     cluster.machine(2, 1).room = Room.EXHAUSTED;

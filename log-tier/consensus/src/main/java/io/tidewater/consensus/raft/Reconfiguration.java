@@ -4,15 +4,14 @@ import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.state.Membership.Stage;
 import java.util.List;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a leader's group toward the voters that it aims for: first promotes the learners that have
- * caught up, then drops the voters that are not wanted. A leader never drops itself, but hands
- * over.
+ * Moves a leader's group to the voters that it aims for, once the learners have caught up. Voters
+ * come and go in one change: with both at once, their zone would have half of the votes. A leader
+ * that is to go hands over in the joint stage.
  */
 final class Reconfiguration {
   private static final Logger LOG = LoggerFactory.getLogger(Reconfiguration.class);
@@ -59,16 +58,16 @@ final class Reconfiguration {
     if (aim.isEmpty() || aim.equals(voters) || !replica.trustsAim()) {
       return null;
     }
-    TreeSet<Integer> widened = new TreeSet<>(voters);
-    aim.stream().filter(this::keepsUp).forEach(widened::add);
-    List<Integer> next = voters.containsAll(aim) ? aim : List.copyOf(widened);
-    return !next.equals(voters) && canDecide(next)
+    List<Integer> next =
+        aim.stream().filter(node -> voters.contains(node) || keepsUp(node)).toList();
+    boolean dropsNoneTooSoon = next.equals(aim) || next.containsAll(voters);
+    return dropsNoneTooSoon && !next.equals(voters) && canDecide(next)
         ? new Membership(Stage.ANNOUNCED, voters, next)
         : null;
   }
 
   private boolean canDecide(List<Integer> voters) {
-    return voters.contains(self) && Membership.isMajority(voters, this::keepsUp);
+    return Membership.isMajority(voters, this::keepsUp);
   }
 
   /** One that is out of room may decline what it lacks, and could then never take the change. */
