@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReturningReplicaTest {
   private static final int A = 1;
@@ -110,6 +112,35 @@ class ReturningReplicaTest {
 
     cluster.host(d).start();
     cluster.awaitHealthy(5_000);
+  }
+
+  /** The two get the same answers as after a power cut that lost nothing. */
+  @Test
+  @ExpectedToFail(value = "two-old-disks", withExceptions = AssertionError.class)
+  void twoOldDisksDoNotServe() {
+    Cluster cluster = Cluster.ofOneGroup(1, 3, WAL_BYTES);
+    cluster.commit(1, 5, 100);
+    cluster.host(C).crash();
+    Drive.Snapshot oldOfA = cluster.host(A).drive().snapshot();
+    Drive.Snapshot oldOfB = cluster.host(B).drive().snapshot();
+    cluster.commit(1, 5, 100);
+    cluster.reboot(A, drive -> drive.rollBackTo(oldOfA));
+    cluster.reboot(B, drive -> drive.rollBackTo(oldOfB));
+    cluster.host(C).start();
+    assertNobodyLeads(cluster);
+  }
+
+  /** B and C know no more than in {@link #afterBForgets}, where going on would lose entries. */
+  @Test
+  @ExpectedToFail(value = "killed-node-waits-for-peer", withExceptions = AssertionError.class)
+  void twoIntactReplicasServeThoughOneWasKilledWhileTheThirdIsDown() {
+    Cluster cluster = Cluster.ofOneGroup(1, 3, WAL_BYTES);
+    cluster.commit(1, 5, 100);
+    cluster.host(C).crash();
+    cluster.host(A).crash();
+    cluster.restart(B, _ -> {});
+    cluster.host(C).start();
+    assertThat(cluster.world.runUntil(() -> cluster.leader(1) != 0, 10_000)).isTrue();
   }
 
   @Seeds
