@@ -191,9 +191,9 @@ final class Cluster {
       return;
     }
     unansweredSeeks = 0;
-    ClusterMap map = update.applyTo(topology.map());
-    if (map.version() > topology.map().version()) {
-      topology = Topologies.shared(map);
+    Topology next = update.applyTo(topology);
+    if (!next.equals(topology)) {
+      topology = next.finishedSplits().isEmpty() ? Topologies.shared(next.map()) : next;
       rankings.clear();
       queuePeers.clear();
       proxies.mapChanged();

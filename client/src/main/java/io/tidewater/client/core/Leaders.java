@@ -121,6 +121,11 @@ final class Leaders {
       }
       route.detours += route.setbacks % SETBACKS_AN_ENTRANCE == 0 ? 1 : 0;
     }
+    Peer peer = cluster.topology().isSplitting(shard) ? cluster.peer(node) : null;
+    if (peer != null) {
+      // While the control group is down, a split ends with no new version of the map.
+      peer.probe();
+    }
     announce(shard);
   }
 

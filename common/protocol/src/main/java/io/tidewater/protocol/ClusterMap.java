@@ -156,6 +156,10 @@ public record ClusterMap(
       this(id, firstHash, lastHash, replicas, preferredLeader, List.of());
     }
 
+    public Shard endingAt(long hash) {
+      return new Shard(id, firstHash, hash, replicas, preferredLeader, leaving);
+    }
+
     /** The voters that the group is to have. */
     public List<Integer> target() {
       return replicas.stream().filter(node -> !leaving.contains(node)).toList();

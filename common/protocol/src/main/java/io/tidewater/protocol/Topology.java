@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -27,6 +29,8 @@ public final class Topology {
   private final Map<Integer, ClusterMap.Member> members = new HashMap<>();
   private final Map<Integer, ClusterMap.Shard> shardsById = new HashMap<>();
   private final TreeMap<Long, ClusterMap.Shard> shardsByHash = new TreeMap<>();
+  private final List<ClusterMap.Shard> shards;
+  private final Set<Integer> finishedSplits = new TreeSet<>();
   private final List<Integer> ableToDispatch;
   private final Set<Integer> dispatchers;
   private final Map<String, Seats> wideQueues = new ConcurrentHashMap<>();
@@ -39,13 +43,29 @@ public final class Topology {
   private record Seats(List<Integer> holders, List<Integer> standbys) {}
 
   public Topology(ClusterMap map) {
+    this(map, List.of());
+  }
+
+  /**
+   * A split ends in its shards' own logs, and the control group may be unable to record that.
+   *
+   * @param finished children that are known to serve their ranges, whatever the map says
+   */
+  public Topology(ClusterMap map, Collection<Integer> finished) {
     this.map = map;
     map.members().forEach(member -> members.put(member.id(), member));
-    for (ClusterMap.Shard shard : map.shards()) {
-      shardsById.put(shard.id(), shard);
-      shardsByHash.put(shard.firstHash(), shard);
-    }
+    map.shards().forEach(this::addOwner);
     map.forming().forEach(forming -> shardsById.put(forming.shard().id(), forming.shard()));
+    for (ClusterMap.Split split : map.splits()) {
+      ClusterMap.Shard parent = shardsById.get(split.parent());
+      ClusterMap.Shard child = shardsById.get(split.child());
+      if (finished.contains(split.child()) && parent != null && child != null) {
+        addOwner(parent.endingAt(split.firstHash() - 1));
+        addOwner(child);
+        finishedSplits.add(split.child());
+      }
+    }
+    shards = List.copyOf(shardsByHash.values());
     List<ClusterMap.Member> able =
         map.members().stream().filter(ClusterMap.Member::dispatch).toList();
     ableToDispatch = able.stream().map(ClusterMap.Member::id).toList();
@@ -56,12 +76,47 @@ public final class Topology {
             .collect(Collectors.toSet());
   }
 
+  private void addOwner(ClusterMap.Shard shard) {
+    shardsById.put(shard.id(), shard);
+    shardsByHash.put(shard.firstHash(), shard);
+  }
+
   private static <T> List<T> preferring(Predicate<T> good, List<T> all) {
     return all.stream().anyMatch(good) ? all.stream().filter(good).toList() : all;
   }
 
   public ClusterMap map() {
     return map;
+  }
+
+  /** Those that own hashes, in order of their ranges. */
+  public List<ClusterMap.Shard> shards() {
+    return shards;
+  }
+
+  /** The children that serve their ranges though the map has yet to say so. */
+  public List<Integer> finishedSplits() {
+    return List.copyOf(finishedSplits);
+  }
+
+  /** With that map, or a later one, and these splits finished too. It is this if nothing is new. */
+  public Topology updated(ClusterMap next, Collection<Integer> finished) {
+    boolean later = next.version() > map.version();
+    if (!later && finishedSplits.containsAll(finished)) {
+      return this;
+    }
+    Set<Integer> all = new TreeSet<>(finished);
+    if (Eras.ofVersion(next.version()) <= Eras.ofVersion(map.version())) {
+      all.addAll(finishedSplits);
+    }
+    Topology result = new Topology(later ? next : map, all);
+    return later || !result.finishedSplits.equals(finishedSplits) ? result : this;
+  }
+
+  /** Whether the shard may have given up part of the range that it has here. */
+  public boolean isSplitting(int shard) {
+    return map.splits().stream()
+        .anyMatch(split -> split.parent() == shard && !finishedSplits.contains(split.child()));
   }
 
   public ClusterMap.@Nullable Member member(int id) {

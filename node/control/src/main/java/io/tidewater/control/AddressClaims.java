@@ -1,21 +1,26 @@
 package io.tidewater.control;
 
+import io.tidewater.control.ControlMessage.Errand;
 import io.tidewater.control.ControlMessage.Introduction;
 import io.tidewater.control.ControlMessage.StillHere;
 import io.tidewater.control.ControlMessage.Unwelcome;
+import io.tidewater.control.ControlMessage.Update;
 import io.tidewater.control.ControlMessage.WhoIsThere;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Tells a node that has moved from a second process with the same ID, such as one started on a copy
- * of its directory. The new address is learned only if the node no longer answers at the old. Each
- * node finds that out for itself, since a cluster whose nodes have all moved has no leader to ask.
+ * of its directory. The new address is learned only if the node no longer answers at the old, to
+ * this node or to its peers. Each node finds that out for itself, since a cluster whose nodes have
+ * all moved has no leader to ask.
  */
 final class AddressClaims {
   private static final Logger LOG = LoggerFactory.getLogger(AddressClaims.class);
@@ -24,6 +29,7 @@ final class AddressClaims {
   /** Counted, not timed, so that a pause of this node blames nobody else. */
   private static final int ASKS = 5;
 
+  private static final int PEERS_ASKED_MAX = 4;
   private static final long LISTED_WITHIN_MILLIS = 10_000;
 
   private static final class Claim {
@@ -57,7 +63,7 @@ final class AddressClaims {
     String address = introduction.address();
     ClusterMap.Member listed = cache.topology().member(node);
     if (node == platform.self()) {
-      turnAway(node, address, introduction.boot());
+      turnAway(node, address, introduction.boot(), book.ownAddress());
     } else if (listed != null && listed.address().equals(address)) {
       book.learn(node, address);
     } else if (!address.equals(book.addressOf(node))) {
@@ -69,23 +75,48 @@ final class AddressClaims {
     }
   }
 
-  void receive(WhoIsThere question) {
-    platform
-        .network()
-        .send(book.aliasOf(question.replyTo()), new StillHere(question.nonce(), book.ownAddress()));
+  /** What a peer has found is checked like a node's own claim. */
+  void receive(Update update) {
+    if (update.moved() != null) {
+      update
+          .moved()
+          .forEach((node, address) -> {
+            if (node != platform.self()) {
+              receive(node, new Introduction(address, 0));
+            }
+          });
+    }
   }
 
-  void receive(int node, StillHere answer) {
+  void receive(WhoIsThere question) {
+    Errand errand = question.errand();
+    if (errand != null && errand.about() != platform.self()) {
+      send(errand.about(), new WhoIsThere(question.nonce(), book.ownAddress(), errand));
+    } else {
+      send(
+          book.aliasOf(question.replyTo()),
+          new StillHere(question.nonce(), book.ownAddress(), errand));
+    }
+  }
+
+  void receive(int from, StillHere answer) {
+    Errand errand = answer.errand();
+    if (errand != null && errand.asker() != platform.self()) {
+      send(errand.asker(), answer);
+      return;
+    }
+    int node = errand == null ? from : errand.about();
     Claim claim = claims.get(node);
     if (claim == null || claim.nonce != answer.nonce()) {
       return;
     }
-    claims.remove(node);
-    if (claim.address.equals(answer.address())) {
+    if (!claim.address.equals(answer.address())) {
+      claims.remove(node);
+      turnAway(node, claim.address, claim.boot, answer.address());
+    } else if (errand == null) {
       // The old address and the new are two names for one process.
+      claims.remove(node);
       learn(node, claim.address);
-    } else {
-      turnAway(node, claim.address, claim.boot);
     }
   }
 
@@ -104,8 +135,24 @@ final class AddressClaims {
       return true;
     }
     claim.askAtMillis = now() + ASK_MILLIS;
-    platform.network().send(node, new WhoIsThere(claim.nonce, book.ownAddress()));
+    send(node, new WhoIsThere(claim.nonce, book.ownAddress(), null));
+    var throughPeer =
+        new WhoIsThere(claim.nonce, book.ownAddress(), new Errand(platform.self(), node));
+    peersOf(node).forEach(peer -> send(peer, throughPeer));
     return false;
+  }
+
+  /** Some third nodes that share a group with that one, and so would notice it. */
+  private List<Integer> peersOf(int node) {
+    return Stream.concat(
+            cache.map().groups().stream()
+                .filter(group -> group.replicas().contains(node))
+                .flatMap(group -> group.replicas().stream()),
+            cache.map().controlNodes().stream())
+        .filter(peer -> peer != node && peer != platform.self())
+        .distinct()
+        .limit(PEERS_ASKED_MAX)
+        .toList();
   }
 
   /** The real node may merely have been cut off from this one. Returns whether that is settled. */
@@ -128,11 +175,15 @@ final class AddressClaims {
     }
   }
 
-  private void turnAway(int node, String address, long boot) {
+  private void turnAway(int node, String address, long boot, String ownersAddress) {
     if (boot != 0) {
-      String reason = "ID " + node + " is in use by the node at " + book.addressOf(node);
-      platform.network().send(book.aliasOf(address), new Unwelcome(boot, reason));
+      String reason = "ID " + node + " is in use by the node at " + ownersAddress;
+      send(book.aliasOf(address), new Unwelcome(boot, reason));
     }
+  }
+
+  private void send(int node, ControlMessage message) {
+    platform.network().send(node, message);
   }
 
   private long now() {

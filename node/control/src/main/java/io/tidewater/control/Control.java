@@ -170,6 +170,7 @@ public final class Control implements Component {
         if (book.clusterId() == 0 ? mayJoin : book.clusterId() == update.clusterId()) {
           heartbeats.receive(origin, update);
           mapRecovery.heard(origin, update.version());
+          addressClaims.receive(update);
         }
       }
     }

@@ -8,6 +8,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,8 @@ public sealed interface ControlMessage extends Message {
    * @param version of the sender's map
    * @param leader of the control group as far as the sender knows, or 0
    * @param wantsHeartbeat whether to answer at once
+   * @param moved where the sender has found nodes that are not where its map says
+   * @param finishedSplits children that serve their ranges, though the map has yet to say so
    */
   @Tag(76)
   record Update(
@@ -80,7 +83,9 @@ public sealed interface ControlMessage extends Message {
       int leader,
       boolean wantsHeartbeat,
       @Nullable ClusterMap whole,
-      List<MapDelta> deltas)
+      List<MapDelta> deltas,
+      @Extension(value = 141, advisory = true) @Nullable Map<Integer, String> moved,
+      @Extension(value = 144, advisory = true) @Nullable List<Integer> finishedSplits)
       implements Beat {
     @Override
     public Traffic traffic() {
@@ -101,12 +106,24 @@ public sealed interface ControlMessage extends Message {
   @Tag(140)
   record Introduction(String address, long boot) implements ControlMessage {}
 
-  /** Another claims the receiver's ID. Is it still there? The answer goes to {@code replyTo}. */
+  /**
+   * Another claims the receiver's ID. Is it still there? The answer goes to {@code replyTo}.
+   *
+   * @param errand set if the question goes through a third node, which is the receiver unless the
+   *     errand is about it
+   */
   @Tag(141)
-  record WhoIsThere(long nonce, String replyTo) implements ControlMessage {}
+  record WhoIsThere(
+      long nonce, String replyTo, @Extension(value = 142, advisory = true) @Nullable Errand errand)
+      implements ControlMessage {}
 
   @Tag(142)
-  record StillHere(long nonce, String address) implements ControlMessage {}
+  record StillHere(
+      long nonce, String address, @Extension(value = 143, advisory = true) @Nullable Errand errand)
+      implements ControlMessage {}
+
+  /** Node {@code asker} wants to know whether node {@code about} is still at its old address. */
+  record Errand(int asker, int about) {}
 
   /** Before founding a cluster: does this seed know of one? */
   @Tag(78)

@@ -74,7 +74,7 @@ public record Figures(
   }
 
   /** {@code asked} are the nodes that should have answered. */
-  ControlReply.Stats toReply(long requestId, ClusterMap map, List<Integer> asked) {
+  ControlReply.Stats toReply(long requestId, Topology topology, List<Integer> asked) {
     Comparator<NodeStats.Replica> byAuthority =
         Comparator.comparing(NodeStats.Replica::leading)
             .thenComparingLong(NodeStats.Replica::term)
@@ -90,7 +90,7 @@ public record Figures(
     List<Integer> missing = new ArrayList<>();
     long unfinished = 0;
     long dead = 0;
-    for (ClusterMap.Shard shard : map.shards()) {
+    for (ClusterMap.Shard shard : topology.shards()) {
       NodeStats.Replica replica = best.get(shard.id());
       if (replica == null || !replica.leading()) {
         missing.add(shard.id());
@@ -104,42 +104,6 @@ public record Figures(
         requestId,
         new ClusterStats(
             nodes, List.copyOf(silent), missing, unfinished, dead, logTypes, dispatchTypes));
-  }
-
-  /** Why those nodes should not stop together, going by the replicas that are healthy now. */
-  List<String> objectionsToStopping(Set<Integer> stopping, Topology topology) {
-    Map<Integer, Integer> healthyLeft = new HashMap<>();
-    boolean dispatcherLeft = false;
-    for (NodeStats node : nodes) {
-      ClusterMap.Member member = topology.member(node.id());
-      if (member != null && !stopping.contains(node.id())) {
-        dispatcherLeft |= member.dispatch();
-        node.replicas().stream()
-            .filter(replica -> replica.trouble().isEmpty())
-            .forEach(replica -> healthyLeft.merge(replica.shard(), 1, Integer::sum));
-      }
-    }
-    List<String> objections = new ArrayList<>();
-    for (ClusterMap.Shard group : topology.map().groups()) {
-      int left = healthyLeft.getOrDefault(group.id(), 0);
-      int needed = group.replicas().size() / 2 + 1;
-      if (left < needed && !Collections.disjoint(group.replicas(), stopping)) {
-        String name =
-            group.id() == ClusterMap.CONTROL_GROUP ? "the control group" : "shard " + group.id();
-        objections.add(
-            name
-                + " would keep "
-                + left
-                + " of its "
-                + group.replicas().size()
-                + " replicas in good health, and needs "
-                + needed);
-      }
-    }
-    if (!dispatcherLeft) {
-      objections.add("no dispatcher would be left");
-    }
-    return objections;
   }
 
   private static <T> List<T> sumByName(

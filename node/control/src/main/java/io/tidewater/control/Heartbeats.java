@@ -7,6 +7,8 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A node's tie to the control group: it finds the leader, reports to it, and gets the map back. */
@@ -29,6 +31,7 @@ final class Heartbeats {
   private @Nullable Heartbeat last;
   private long sentAtMillis;
   private long dueAtMillis;
+  private long spreadAtMillis = Long.MIN_VALUE;
   private int leader;
   private int unanswered;
   private long turns;
@@ -88,6 +91,9 @@ final class Heartbeats {
     int route = book.routeTo(from, update.address());
     long versionBefore = cache.version();
     cache.offer(update.whole(), update.deltas());
+    if (update.finishedSplits() != null) {
+      cache.noteFinished(update.version(), update.finishedSplits());
+    }
     boolean behind = cache.version() < update.version();
     boolean fromLeader = update.leader() == from;
     if (fromLeader && cache.version() <= update.version()) {
@@ -114,6 +120,7 @@ final class Heartbeats {
     if (last == null) {
       seeds.stream().limit(SEEDS_ASKED_AT_START).forEach(this::sendTo);
     }
+    spreadFinishedSplits(nowMillis);
     if (nowMillis >= dueAtMillis || hasNews() || (unanswered == 0 && load.hasNews())) {
       if (unanswered >= MISSES_MAX) {
         leader = 0;
@@ -122,6 +129,21 @@ final class Heartbeats {
       sendTo(leader != 0 ? leader : nextContact());
       long backoffMillis = RETRY_MILLIS * Math.max(1, unanswered / 5);
       dueAtMillis = nowMillis + Math.min(backoffMillis, intervalMillis(cache.map()));
+    }
+  }
+
+  /** Their ranges take no jobs until all know, and with no leader no new map will tell them. */
+  private void spreadFinishedSplits(long nowMillis) {
+    if (leader != 0 || nowMillis < spreadAtMillis) {
+      return;
+    }
+    List<Integer> children = tiers.finishedSplits();
+    if (!children.isEmpty()) {
+      spreadAtMillis = nowMillis + intervalMillis(cache.map());
+      cache.noteFinished(cache.version(), children);
+      for (ClusterMap.Member member : cache.map().members()) {
+        update(member.id(), cache.version(), 0, /* wantsHeartbeat= */ false);
+      }
     }
   }
 
@@ -159,7 +181,21 @@ final class Heartbeats {
             knownLeader,
             wantsHeartbeat,
             changes.whole(),
-            changes.deltas()));
+            changes.deltas(),
+            knownLeader == 0 ? movedMembers() : null,
+            cache.finishedSplits()));
+  }
+
+  /** With no leader to change the map, two nodes that have both moved need word of each other. */
+  private @Nullable Map<Integer, String> movedMembers() {
+    Map<Integer, String> moved = new TreeMap<>();
+    for (ClusterMap.Member member : cache.map().members()) {
+      String address = book.addressOf(member.id());
+      if (address != null && !address.equals(member.address())) {
+        moved.put(member.id(), address);
+      }
+    }
+    return moved.isEmpty() ? null : moved;
   }
 
   private boolean isDispatching() {

@@ -43,7 +43,8 @@ final class Inquiries {
   void ask(Link client, ControlRequest.GetStats request) {
     Scope all = new Scope(request.wholeCluster(), request.withTypes(), "");
     Consumer<Figures> reply =
-        figures -> client.send(figures.toReply(request.requestId(), cache.map(), nodesIn(all)));
+        figures ->
+            client.send(figures.toReply(request.requestId(), cache.topology(), nodesIn(all)));
     // Questions about different queues share a gathering, unless it has had to leave types out.
     ask(
         all,
@@ -74,7 +75,7 @@ final class Inquiries {
             client.send(
                 new ControlReply.StopVerdict(
                     request.requestId(),
-                    figures.objectionsToStopping(stopping, cache.topology()))));
+                    new StopCheck(figures.nodes(), stopping, cache.topology()).objections())));
   }
 
   private void ask(Scope scope, Request request, Link client, Consumer<Figures> answer) {

@@ -4,6 +4,7 @@ import io.tidewater.platform.Background;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.Topology;
 import java.io.IOException;
@@ -105,6 +106,22 @@ final class MapCache {
     }
   }
 
+  /**
+   * Notes children of splits that serve their ranges, on the word of a node with that version of
+   * the map.
+   */
+  void noteFinished(long version, List<Integer> children) {
+    if (Eras.ofVersion(version) == Eras.ofVersion(version())) {
+      topology = topology.updated(map(), children);
+    }
+  }
+
+  /** Null if there are none, as a message has it. */
+  @Nullable List<Integer> finishedSplits() {
+    List<Integer> children = topology.finishedSplits();
+    return children.isEmpty() ? null : children;
+  }
+
   /** The control group's leader has nothing later than this map. */
   void confirm() {
     chainBroken = false;
@@ -181,6 +198,6 @@ final class MapCache {
       queuesMovedVersion = next.version();
     }
     book.joined(next.clusterId());
-    topology = new Topology(next);
+    topology = topology.updated(next, List.of());
   }
 }

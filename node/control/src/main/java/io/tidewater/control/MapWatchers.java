@@ -84,6 +84,7 @@ final class MapWatchers {
             platform.self(),
             changes.whole(),
             changes.deltas(),
-            replicas.leaders()));
+            replicas.leaders(),
+            cache.finishedSplits()));
   }
 }

@@ -8,6 +8,7 @@ import io.tidewater.consensus.StateMachine;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Eras;
+import io.tidewater.protocol.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,7 @@ final class Replicas {
   private Map<Integer, ClusterMap.Shard> listed = new TreeMap<>();
   private @Nullable ControlMachine control;
   private @Nullable ControlMachine formerControl;
-  private long seenVersion = -1;
+  private @Nullable Topology seen;
   private long seenDurableVersion = -1;
   private boolean founded;
   private boolean confirmed;
@@ -122,11 +123,11 @@ final class Replicas {
   }
 
   private void followMap() {
-    if (seenVersion != cache.version()) {
-      seenVersion = cache.version();
+    if (!cache.topology().equals(seen)) {
+      seen = cache.topology();
       listed = groupsHere(cache.map());
       founded = cache.map().coversAllHashes();
-      if (seenVersion > 0) {
+      if (cache.version() > 0) {
         tiers.topologyChanged(cache.topology());
       }
     } else if (seenDurableVersion == cache.durable().version()) {
@@ -170,7 +171,7 @@ final class Replicas {
   /** Whether the control group waits to hear that one of the groups here has changed. */
   boolean areAwaited() {
     for (ClusterMap.Shard shard : listed.values()) {
-      if (!shard.leaving().isEmpty() || (shard.id() != CONTROL_GROUP && !ownsHashes(shard))) {
+      if (!shard.leaving().isEmpty() || isForming(shard)) {
         return true;
       }
     }
@@ -206,7 +207,7 @@ final class Replicas {
    */
   boolean areCaughtUp(boolean controlIsUp) {
     for (ClusterMap.Shard shard : listed.values()) {
-      boolean counts = shard.id() == CONTROL_GROUP ? controlIsUp : ownsHashes(shard);
+      boolean counts = shard.id() == CONTROL_GROUP ? controlIsUp : !isForming(shard);
       Group group = open.get(shard.id());
       boolean arrivingOrLeaving =
           !shard.leaving().isEmpty()
@@ -219,9 +220,8 @@ final class Replicas {
     return founded;
   }
 
-  private boolean ownsHashes(ClusterMap.Shard shard) {
-    ClusterMap.Shard owner = cache.topology().shardOf(shard.firstHash());
-    return owner != null && owner.id() == shard.id();
+  private boolean isForming(ClusterMap.Shard shard) {
+    return cache.map().forming().stream().anyMatch(forming -> forming.shard().id() == shard.id());
   }
 
   private void openReplica(ClusterMap.Shard shard) {

@@ -96,15 +96,8 @@ final class ShardPlan {
     for (Split split : draft.splits()) {
       started.add(split.child());
       if (survey.finishedSplits().contains(split.child())) {
-        Shard parent = draft.group(split.parent());
         draft.put(
-            new Shard(
-                parent.id(),
-                parent.firstHash(),
-                split.firstHash() - 1,
-                parent.replicas(),
-                parent.preferredLeader(),
-                parent.leaving()),
+            draft.group(split.parent()).endingAt(split.firstHash() - 1),
             "gives up half of its range");
         draft.promote(split.child());
       }

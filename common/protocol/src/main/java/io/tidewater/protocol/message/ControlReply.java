@@ -6,6 +6,8 @@ import io.tidewater.protocol.Defined;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.NodeList;
 import io.tidewater.protocol.PolicyState;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ public sealed interface ControlReply extends Reply {
    *
    * @param node the one that answers
    * @param leaders by shard, as far as that node knows; for any other, try the preferred leader
+   * @param finishedSplits children that serve their ranges, though the map has yet to say so
    */
   @Tag(65)
   record MapUpdate(
@@ -25,8 +28,24 @@ public sealed interface ControlReply extends Reply {
       int node,
       @Nullable ClusterMap whole,
       List<MapDelta> deltas,
-      Map<Integer, Integer> leaders)
+      Map<Integer, Integer> leaders,
+      @Extension(value = 145, advisory = true) @Nullable List<Integer> finishedSplits)
       implements ControlReply {
+    public MapUpdate(
+        long requestId,
+        int node,
+        @Nullable ClusterMap whole,
+        List<MapDelta> deltas,
+        Map<Integer, Integer> leaders) {
+      this(requestId, node, whole, deltas, leaders, null);
+    }
+
+    /** The same object if nothing is new. */
+    public Topology applyTo(Topology known) {
+      return known.updated(
+          applyTo(known.map()), finishedSplits == null ? List.of() : finishedSplits);
+    }
+
     /** The later of the two maps. Pass {@link ClusterMap#NONE} at first. */
     public ClusterMap applyTo(ClusterMap known) {
       return MapDelta.applyAll(

@@ -30,7 +30,7 @@ public final class IssuerSearch {
     if (last != null) {
       asked.put(last, false);
     }
-    List<ClusterMap.Shard> shards = topology.map().shards();
+    List<ClusterMap.Shard> shards = topology.shards();
     long turn = silentMillis / STAND_IN_MILLIS;
     if (turn > 0 && shards.size() > 1) {
       long place = shards.indexOf(home) + 1 + (turn - 1) % (shards.size() - 1);

@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements Group {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
+  /** A follower takes entries into memory, so under a light load nothing else shows a hung disk. */
+  private static final long STUCK_WRITE_MILLIS = 2_000;
+
   private final RaftNode host;
   private final GroupStore store;
   private final EntryLog log;
@@ -572,6 +575,9 @@ public final class Replica implements Group {
 
   @Override
   public String trouble() {
+    if (host.wal().isBusy() && host.wal().lagMillis() >= STUCK_WRITE_MILLIS) {
+      return "a write to its log has waited for %d s".formatted(host.wal().lagMillis() / 1000);
+    }
     if (leadership != null) {
       return servingTerm() != 0 ? "" : "elected, and waiting for a majority to take its log";
     }

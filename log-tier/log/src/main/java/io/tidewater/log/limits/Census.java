@@ -129,7 +129,7 @@ final class Census {
       return true;
     }
     completeIfKnown();
-    for (ClusterMap.Shard shard : host.topology().map().shards()) {
+    for (ClusterMap.Shard shard : host.topology().shards()) {
       Answer answer = answers.get(shard.id());
       if (answer == null && !gaps.isEmpty()) {
         answer = new Answer();
