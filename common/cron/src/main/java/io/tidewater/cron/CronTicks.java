@@ -73,8 +73,13 @@ final class CronTicks implements Ticks {
     }
     String hours = fields[fields.length - 4];
     namesHours = !hours.equals("*") && !hours.equals("*/1") && !hours.equals("0-23");
+    // The library reads SUN as 7, which can only end a range.
+    String days = fields[fields.length - 1];
+    fields[fields.length - 1] = days.replaceAll("(?i)SUN-SUN", "0").replaceAll("(?i)SUN-", "0-");
     try {
-      times = ExecutionTime.forCron(PARSER.parse((fields.length == 5 ? "0 " : "") + spelled));
+      times =
+          ExecutionTime.forCron(
+              PARSER.parse((fields.length == 5 ? "0 " : "") + String.join(" ", fields)));
     } catch (RuntimeException e) {
       throw new IllegalArgumentException("cron cannot be read: " + e.getMessage(), e);
     }

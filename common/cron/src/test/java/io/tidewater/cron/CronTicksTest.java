@@ -58,6 +58,10 @@ final class CronTicksTest {
     assertTicksAre("0 9 * * 5-7", at -> at.getHour() == 9 && dayOf(at) >= 5);
     assertTicksAre("0 9 * * 0-2", at -> at.getHour() == 9 && dayOf(at) % 7 <= 2);
     assertTicksAre("0 9 * * */2", at -> at.getHour() == 9 && dayOf(at) % 7 % 2 == 0);
+    assertTicksAre("0 9 * * SUN-THU", at -> at.getHour() == 9 && dayOf(at) % 7 <= 4);
+    assertTicksAre(
+        "0 9 * * FRI,sun-tue", at -> at.getHour() == 9 && List.of(5, 7, 1, 2).contains(dayOf(at)));
+    assertTicksAre("0 9 * * SUN-SUN", at -> at.getHour() == 9 && dayOf(at) == 7);
     assertTicksAre("@weekly", at -> at.getHour() == 0 && dayOf(at) == 7);
     assertTicksAre(
         "0 0 13 * 5", at -> at.getHour() == 0 && (at.getDayOfMonth() == 13 || dayOf(at) == 5));
@@ -71,6 +75,16 @@ final class CronTicksTest {
     assertTicksAre(
         "0 0 1 */3 *",
         at -> at.getHour() == 0 && at.getDayOfMonth() == 1 && at.getMonthValue() % 3 == 1);
+  }
+
+  /** Crons differ here, and stored schedules must keep their times. */
+  @Test
+  void aStepRestrictsItsDayFieldLikeAList() {
+    assertTicksAre(
+        "0 0 */2 * 2", at -> at.getHour() == 0 && (at.getDayOfMonth() % 2 == 1 || dayOf(at) == 2));
+    assertTicksAre(
+        "0 0 13 * */3",
+        at -> at.getHour() == 0 && (at.getDayOfMonth() == 13 || dayOf(at) % 7 % 3 == 0));
   }
 
   @Test
