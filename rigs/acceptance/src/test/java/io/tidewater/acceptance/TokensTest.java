@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.LocalCluster;
 import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
 import io.tidewater.server.security.TokenFile;
 import io.tidewater.transport.Addresses;
 import java.io.IOException;
@@ -160,6 +162,19 @@ class TokensTest {
             "token dev at \\S+ asks to change the policy of type t in queue audited.*concurrency=7")
         .containsPattern("token dev at \\S+ sends POST /v1/purge")
         .doesNotContain("queue refused", cluster.access().token());
+  }
+
+  @Test
+  void aPurgeThatStartsFromADryRunsCursorIsLoggedToo() throws IOException {
+    as(cluster.access().token()).enqueue("resumed", "t", 2_500);
+    Selection queue = new Selection("resumed", "", 0, Long.MAX_VALUE, List.of());
+    try (Tidewater client =
+        Tidewater.builder(cluster.addresses()).token(cluster.access().token()).tls(tls).connect()) {
+      var admin = client.admin().async();
+      String cursor = admin.step(Operation.PURGE, queue, true, 10, "").join().cursor();
+      assertThat(admin.bulk(Operation.PURGE, queue).from(cursor).run()).isEqualTo(2_490);
+    }
+    assertThat(Files.readString(cluster.logOf(1))).containsOnlyOnce("of queue resumed");
   }
 
   @Test

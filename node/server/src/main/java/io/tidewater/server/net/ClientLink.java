@@ -46,6 +46,7 @@ final class ClientLink implements Link {
   private final Connection connection;
   private final ReadGate gate;
   private final Guard.@Nullable Pass pass;
+  private final Audit audit = new Audit();
   private final @Nullable Guard guard;
 
   /** By request: its charge against the enqueue budget, or {@link #LARGE_REPLY}. */
@@ -145,7 +146,7 @@ final class ClientLink implements Link {
   }
 
   private void admit(Link from, Message message) {
-    Audit.note(message, pass, connection);
+    audit.note(message, pass, connection);
     desk.strand.side().receive(from, message);
   }
 

@@ -16,11 +16,20 @@ public final class Audit {
   private static final Logger LOG = LoggerFactory.getLogger("io.tidewater.audit");
   private static final int KEYS_SHOWN = 10;
 
-  private Audit() {}
+  /** The sweep that was last logged. A later step of it is not, wherever its cursor came from. */
+  private String lastSweep = "";
 
-  /** For a request that its sender may make. The pass is null where no token is needed. */
-  public static void note(Message message, Guard.@Nullable Pass pass, Connection connection) {
+  /**
+   * For each request of one connection that its sender may make. The pass is null where no token is
+   * needed.
+   */
+  public void note(Message message, Guard.@Nullable Pass pass, Connection connection) {
     String action = actionOf(message);
+    if (action != null && message instanceof ShardRequest.Sweep sweep) {
+      boolean goesOn = sweep.cursor().length > 0 && action.equals(lastSweep);
+      lastSweep = action;
+      action = goesOn ? null : action;
+    }
     if (action != null) {
       LOG.info(
           "{} at {} asks to {}",
@@ -33,8 +42,7 @@ public final class Audit {
   private static @Nullable String actionOf(Message message) {
     return switch (message) {
       case ShardRequest.Enqueue _ -> null;
-      case ShardRequest.Sweep sweep
-          when !sweep.operation().lists() && !sweep.dryRun() && sweep.cursor().length == 0 ->
+      case ShardRequest.Sweep sweep when !sweep.operation().lists() && !sweep.dryRun() ->
           "%s in shard %d: %s"
               .formatted(
                   sweep.operation().name().toLowerCase(Locale.ROOT).replace('_', ' '),
