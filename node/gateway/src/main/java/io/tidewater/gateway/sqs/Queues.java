@@ -79,8 +79,7 @@ final class Queues {
     String after = requireNonNullElse(input.optional("NextToken"), "");
     int max = (int) input.number("MaxResults", 1, LIST_MAX, LIST_MAX);
     return call.cluster()
-        .admin()
-        .stats(true)
+        .wholeStats(true)
         .thenCombine(
             call.cluster().admin().topology(),
             (stats, topology) -> {
