@@ -189,9 +189,11 @@ public final class LocalCluster implements AutoCloseable {
 
   private void await(int id, List<Integer> needed, Instant deadline, Obstacle obstacle)
       throws IOException, InterruptedException {
-    for (String problem = obstacle.describe(); problem != null; problem = obstacle.describe()) {
+    for (String problem = obstacle.describe();
+        problem != null && !hasLeft(id);
+        problem = obstacle.describe()) {
       for (int other : needed) {
-        if (!processOf(other).isAlive()) {
+        if (!processOf(other).isAlive() && !hasLeft(other)) {
           throw new UserError("node " + other + " stopped: " + lastWordsOf(other));
         }
       }
@@ -200,6 +202,11 @@ public final class LocalCluster implements AutoCloseable {
       }
       Thread.sleep(50);
     }
+  }
+
+  /** Whether it has ended because it was removed from the cluster. */
+  private boolean hasLeft(int id) throws IOException {
+    return !processOf(id).isAlive() && lastWordsOf(id).startsWith("node " + id + " was removed");
   }
 
   private String lastWordsOf(int id) throws IOException {

@@ -7,6 +7,7 @@ import io.tidewater.server.ServerConfig;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.storage.DataDirectory;
 import java.io.IOException;
+import java.net.UnknownHostException;
 import java.security.Security;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -47,7 +49,14 @@ final class ServerCommand implements Callable<Integer> {
     // The JVM would keep a name's old address for 30 s. The transport has a cache of its own.
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
-    ServerConfig config = options.toConfig();
+    ServerConfig config;
+    try {
+      config = options.toConfig();
+    } catch (IllegalArgumentException e) {
+      System.err.println("tidewater: " + e.getMessage());
+      // A supervisor does not retry a mistake in the settings, but a name may yet resolve.
+      return e.getCause() instanceof UnknownHostException ? ExitCode.SOFTWARE : ExitCode.USAGE;
+    }
     if (printJvmFlags) {
       int cores = Runtime.getRuntime().availableProcessors();
       System.out.println(String.join(" ", config.memory().jvmFlags(cores)));

@@ -127,6 +127,9 @@ class ClusterLifeTest {
       assertThat(cluster.processOf(2).waitFor()).as("when started again").isZero();
       assertThat(cluster.logOf(2)).content().contains("node 2 was removed");
     }
+    try (LocalCluster reopened = LocalCluster.start(settings().nodes(2))) {
+      Run.on(reopened, "", "enqueue", "-t", "t", "-p", "x").ok();
+    }
   }
 
   @Test

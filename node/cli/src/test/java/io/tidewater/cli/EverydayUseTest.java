@@ -254,7 +254,9 @@ class EverydayUseTest {
     Run.of("server", "--dta", fresh).failedWith("--dta");
     Run.of("server", "--data", fresh, "--listen", node.address()).failedWith("already in use");
     Run.of("server", "--data", node.data()).failedWith("is locked");
-    Run.of("server", "--data", fresh, "--config", config.toString()).failedWith("beyond loopback");
+    Run mistaken = Run.of("server", "--data", fresh, "--config", config.toString());
+    mistaken.failedWith("beyond loopback");
+    assertThat(mistaken.exitCode()).as("the code that no supervisor retries").isEqualTo(2);
     Run.of("dev", "--dir", folder.resolve("cluster").toString()).failedWith("is locked");
     run("init", "--copies", "1").failedWith("belongs to a cluster already");
   }
