@@ -1,5 +1,12 @@
 package io.tidewater.client;
 
+import io.tidewater.protocol.Selection;
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import java.security.DigestInputStream;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Restores;
 import io.tidewater.client.core.Sweep;
@@ -82,26 +89,47 @@ public final class Backups {
         out,
         new BackupFile.Start(map.clusterId(), map.policies(), admin.limits(), admin.schedules()));
 
-    Sweep export = new Sweep(Operation.EXPORT, Selections.all(), false);
-    long written = 0;
-    long damaged = 0;
-    for (String next = ""; next != null; ) {
-      String cursor = next;
-      JobPage page =
-          engine.await(() -> engine.call(core -> core.sweep(export, JOBS_PER_PART, cursor)));
-      List<BackupFile.Kept> jobs =
-          page.jobs().stream()
-              .filter(view -> !view.job().id().isEmpty())
-              .map(BackupFile.Kept::of)
-              .toList();
-      BackupFile.write(out, new BackupFile.Jobs(jobs));
-      written += jobs.size();
-      damaged += page.jobs().size() - jobs.size();
-      progress.accept(written);
-      next = page.cursor();
+    Export export = new Export(out, progress);
+    Set<String> readLast = Set.copyOf(MoveTargets.inOrder(map.policies()));
+    export.add(Selections.all(), readLast);
+    // A queue that has become a target since is read twice, which a restore allows for.
+    Set<String> targets = new LinkedHashSet<>(MoveTargets.inOrder(admin.policies()));
+    readLast.stream().sorted().forEach(targets::add);
+    for (String queue : targets) {
+      export.add(Selections.queue(queue), Set.of());
     }
-    BackupFile.write(out, new BackupFile.End(written));
-    return new Summary(written, damaged);
+    BackupFile.write(out, new BackupFile.End(export.written));
+    return new Summary(export.written, export.damaged);
+  }
+
+  private final class Export {
+    private final OutputStream out;
+    private final LongConsumer progress;
+    private long written;
+    private long damaged;
+
+    Export(OutputStream out, LongConsumer progress) {
+      this.out = out;
+      this.progress = progress;
+    }
+
+    void add(Selection selection, Set<String> exceptQueues) throws IOException {
+      Sweep sweep = new Sweep(Operation.EXPORT, selection, false);
+      for (String next = ""; next != null; ) {
+        String cursor = next;
+        JobPage page =
+            engine.await(() -> engine.call(core -> core.sweep(sweep, JOBS_PER_PART, cursor)));
+        List<JobView> views =
+            page.jobs().stream().filter(view -> !exceptQueues.contains(view.job().queue())).toList();
+        List<BackupFile.Kept> jobs =
+            views.stream().filter(view -> !view.job().id().isEmpty()).map(BackupFile.Kept::of).toList();
+        BackupFile.write(out, new BackupFile.Jobs(jobs));
+        written += jobs.size();
+        damaged += views.size() - jobs.size();
+        progress.accept(written);
+        next = page.cursor();
+      }
+    }
   }
 
   /**
@@ -117,20 +145,24 @@ public final class Backups {
     }
     try (InputStream in = Files.newInputStream(file)) {
       return restore(in, merge, progress);
+    } catch (RestoreProgress.OtherBackupException e) {
+      return restore(file, merge, progress);
     }
   }
 
   /** Throws as a restore of this backup would, but changes nothing. Returns its number of jobs. */
   public long check(InputStream in, boolean merge) throws IOException {
     checkTarget(BackupFile.readStart(in), merge);
-    return forEachPart(in, jobs -> {});
+    return forEachPart(in, this::checkJobs);
   }
 
   /**
    * Restores a backup that can be read only once. Each part is checked before it is restored, so
-   * the jobs that come before any damage stay in the cluster.
+   * the jobs that come before any damage stay in the cluster. A merge of the same backup goes on
+   * from there.
    */
-  public long restore(InputStream in, boolean merge, LongConsumer progress) throws IOException {
+  public long restore(InputStream stream, boolean merge, LongConsumer progress) throws IOException {
+    DigestInputStream in = new DigestInputStream(stream, sha256());
     BackupFile.Start start = BackupFile.readStart(in);
     checkTarget(start, merge);
 
@@ -138,45 +170,103 @@ public final class Backups {
     start.limits().forEach(admin::putLimit);
     start
         .policies()
-        .forEach((name, policy) ->
-            admin.changePolicy(
-                name.queue(), name.type(), new PolicyChange(policy, PolicyChange.DELETE.clear())));
+        .forEach((name, policy) -> admin.changePolicy(name.queue(), name.type(), PolicyChange.restoring(policy)));
 
     long sender = new SecureRandom().nextLong();
     Restores restores =
         engine.await(
             () -> engine.call(core -> CompletableFuture.completedFuture(core.restore(sender))));
+    RestoreProgress done = new RestoreProgress(admin, start.clusterId(), merge);
     long[] restored = {0};
-    forEachPart(
-        in,
-        jobs -> {
-          engine.await(() -> engine.call(core -> restores.save(jobs)));
-          restored[0] += jobs.size();
-          progress.accept(restored[0]);
-        });
-    start.schedules().forEach(admin::putSchedule);
+    try {
+      forEachPart(
+          in,
+          jobs -> {
+            String digest = digestSoFar(in);
+            if (!done.covers(digest)) {
+              engine.await(() -> engine.call(core -> restores.save(jobs)));
+            }
+            done.reached(digest);
+            restored[0] += jobs.size();
+            progress.accept(restored[0]);
+          });
+      done.checkEnd();
+      start.schedules().forEach(admin::putSchedule);
+    } catch (IOException | RuntimeException e) {
+      try {
+        done.save();
+      } catch (TidewaterException unsaved) {
+        e.addSuppressed(unsaved);
+      }
+      throw e;
+    }
+    done.clear();
     return restored[0];
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  /** Each digest starts the next, so that it covers all bytes so far. */
+  private static String digestSoFar(DigestInputStream in) {
+    byte[] digest = in.getMessageDigest().digest();
+    in.getMessageDigest().update(digest);
+    return HexFormat.of().formatHex(digest);
   }
 
   private void checkTarget(BackupFile.Start start, boolean merge) {
     if (admin.topology().map().clusterId() == start.clusterId()) {
-      throw new TidewaterException.NotDone(
-          Failure.INVALID,
-          "this backup was taken from this very cluster; restore it into a new one");
+      throw refusal("this backup was taken from this very cluster; restore it into a new one");
     }
     ClusterStats stats = admin.stats(false);
     if (!merge && stats.unfinished() + stats.dead() > 0) {
-      throw new TidewaterException.NotDone(
-          Failure.INVALID, "the cluster has jobs already; restore into an empty one, or merge");
+      throw refusal("the cluster has jobs already; restore into an empty one, or merge");
+    }
+    start
+        .policies()
+        .forEach((name, policy) -> {
+          String problem = PolicyChange.restoring(policy).check(name);
+          if (problem != null) {
+            throw refusal("the policy for " + name.queue() + "/" + name.type() + ": " + problem);
+          }
+        });
+    if (!start.limits().isEmpty()
+        || !start.schedules().isEmpty()
+        || start.policies().values().stream().anyMatch(set -> set.expiresInMillis() != null)) {
+      requireFormat3();
     }
   }
 
-  private static long forEachPart(InputStream in, Consumer<List<JobView>> visitor)
-      throws IOException {
+  private void checkJobs(List<JobView> jobs) {
+    if (jobs.stream().anyMatch(view -> view.job().expiresInMillis() != null)) {
+      requireFormat3();
+    }
+  }
+
+  private void requireFormat3() {
+    if (!admin.topology().map().hasFormat(3)) {
+      throw refusal(ClusterMap.needsFormat("a backup with expiries, shared limits or schedules", 3));
+    }
+  }
+
+  private static TidewaterException refusal(String reason) {
+    return new TidewaterException.NotDone(Failure.INVALID, reason);
+  }
+
+  private interface PartVisitor {
+    void visit(List<JobView> jobs) throws IOException;
+  }
+
+  private static long forEachPart(InputStream in, PartVisitor visitor) throws IOException {
     long count = 0;
     BackupFile.Part part = BackupFile.read(in);
     for (; part instanceof BackupFile.Jobs jobs; part = BackupFile.read(in)) {
-      visitor.accept(jobs.jobs().stream().map(BackupFile.Kept::toView).toList());
+      visitor.visit(jobs.jobs().stream().map(BackupFile.Kept::toView).toList());
       count += jobs.jobs().size();
     }
     if (!part.equals(new BackupFile.End(count))) {

@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expected if not null, the change is refused with {@link #CONFLICT} unless the policy is
  *     just this
+ * @param restored true if the policy comes from a backup
  */
-public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expected) {
+public record PolicyChange(
+    Policy set,
+    List<Field> clear,
+    @Nullable Policy expected,
+    @Extension(value = 121, advisory = true) @Nullable Boolean restored) {
   public static final String CONFLICT = "conflict";
   public static final PolicyChange DELETE = new PolicyChange(Policy.EMPTY, List.of(Field.values()));
 
@@ -37,6 +43,15 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
 
   public PolicyChange(Policy set, List<Field> clear) {
     this(set, clear, null);
+  }
+
+  public PolicyChange(Policy set, List<Field> clear, @Nullable Policy expected) {
+    this(set, clear, expected, null);
+  }
+
+  /** Sets a policy to just what a backup has. */
+  public static PolicyChange restoring(Policy policy) {
+    return new PolicyChange(policy, DELETE.clear, null, true);
   }
 
   /** A compare-and-set. */
@@ -73,9 +88,11 @@ public record PolicyChange(Policy set, List<Field> clear, @Nullable Policy expec
     boolean wholeQueue = name.type().equals(TypeName.ANY);
     List<Long> retries = Objects.requireNonNullElse(set.retryMillis(), List.of());
     List<@Nullable String> problems = new ArrayList<>();
-    // A policy that an earlier version took under a pattern can still be read and deleted.
+    // A policy that an earlier version took under a pattern can be read, deleted and restored.
     BiFunction<String, String, @Nullable String> checkName =
-        set.equals(Policy.EMPTY) ? Limits::checkName : Limits::checkExactName;
+        set.equals(Policy.EMPTY) || Boolean.TRUE.equals(restored)
+            ? Limits::checkName
+            : Limits::checkExactName;
     problems.add(checkName.apply("queue", name.queue()));
     problems.add(wholeQueue ? null : checkName.apply("type", name.type()));
     problems.add(checkRange("the length of retry_ms", retries.size(), 0, RETRIES_MAX));

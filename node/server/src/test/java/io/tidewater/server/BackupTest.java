@@ -12,10 +12,15 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.server.Sample.Fate;
 import io.tidewater.server.Sample.Item;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,10 +28,16 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class BackupTest {
@@ -104,6 +115,155 @@ class BackupTest {
       fresh.client().admin().backups().restore(file, false, _ -> {});
 
       assertThat(fresh.client().admin().lookUp("dead").map(JobView::attempts)).hasValue(0);
+    }
+  }
+
+  private static void enqueue(Tidewater client, int count, IntFunction<JobRequest> job) {
+    IntStream.range(0, count)
+        .mapToObj(i -> client.submit(job.apply(i).toNewJob()))
+        .toList()
+        .forEach(receipt -> receipt.join().orThrow());
+  }
+
+  private static byte[] backUp(DatedNode node) throws IOException {
+    var out = new ByteArrayOutputStream();
+    node.client().admin().backups().write(out, _ -> {});
+    return out.toByteArray();
+  }
+
+  private static long restore(DatedNode node, byte[] backup, boolean merge) throws IOException {
+    return node.client()
+        .admin()
+        .backups()
+        .restore(new ByteArrayInputStream(backup), merge, _ -> {});
+  }
+
+  @Test
+  void replacedJobsComeBackWithTheirNewestPayloadsWhateverTheirSizes() throws Exception {
+    IntFunction<String> newest = i -> "n".repeat(i % 10 == 0 ? 1 : 900_000);
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      enqueue(
+          old.client(),
+          64,
+          i -> JobRequest.of("t", "o".repeat(i % 10 == 0 ? 900_000 : 1)).id("doc" + i));
+      enqueue(
+          old.client(),
+          64,
+          i -> JobRequest.of("t", newest.apply(i)).id("doc" + i).runAgainIfRunning());
+
+      assertThat(restore(fresh, backUp(old), false)).isEqualTo(64);
+
+      for (int i = 0; i < 64; i++) {
+        JobView restored = fresh.client().admin().lookUp("doc" + i).orElseThrow();
+        assertThat(restored.job().payload().length).isEqualTo(newest.apply(i).length());
+        assertThat(restored.job().enqueuedAtMillis())
+            .isEqualTo(
+                old.client().admin().lookUp("doc" + i).orElseThrow().job().enqueuedAtMillis());
+      }
+    }
+  }
+
+  private static void redrive(Tidewater client, String source, String target) {
+    String json = "{\"deadLetterTargetArn\":\"arn:aws:sqs:us-east-1:000000000000:" + target + "\"}";
+    Policy policy = Policy.EMPTY.withLabels(Map.of("sqs:RedrivePolicy", json));
+    client.admin().changePolicy(source, "*", new PolicyChange(policy, List.of()));
+  }
+
+  @Test
+  @ExpectedToFail(value = "backup-misses-moved-messages", withExceptions = AssertionError.class)
+  void aMessageThatMovesRoundALoopOfQueuesDuringTheBackupIsNotMissed() throws Exception {
+    try (DatedNode old = start("old")) {
+      Tidewater client = old.client();
+      redrive(client, "a", "b");
+      redrive(client, "b", "a");
+      client.enqueue(JobRequest.of("t", "").queue("b"));
+      AtomicInteger parts = new AtomicInteger();
+      LongConsumer moveOnceAIsRead =
+          _ -> {
+            if (parts.incrementAndGet() == 2) {
+              client.enqueue(JobRequest.of("t", "").queue("a"));
+              client.admin().purge(Selections.queue("b")).run();
+            }
+          };
+
+      assertThat(
+              client.admin().backups().write(new ByteArrayOutputStream(), moveOnceAIsRead).jobs())
+          .isPositive();
+    }
+  }
+
+  @Test
+  void aMessageThatMovesToItsDeadLetterQueueDuringTheBackupIsNotMissed() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Tidewater client = old.client();
+      redrive(client, "q", "failed");
+      enqueue(client, 10_000, _ -> JobRequest.of("t", "").queue("ahead"));
+      client.enqueue(JobRequest.of("t", "").queue("q").id("original"));
+      client.enqueue(JobRequest.of("t", "").queue("failed").id("moved before"));
+
+      var out = new ByteArrayOutputStream();
+      client
+          .admin()
+          .backups()
+          .write(
+              out,
+              _ -> {
+                client.enqueue(JobRequest.of("t", "").queue("failed").id("copy"));
+                client.admin().purge(Selections.queue("q")).run();
+              });
+
+      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(10_002);
+      assertThat(fresh.client().admin().lookUp("copy")).isPresent();
+    }
+  }
+
+  @ParameterizedTest(name = "with the same backup: {0}")
+  @ValueSource(booleans = {true, false})
+  void aMergeFinishesARestoreThatWasCutShort(boolean same) throws Exception {
+    int jobs = 14_000;
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      enqueue(old.client(), jobs, i -> JobRequest.of("t", "").id("j" + i));
+      byte[] whole = backUp(old);
+      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
+          .hasMessageContaining("cut short");
+      long finished = after.purge(Selections.all()).run();
+      assertThat(finished).isBetween(8_000L, jobs - 1L);
+
+      if (same) {
+        assertThat(restore(fresh, whole, true)).isEqualTo(jobs);
+      } else {
+        old.client().enqueue(JobRequest.of("t", "newer").id("j6000").runAgainIfRunning());
+        after.backups().restore(Files.write(folder.resolve("later"), backUp(old)), true, _ -> {});
+      }
+
+      assertThat(after.purge(Selections.all()).run()).isEqualTo(same ? jobs - finished : jobs);
+      assertThat(after.policies()).isEmpty();
+    }
+  }
+
+  @Test
+  void aPolicyThatAnEarlierVersionTookUnderAPatternIsRestored() throws Exception {
+    try (DatedNode fresh = start("fresh");
+        InputStream in =
+            Files.newInputStream(Path.of("src/test/resources/formats/pattern.backup"))) {
+      Admin admin = fresh.client().admin();
+      assertThat(admin.backups().restore(in, false, _ -> {})).isOne();
+      assertThat(admin.policy("default", "search.*").own().leaseMillis()).isEqualTo(60_000);
+    }
+  }
+
+  @Test
+  void aBackupWithAnExpiryIsRefusedWholeBeforeItsFormat() throws Exception {
+    try (DatedNode upgraded = startSample();
+        DatedNode source = start("source")) {
+      source.client().enqueue(JobRequest.of("t", "").expiresIn(Duration.ofHours(1)));
+      var backup = new ByteArrayInputStream(backUp(source));
+      assertThatThrownBy(() -> upgraded.client().admin().backups().check(backup, true))
+          .hasMessageContaining("raise-format");
     }
   }
 

@@ -161,6 +161,35 @@ class SqsJavaSdkTest {
   }
 
   @Test
+  void eachPayloadOfAJobThatIsMovedGetsItsOwnCopy() throws InterruptedException {
+    String redrive =
+        "{\"deadLetterTargetArn\":\"arn:aws:sqs:us-east-1:000000000000:"
+            + queue
+            + "-dead\",\"maxReceiveCount\":\"1\"}";
+    sqs.createQueue(
+        r -> r.queueName(queue).attributesWithStrings(Map.of("RedrivePolicy", redrive)));
+    String enqueue =
+        "{'jobs':[{'id':%s,'queue':%s,'type':'t','payload':%s,'if_running':'run_again'}]}";
+    api.post("/v1/jobs", enqueue, "doc", queue, "old").ok();
+    // What the move of the first payload leaves, if the edit comes before it has completed the job.
+    String key = api.get("/v1/jobs/doc?queue=" + queue).ok().get("key").asString();
+    api.post("/v1/jobs", enqueue, queue + "-dead:" + key, queue + "-dead", "old").ok();
+    api.post("/v1/jobs", enqueue, "doc", queue, "new").ok();
+
+    Message failed = receive(url);
+    sqs.changeMessageVisibility(
+        r -> r.queueUrl(url).receiptHandle(failed.receiptHandle()).visibilityTimeout(0));
+    Api.eventually(() -> {
+      sqs.receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(1).visibilityTimeout(0));
+      api.get("/v1/jobs/doc?queue=" + queue).error(404);
+    });
+
+    assertThat(api.get("/v1/waiting?queue=" + queue + "-dead").ok().get("jobs"))
+        .map(job -> job.get("payload").asString())
+        .containsExactlyInAnyOrder("old", "new");
+  }
+
+  @Test
   void withNoRedrivePolicyAMessageStaysHoweverOftenItComesBack() {
     sqs.sendMessage(r -> r.queueUrl(url).messageBody("again"));
     for (int count = 1; count <= 30; count++) {

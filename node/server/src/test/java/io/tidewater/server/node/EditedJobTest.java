@@ -2,13 +2,16 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.ShardRequest;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -55,6 +58,30 @@ class EditedJobTest {
   }
 
   @Test
+  void aJobThatGivesWayToARestoredOneIsTakenFromItsDispatcher() {
+    cluster.enqueue("first");
+    runOne();
+    cluster.enqueue("doc");
+    cluster.world.runFor(50);
+    JobView buffered = cluster.lookUp("doc").getFirst();
+    Job later = buffered.job().enqueuedAt(buffered.job().enqueuedAtMillis() + 1);
+    var view =
+        new JobView(buffered.key(), later, JobView.State.WAITING, 0, later.dueAtMillis(), "");
+
+    var restore =
+        new ShardRequest.Restore(1, shardOf(buffered), 9, 1, new long[] {1}, List.of(view));
+    cluster.hosts.forEach(host -> cluster.ask(host.id(), restore));
+    cluster.world.runFor(50);
+
+    assertThat(buffered.state()).isEqualTo(JobView.State.DISPATCHED);
+    assertThat(runOne().key()).isNotEqualTo(buffered.key());
+  }
+
+  private int shardOf(JobView job) {
+    return Objects.requireNonNull(cluster.node(1).topology().shardOf(job.key().hash())).id();
+  }
+
+  @Test
   void anEditBetweenTwoRoundsReachesTheDispatcherThatHasTheJob() {
     cluster.enqueue("first");
     runOne();
@@ -62,8 +89,7 @@ class EditedJobTest {
     cluster.world.runFor(50);
     JobView buffered = cluster.lookUp("doc").getFirst();
     assertThat(buffered.state()).isEqualTo(JobView.State.DISPATCHED);
-    int shard =
-        Objects.requireNonNull(cluster.node(1).topology().shardOf(buffered.key().hash())).id();
+    int shard = shardOf(buffered);
     // A relay starts a new round when it has missed a demand.
     cluster
         .world
