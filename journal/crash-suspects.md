@@ -1,5 +1,7 @@
 # Jobs that crash their workers
 
+This is the first design, which emptied a worker for each suspect. [suspects-apart.md](suspects-apart.md) has the present one.
+
 An expired lease cost an attempt. A job that kills its process, by a native crash or by running out of memory, therefore charged every
 job that shared the worker. They fell due together, were delivered together and died together, until all were dead letters.
 

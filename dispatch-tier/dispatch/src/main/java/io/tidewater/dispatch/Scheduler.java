@@ -3,7 +3,7 @@ package io.tidewater.dispatch;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.lease.Outbox;
-import io.tidewater.dispatch.lease.Quarantine;
+import io.tidewater.dispatch.lease.Suspects;
 import io.tidewater.dispatch.policy.Flow;
 import io.tidewater.dispatch.policy.SlotController;
 import io.tidewater.dispatch.state.Agenda;
@@ -26,7 +26,7 @@ final class Scheduler {
   private final Leases leases;
   private final Outbox outbox;
   private final Prefetcher prefetcher;
-  private final Quarantine quarantine;
+  private final Suspects suspects;
 
   /** Pools with waiting types, and types that are only being probed: time alone can free these. */
   private final Set<Pool> contended = new LinkedHashSet<>();
@@ -38,7 +38,7 @@ final class Scheduler {
     this.leases = leases;
     this.outbox = outbox;
     this.prefetcher = prefetcher;
-    quarantine = new Quarantine(agenda, this::startAlone);
+    suspects = new Suspects(this::startSuspect);
   }
 
   void tick() {
@@ -49,10 +49,10 @@ final class Scheduler {
   }
 
   void run(long now) {
-    quarantine.release(now);
+    suspects.admit(false, now);
     for (JobType type = agenda.types().poll(); type != null; type = agenda.types().poll()) {
       type.leaveAgenda();
-      quarantine.note(type);
+      suspects.note(type);
       if (startWhereSlotsAbound(type, now)) {
         agenda.offer(type);
       } else if (type.canStart(now)) {
@@ -77,7 +77,7 @@ final class Scheduler {
       matcher.findPools(pool -> fill(pool, now), now);
     }
     agenda.matchers().removeIf(Matcher::isDone);
-    quarantine.admit(now);
+    suspects.admit(true, now);
   }
 
   /**
@@ -154,7 +154,7 @@ final class Scheduler {
     start(Objects.requireNonNull(claim.type().oldest()), claim, claim.pool().nextTaker(), now);
   }
 
-  private Lease startAlone(BufferedJob job, Claim claim, Taker taker, long now) {
+  private Lease startSuspect(BufferedJob job, Claim claim, Taker taker, long now) {
     Lease lease = start(job, claim, taker, now);
     // A start takes the type out of line, though its other jobs may still be waiting.
     claim.pool().controller().offer(claim.flow(), now);

@@ -76,37 +76,23 @@ class LeaseTest {
   }
 
   @Test
-  void aJobThatWaitsBesideOneThatRunsAloneStartsAfterIt() {
-    shard.enqueue("mail", 100, Nanos.MILLI).sharedLosses = 2;
-    rig.runMillis(50);
-    FakeJob other = shard.enqueue("mail", 100, 0);
-    rig.runMillis(50);
-    for (int run = 0; run < 3; run++) {
+  void suspectsAndTheJobsBesideThemTakeTurnsForOneSlot() {
+    List<FakeJob> suspects = new ArrayList<>();
+    for (String type : List.of("mail", "push", "mail")) {
+      suspects.add(shard.enqueue(type, 100, Nanos.MILLI));
+      suspects.getLast().sharedLosses = 2;
+      shard.enqueue("mail", 100, 0);
+    }
+    rig.runMillis(600);
+    for (int run = 0; run < 7; run++) {
       worker.report(worker.leases.get(run), Action.COMPLETE);
       rig.runMillis(50);
     }
-    assertThat(worker.leases.getLast().key()).isEqualTo(other.key);
+
+    assertThat(worker.leases.subList(1, 7))
+        .map(held -> suspects.stream().anyMatch(suspect -> suspect.key.equals(held.key())))
+        .containsExactly(true, false, true, false, true, false);
     assertThat(shard.unfinished).isEmpty();
-  }
-
-  @Test
-  void aWorkerThatWasEmptiedRunsSuspectsInARowAndOtherJobsAfterFiveSeconds() {
-    List<FakeJob> suspects = new ArrayList<>();
-    for (String type : List.of("mail", "push", "mail", "push", "mail")) {
-      suspects.add(shard.enqueue(type, 100, Nanos.MILLI));
-      suspects.getLast().sharedLosses = 2;
-    }
-    rig.runMillis(50);
-    FakeJob other = shard.enqueue("mail", 100, 0);
-    rig.runMillis(50);
-    for (int run = 0; run < 4; run++) {
-      worker.report(worker.leases.get(run), Action.COMPLETE);
-      rig.runMillis(2_000);
-    }
-
-    assertThat(worker.leases.subList(1, 4).stream().map(LeaseToken::key))
-        .isSubsetOf(suspects.stream().map(suspect -> suspect.key).toList());
-    assertThat(worker.leases.get(4).key()).isEqualTo(other.key);
   }
 
   @Test

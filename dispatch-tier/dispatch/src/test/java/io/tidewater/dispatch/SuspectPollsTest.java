@@ -63,7 +63,7 @@ class SuspectPollsTest {
     // Polls are kept free only where there is an idle type to keep them for.
     enqueue("idle", 1, 0);
     rig.runMillis(100);
-    List<FakeJob> late = enqueue("late", 5_000, 2);
+    List<FakeJob> late = enqueue("late", 15_000, 2);
     rig.runMillis(10_000);
     return late;
   }

@@ -37,7 +37,7 @@ final class Reports {
           continue;
         }
       }
-      var source = Settlement.Source.dispatcher(holds, report.sharedLoss());
+      var source = Settlement.Source.dispatcher(holds, report);
       leader
           .settlement()
           .settle(report.outcome(), source, status -> settled(reportRound, report, status));

@@ -209,14 +209,17 @@ public sealed interface RelayMessage extends Message {
       Job job,
       @Extension(93) @Nullable Long expiresFromMillis) {
     /** Most workers die of something other than a job, so one loss proves nothing. */
-    public static final int LOSSES_TO_RUN_ALONE = 2;
+    public static final int LOSSES_OF_A_SUSPECT = 2;
+
+    /** A job that is never seen to fail alone must still run out of attempts in the end. */
+    public static final int SHARED_LOSSES_MAX = 8;
 
     public Relayed(JobKey key, int attempts, int sharedLosses, long dueAtMillis, Job job) {
       this(key, attempts, sharedLosses, dueAtMillis, job, null);
     }
 
-    public boolean runsAlone() {
-      return sharedLosses >= LOSSES_TO_RUN_ALONE;
+    public boolean isSuspect() {
+      return sharedLosses >= LOSSES_OF_A_SUSPECT;
     }
   }
 

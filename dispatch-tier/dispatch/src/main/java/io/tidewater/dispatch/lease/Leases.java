@@ -49,6 +49,7 @@ public final class Leases {
   private final Agenda agenda;
   private final Strays strays;
   private final FaultyWorkers faultyWorkers;
+  private final Losses losses = new Losses();
   private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
   /** Nearly all leases end here, in order of their start, and never need sorting. */
@@ -107,6 +108,10 @@ public final class Leases {
     (lease.timed() ? byDeadline : young).add(lease);
     taker.fillSlot();
     taker.countLease(lease, 1);
+    if (taker.company().size() > 1) {
+      noteCompany(lease);
+      noteCompany(taker.company().oldestSuspect());
+    }
     type.leaseStarted(now);
     waits.add(clock.wallMillis() - job.relayed().dueAtMillis(), 1);
     claim.leaseStarted(lease);
@@ -114,6 +119,16 @@ public final class Leases {
       type.breaker().firstAttemptStarted(now);
     }
     return lease;
+  }
+
+  /** The shard must know, as it judges the loss if this dispatcher is lost too. */
+  private void noteCompany(@Nullable Lease lease) {
+    if (lease != null
+        && lease.isSuspect()
+        && lease.markCompany()
+        && (lease.recorded() || lease.extension() != null)) {
+      record(lease);
+    }
   }
 
   public NodeStats.LeaseTimes times() {
@@ -136,13 +151,17 @@ public final class Leases {
       if (lease.type().policy().maxRunMillis() > lease.lengthMillis()) {
         doubtWorker(lease, Worker.Standing.SILENT);
       }
-      lease.type().acquittals().expired(lease);
-      boolean shared = Quarantine.isSharedLoss(lease, now);
+      lease.type().acquittals().expired(lease, now);
       abandon(lease, now);
-      PendingReport report = report(lease, Outcome.of(lease.token(), Action.EXPIRE));
-      report.setSharedLoss(shared);
-      lease.awaitEnding(report);
+      losses.add(lease, now);
     }
+    losses.judge(this::reportLoss, now);
+  }
+
+  private void reportLoss(Lease lease, boolean shared) {
+    PendingReport report = report(lease, Outcome.of(lease.token(), Action.EXPIRE));
+    report.setSharedLoss(shared);
+    lease.awaitEnding(report);
   }
 
   public void forEachRunning(Consumer<Lease> action) {
@@ -244,6 +263,7 @@ public final class Leases {
     if (lease.running()) {
       abandon(lease, now);
     }
+    losses.forget(lease);
     remove(lease);
   }
 

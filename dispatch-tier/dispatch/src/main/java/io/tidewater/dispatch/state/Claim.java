@@ -2,7 +2,6 @@ package io.tidewater.dispatch.state;
 
 import io.tidewater.dispatch.policy.Demand;
 import io.tidewater.dispatch.policy.Flow;
-import io.tidewater.protocol.message.RelayMessage.Relayed;
 
 /** One type's use of one pool's slots. */
 public final class Claim implements Demand {
@@ -12,7 +11,7 @@ public final class Claim implements Demand {
   private final Pool pool;
   private final Flow<Claim> flow;
   private int running;
-  private int suspectPolls;
+  private int suspectSlots;
 
   public Claim(JobType type, Pool pool) {
     this.type = type;
@@ -34,25 +33,26 @@ public final class Claim implements Demand {
 
   public void leaseStarted(Lease lease) {
     running++;
-    countSuspectPoll(lease, 1);
-    pool.leaseStarted();
+    countSuspect(lease, 1);
+    pool.leaseStarted(lease);
   }
 
   public void leaseStopped(Lease lease, long now) {
     running--;
-    countSuspectPoll(lease, -1);
+    countSuspect(lease, -1);
     pool.leaseStopped(now);
   }
 
-  /** How many polls brought a crash suspect that is still running. */
-  public int suspectPolls() {
-    return suspectPolls;
+  /** How many slots, or polls, its running crash suspects hold. */
+  public int suspectSlots() {
+    return suspectSlots;
   }
 
-  private void countSuspectPoll(Lease lease, int change) {
-    if (pool.key().polled() && lease.sharedLosses() >= Relayed.LOSSES_TO_RUN_ALONE) {
-      suspectPolls += change;
-      pool.countSuspectPolls(change);
+  private void countSuspect(Lease lease, int change) {
+    if (lease.isSuspect()) {
+      int slots = lease.sentTo().countSuspects(change);
+      suspectSlots += slots;
+      pool.countSuspectSlots(slots);
     }
   }
 

@@ -51,7 +51,7 @@ public final class JobType implements Throttle.Owner {
 
   private final Acquittals acquittals = new Acquittals();
 
-  /** Jobs that wait to run alone. They stand apart, so that the rest need not wait for them. */
+  /** Crash suspects. They stand apart, so that the rest need not wait for them. */
   private @Nullable SequencedSet<BufferedJob> suspects;
 
   private @Nullable BufferedJob oldest;
@@ -304,7 +304,7 @@ public final class JobType implements Throttle.Owner {
 
   public void add(BufferedJob job) {
     backlog.arrived(job);
-    if (job.relayed().runsAlone()) {
+    if (job.relayed().isSuspect()) {
       suspects = suspects == null ? new LinkedHashSet<>() : suspects;
       suspects.add(job);
       return;

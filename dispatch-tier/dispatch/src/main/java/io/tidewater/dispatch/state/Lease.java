@@ -2,6 +2,7 @@ package io.tidewater.dispatch.state;
 
 import io.tidewater.dispatch.policy.Run;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.message.RelayMessage.Relayed;
 import org.jspecify.annotations.Nullable;
 
 /** A job from its start until its shard has recorded how it ended. It holds no payload. */
@@ -12,8 +13,8 @@ public final class Lease extends HeldJob {
   private final LeaseToken token;
   private final Claim claim;
 
-  /** The number of the subscription or poll that was sent the job. */
-  private final long sentTo;
+  /** The subscription or poll that was sent the job. */
+  private final Taker sentTo;
 
   private final long startedAt;
   private final long lengthMillis;
@@ -31,7 +32,7 @@ public final class Lease extends HeldJob {
   /** Whether it is ordered by deadline, as opposed to waiting to be a second old. */
   private boolean timed;
 
-  private boolean inGroup;
+  private boolean hadCompany;
 
   private final Run<Claim> run;
 
@@ -51,7 +52,7 @@ public final class Lease extends HeldJob {
     this.claim = claim;
     this.run = run;
     this.taker = taker;
-    sentTo = taker.id();
+    sentTo = taker;
     this.lengthMillis = lengthMillis;
     sharedLosses = job.relayed().sharedLosses();
     this.startedAt = now;
@@ -66,7 +67,7 @@ public final class Lease extends HeldJob {
     return claim;
   }
 
-  public long sentTo() {
+  public Taker sentTo() {
     return sentTo;
   }
 
@@ -80,6 +81,10 @@ public final class Lease extends HeldJob {
 
   public int sharedLosses() {
     return sharedLosses;
+  }
+
+  public boolean isSuspect() {
+    return sharedLosses >= Relayed.LOSSES_OF_A_SUSPECT;
   }
 
   public Taker taker() {
@@ -132,13 +137,15 @@ public final class Lease extends HeldJob {
     running = false;
   }
 
-  /** It is a crash suspect's, and has other suspects for company. */
-  public void markInGroup() {
-    inGroup = true;
+  /** Notes that a crash suspect runs beside another job. Returns whether that is news. */
+  public boolean markCompany() {
+    boolean isNews = !hadCompany;
+    hadCompany = true;
+    return isNews;
   }
 
-  boolean isInGroup() {
-    return inGroup;
+  boolean hadCompany() {
+    return hadCompany;
   }
 
   public void markRecorded() {

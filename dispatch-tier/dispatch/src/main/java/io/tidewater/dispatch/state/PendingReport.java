@@ -61,13 +61,14 @@ public final class PendingReport {
   Report toSend(long now) {
     firstSentAt = timesSent++ == 0 ? now : firstSentAt;
     if (outcome.action() != Outcome.Action.EXTEND) {
-      return new Report(id, outcome, sharedLoss, null, null);
+      boolean isSuspects = outcome.action() == Outcome.Action.EXPIRE && lease.isSuspect();
+      return new Report(id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
     return new Report(
         id,
         new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis),
-        lease.isInGroup(),
+        lease.hadCompany(),
         null,
         lease.lengthMillis());
   }

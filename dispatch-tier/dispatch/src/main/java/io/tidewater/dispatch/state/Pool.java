@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /** The subscriptions, or the polls, of one queue that list the same types. */
 public final class Pool {
@@ -49,7 +50,8 @@ public final class Pool {
   private final SequencedSet<Taker> takers = new LinkedHashSet<>();
 
   private int running;
-  private int suspectPolls;
+  private int suspectSlots;
+  private boolean suspectStartedLast;
   private int freeSlots;
   private long usedAt;
 
@@ -94,8 +96,12 @@ public final class Pool {
     return running;
   }
 
-  public int suspectPolls() {
-    return suspectPolls;
+  public int suspectSlots() {
+    return suspectSlots;
+  }
+
+  public boolean suspectStartedLast() {
+    return suspectStartedLast;
   }
 
   public int freeSlots() {
@@ -142,11 +148,12 @@ public final class Pool {
     freeSlots += change;
   }
 
-  void countSuspectPolls(int change) {
-    suspectPolls += change;
+  void countSuspectSlots(int change) {
+    suspectSlots += change;
   }
 
-  void leaseStarted() {
+  void leaseStarted(Lease lease) {
+    suspectStartedLast = lease.isSuspect();
     running++;
   }
 
@@ -170,6 +177,10 @@ public final class Pool {
 
   public int takersWithRoom() {
     return ready.size() + doubtful.size();
+  }
+
+  public Stream<Taker> takersOfferingSlots() {
+    return Stream.concat(ready.stream(), doubtful.stream());
   }
 
   /** Only while there is a free slot. */

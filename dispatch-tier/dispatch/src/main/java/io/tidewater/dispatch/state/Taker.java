@@ -28,15 +28,16 @@ public final class Taker {
   /** Null for one that is not listed. */
   private @Nullable WorkerTag tag;
 
-  /** Null but for a poll that has a tag. */
-  private @Nullable Poller poller;
+  /** Null for a subscription. */
+  private @Nullable Company poller;
 
   private int slots;
   private int busy;
   private boolean ended;
   private boolean visibilityTimeouts;
 
-  private boolean lostBatch;
+  /** Crash suspects that it was sent, and that still run. */
+  private int suspects;
 
   /** Whether a poll has been given a job that may take long. */
   private boolean hasSlowJob;
@@ -92,8 +93,8 @@ public final class Taker {
     return tag;
   }
 
-  public @Nullable Poller poller() {
-    return poller;
+  public Company company() {
+    return poller != null ? poller : worker.company();
   }
 
   public int slots() {
@@ -145,21 +146,24 @@ public final class Taker {
   }
 
   public void countLease(Lease lease, int change) {
-    worker.countLeases(change);
+    worker.company().count(lease, change);
     if (poller != null) {
       poller.count(lease, change);
     }
   }
 
-  public void identify(@Nullable WorkerTag newTag, @Nullable Poller owner) {
+  public void identify(@Nullable WorkerTag newTag, @Nullable Company owner) {
     tag = newTag;
     poller = owner;
     if (owner != null) {
-      owner.waits(this);
+      owner.countPolls(1);
     }
   }
 
   public void take(WorkerRequest.Subscribe request) {
+    if (Boolean.TRUE.equals(request.hasOtherSources())) {
+      worker.noteOtherSources();
+    }
     slots = request.slots();
     leaseMillis = request.leaseMillis();
   }
@@ -185,10 +189,15 @@ public final class Taker {
     hasSlowJob = true;
   }
 
-  /** Notes that one of a poll's leases is expiring, and tells whether others were lost with it. */
-  public boolean losesInCompany() {
-    lostBatch |= busy > 1;
-    return lostBatch;
+  /** Returns the change in the slots that suspects hold, where a whole poll is one. */
+  int countSuspects(int change) {
+    int before = Math.min(suspects, 1);
+    suspects += change;
+    return pool.key().polled() ? Math.min(suspects, 1) - before : change;
+  }
+
+  public boolean offersSlots() {
+    return offeredSlots > 0;
   }
 
   public void fillSlot() {
@@ -200,8 +209,8 @@ public final class Taker {
   }
 
   public void end() {
-    if (poller != null) {
-      poller.ended(this);
+    if (poller != null && !ended) {
+      poller.countPolls(-1);
     }
     ended = true;
     refresh();
@@ -229,7 +238,7 @@ public final class Taker {
   /** Tells the pool of a change in its free slots. It loses no place in line. */
   public void refresh() {
     int free =
-        ended || !worker.takesJobs() || (poller != null && !poller.takesJobs())
+        ended || !worker.takesJobs()
             ? 0
             : Math.max(0, (worker.health().isFaulty() ? 1 : slots) - busy);
     if (free > 0 && offeredSlots == 0) {

@@ -36,14 +36,12 @@ public final class Worker {
   /** When {@code FaultyWorkers} is to warn of it, if it is still faulty. */
   private long warnAt;
 
-  /** Whether {@code Quarantine} has it to itself. */
-  private boolean setAside;
+  private final Company company = new Company(false);
 
-  /** Leases that it was given here, and that are still running. */
-  private int leases;
+  /** Whether its process has said that it also runs the jobs of other dispatchers. */
+  private boolean hasOtherSources;
 
-  /** When it last lost a lease while it had others open. */
-  private long lostBatchAt = Nanos.NEVER;
+  private boolean gone;
 
   private long unsentBytes;
 
@@ -78,12 +76,17 @@ public final class Worker {
     return warnAt;
   }
 
-  public boolean setAside() {
-    return setAside;
+  public Company company() {
+    return company;
   }
 
-  public int leases() {
-    return leases;
+  public boolean hasOtherSources() {
+    return hasOtherSources;
+  }
+
+  /** Whether its connection has ended. */
+  public boolean isGone() {
+    return gone;
   }
 
   public long unsentBytes() {
@@ -102,20 +105,12 @@ public final class Worker {
     return was;
   }
 
-  void countLeases(int change) {
-    leases += change;
+  void noteOtherSources() {
+    hasOtherSources = true;
   }
 
-  /** Notes that a lease is expiring, and tells whether others were lost with it. */
-  public boolean losesInCompany(Lease lease, long now) {
-    if (leases > 1) {
-      lostBatchAt = now;
-    }
-    return lostBatchAt >= lease.startedAt();
-  }
-
-  public void setAside(boolean aside) {
-    setAside = aside;
+  public void noteGone() {
+    gone = true;
   }
 
   /** Follows its health. Returns whether it rests now. */
@@ -143,7 +138,7 @@ public final class Worker {
   }
 
   public boolean takesJobs() {
-    return !setAside && !resting && standing != Standing.SILENT && !isClogged();
+    return !resting && standing != Standing.SILENT && !isClogged();
   }
 
   public boolean isDoubtful() {

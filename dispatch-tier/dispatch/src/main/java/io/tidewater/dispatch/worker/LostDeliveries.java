@@ -48,7 +48,7 @@ final class LostDeliveries {
             .toList();
     ghosts.forEach(taker -> takers.end(taker, now));
     leases.releaseIf(
-        lease -> isLost(lease.sentTo(), lease.type().queue(), lease.token().leaseId()), now);
+        lease -> isLost(lease.sentTo().id(), lease.type().queue(), lease.token().leaseId()), now);
     byTaker = new Long2ObjectHashMap<>();
   }
 

@@ -6,10 +6,10 @@ import io.tidewater.dispatch.lease.Strays;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.Company;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
-import io.tidewater.dispatch.state.Poller;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
@@ -50,7 +50,7 @@ public final class Takers {
   /** In order of arrival. */
   private final SequencedSet<Taker> all = new LinkedHashSet<>();
 
-  private final Map<Long, Poller> pollers = new HashMap<>();
+  private final Map<Long, Company> pollers = new HashMap<>();
   private int prunePollersAt;
   private long takersMade;
   private long tidiesAt;
@@ -107,7 +107,7 @@ public final class Takers {
       byLink.put(link, worker);
     }
     var taker = new Taker(worker, id, pool, takersMade++, now);
-    taker.identify(tag, key.polled() && tag != null ? pollerOf(tag) : null);
+    taker.identify(tag, key.polled() ? pollerOf(tag) : null);
     worker.takers().put(id, taker);
     pool.takers().add(taker);
     all.add(taker);
@@ -131,6 +131,14 @@ public final class Takers {
   }
 
   public void closed(Link link, long now) {
+    Worker worker = byLink.get(link);
+    if (worker != null) {
+      worker.noteGone();
+    }
+    forget(link, now);
+  }
+
+  private void forget(Link link, long now) {
     Worker worker = byLink.remove(link);
     if (worker != null) {
       List.copyOf(worker.takers().values()).forEach(taker -> end(taker, now));
@@ -138,13 +146,18 @@ public final class Takers {
     }
   }
 
-  private Poller pollerOf(WorkerTag tag) {
+  /** A gateway's connection carries many pollers, and one of them may poll several queues. */
+  private Company pollerOf(@Nullable WorkerTag tag) {
+    if (tag == null) {
+      return new Company(false);
+    }
     if (pollers.size() > prunePollersAt) {
-      pollers.values().removeIf(poller -> poller.isAway() && !poller.isSetAside());
+      pollers.values().removeIf(Company::isAway);
       prunePollersAt = 2 * pollers.size();
     }
-    return pollers.computeIfAbsent(
-        tag.id(), _ -> new Poller(!tag.name().isEmpty() && !tag.address().isEmpty()));
+    boolean named = !tag.name().isEmpty() && !tag.address().isEmpty();
+    long id = named ? WorkerTag.ofPoller("", tag.name(), tag.address(), 0).id() : tag.id();
+    return pollers.computeIfAbsent(id, _ -> new Company(!named));
   }
 
   public void end(Taker taker, long now) {
@@ -230,7 +243,7 @@ public final class Takers {
 
   private void forgetIfUnused(Worker worker, long now) {
     if (worker.takers().isEmpty()) {
-      closed(worker.link(), now);
+      forget(worker.link(), now);
     }
   }
 }

@@ -11,6 +11,7 @@ import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
+import io.tidewater.protocol.message.RelayMessage.Report;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,9 +31,6 @@ public final class Settlement {
   private static final String NO_ROOM = "[no room]";
   private static final String EXPIRED = "the lease expired";
 
-  /** A job that is never seen to fail alone must still run out of attempts in the end. */
-  private static final int SHARED_LOSSES_MAX = 8;
-
   /** A dispatcher's clock and this one may disagree by this much on when a lease ends. */
   private static final long EXPIRY_SLACK_MILLIS = 250;
 
@@ -45,21 +43,34 @@ public final class Settlement {
    * @param holds whether the sender is the dispatcher that holds a job; a client holds none
    * @param mayRepeat an earlier copy of the outcome may have taken effect
    * @param refers whether the lease's dispatcher has yet to have its say
-   * @param sharedLoss whether an expired lease was lost along with others of its worker
+   * @param report what a dispatcher has said of the lease; null for a worker
    */
-  public record Source(LongPredicate holds, boolean mayRepeat, boolean refers, boolean sharedLoss) {
-    private static final Source DISOWNED = new Source(_ -> false, true, false, false);
+  public record Source(
+      LongPredicate holds, boolean mayRepeat, boolean refers, @Nullable Report report) {
+    private static final Source DISOWNED = new Source(_ -> false, true, false, null);
 
     public static Source dispatcher(LongPredicate holds) {
-      return dispatcher(holds, false);
+      return dispatcher(holds, null);
     }
 
-    public static Source dispatcher(LongPredicate holds, boolean sharedLoss) {
-      return new Source(holds, true, false, sharedLoss);
+    public static Source dispatcher(LongPredicate holds, @Nullable Report report) {
+      return new Source(holds, true, false, report);
     }
 
     static Source worker(boolean mayRepeat) {
-      return new Source(_ -> false, mayRepeat, true, false);
+      return new Source(_ -> false, mayRepeat, true, null);
+    }
+
+    boolean sharedLoss() {
+      return report != null && report.sharedLoss();
+    }
+
+    @Nullable Long leaseMillisOf(Status status) {
+      return report != null ? report.leaseMillis() : status.leaseMillis();
+    }
+
+    int lossesOf(Status status) {
+      return report != null && report.losses() != null ? report.losses() : status.losses();
     }
   }
 
@@ -103,7 +114,7 @@ public final class Settlement {
 
   /**
    * Ends a recorded lease that ran out with no dispatcher watching it. Nobody knows what else its
-   * worker ran, so it is charged only if it was sent to run alone.
+   * worker ran, so it is charged only if it is recorded as that of a suspect that ran alone.
    */
   public void expire(JobRef job) {
     Status status = job.statusOrInitial();
@@ -111,9 +122,9 @@ public final class Settlement {
       requeue(job, 0);
     } else if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
       handBack(job, status.attempts(), 0, EXPIRED, 0);
-    } else if (status.losses() < Relayed.LOSSES_TO_RUN_ALONE && hasFormat3()) {
+    } else if (status.losses() < Relayed.LOSSES_OF_A_SUSPECT && hasFormat3()) {
       boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
-      spare(job, status.attempts(), isLast ? Relayed.LOSSES_TO_RUN_ALONE : status.losses() + 1);
+      spare(job, status.attempts(), isLast ? Relayed.LOSSES_OF_A_SUSPECT : status.losses() + 1);
     } else {
       fail(job, status.attempts(), 0, EXPIRED, Outcome.BY_POLICY, false);
     }
@@ -246,11 +257,15 @@ public final class Settlement {
   }
 
   private long endOf(JobRef job, Outcome extension) {
-    long millis = Math.min(extension.millis(), Limits.DELAY_MILLIS_MAX);
-    return leader.clock.wallMillis()
-        + 1
-        + Status.LEASE_GRACE_MILLIS
-        + (millis < 0 ? leader.policies().leaseMillis(job.name()) : millis);
+    Status status = job.statusOrInitial();
+    long from = leader.clock.wallMillis() + 1 + Status.LEASE_GRACE_MILLIS;
+    if (extension.millis() >= 0) {
+      return from + Math.min(extension.millis(), Limits.DELAY_MILLIS_MAX);
+    }
+    // Where the lease's own length is not on record, the policy's may be shorter.
+    return status.leaseMillis() != null
+        ? from + status.leaseMillis()
+        : Math.max(status.atMillis(), from + leader.policies().leaseMillis(job.name()));
   }
 
   private boolean mayHaveWorked(Waiting next) {
@@ -358,18 +373,23 @@ public final class Settlement {
       case EXTEND -> {
         long endsAt = endOf(job, outcome);
         String queue = job.name().queue();
+        // A limited job has yet to start, and does so only if this is recorded.
         if (lease.epoch() != null
             && !recorded
             && !(leader.leaseCounts.admits(queue, lease.epoch())
-                && leader.fences.allows(queue, endsAt))) {
+                && leader.fences.allows(queue, endsAt)
+                && !leader.expiry().isOverdue(job))) {
           return false;
         }
         Status leased =
             Versions.beforeRecording(lease, job)
                 .next(State.LEASED, attempt, endsAt, lease.leaseId());
+        if (leader.topology().map().hasFormat(4)) {
+          leased = leased.withLeaseLength(source.leaseMillisOf(status));
+        }
         if (source.sharedLoss()) {
           // Without its dispatcher, a suspect would be taken to have run alone.
-          leased = leased.withLosses(Math.min(leased.losses(), Relayed.LOSSES_TO_RUN_ALONE - 1));
+          leased = leased.withLosses(Math.min(leased.losses(), Relayed.LOSSES_OF_A_SUSPECT - 1));
         }
         proposals.setStatus(job.with(hasFormat3() ? leased.withExpiryClockOf(status) : leased));
       }
@@ -387,12 +407,13 @@ public final class Settlement {
         if (recorded && status.shownAtMillis() > now + EXPIRY_SLACK_MILLIS) {
           return false;
         }
+        int losses = source.lossesOf(status);
         if (LeaseToken.isVisibilityTimeout(lease.leaseId())) {
           handBack(job, attempt, 0, EXPIRED, 0);
-        } else if (source.sharedLoss() && status.losses() < SHARED_LOSSES_MAX && hasFormat3()) {
-          spare(job, attempt, status.losses() + 1);
+        } else if (source.sharedLoss() && losses < Relayed.SHARED_LOSSES_MAX && hasFormat3()) {
+          spare(job, attempt, losses + 1);
         } else {
-          fail(job, attempt, 0, EXPIRED, Outcome.BY_POLICY, false);
+          fail(job.with(status.withLosses(losses)), attempt, 0, EXPIRED, Outcome.BY_POLICY, false);
         }
       }
       case COMPLETE -> throw new IllegalStateException("a completion is not a change");

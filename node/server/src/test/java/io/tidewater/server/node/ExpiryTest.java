@@ -55,7 +55,7 @@ class ExpiryTest {
     assertAllExpired(1);
   }
 
-  /** After two losses they wait apart from other jobs, to run alone. */
+  /** After two losses they are suspects, which wait apart from other jobs. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void jobsWhoseLeasesWereLostTogetherKeepTheirDeadline(int losses) {
@@ -67,6 +67,19 @@ class ExpiryTest {
     runUntil(deadline + 100);
 
     assertAllExpired(2);
+  }
+
+  /** Such a job starts only once its lease is on record, which a failover can put off. */
+  @Test
+  void aLimitedJobWhoseLeaseComesToBeRecordedTooLateNeverStarts() {
+    new Rules(cluster).setPolicy("a", Policy.EMPTY.withConcurrency(1));
+    enqueue(1);
+    runUntil(deadline - 400);
+    LeaseToken lease = leaseOne();
+    runUntil(deadline + 300);
+
+    assertThat(cluster.tellShard(Outcome.of(lease, Action.EXTEND))).isNotEqualTo(Outcome.Status.OK);
+    assertAllExpired(1);
   }
 
   @Test

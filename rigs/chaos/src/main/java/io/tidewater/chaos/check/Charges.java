@@ -10,18 +10,23 @@ import io.tidewater.chaos.history.Event.Report;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Checks, while calm, what the end of each lease cost its job, and that suspects run alone. */
+/**
+ * Checks, while calm, what the end of each lease cost its job, and that suspects are kept apart.
+ */
 record Charges(History history, Verdict verdict, Faults faults) {
-  private static final int LOSSES_TO_RUN_ALONE = 2;
+  private static final int LOSSES_OF_A_SUSPECT = 2;
 
   /** After so many losses in company, a job is charged regardless. */
   private static final int SHARED_LOSSES_MAX = 8;
 
-  /** The same, for company that only shares its address. */
-  private static final int LOSSES_AT_ADDRESS_MAX = 4;
+  /** A suspect that has run for this long may be joined by another. */
+  private static final long TURN = 5 * Faults.SECOND;
 
   /** A dispatcher that is later than this in ending a lease has stalled, and that is not calm. */
   private static final long NOTICED_WITHIN = Faults.SECOND / 4;
@@ -31,6 +36,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
   }
 
   void run() {
+    Map<Run, Job> suspects = new LinkedHashMap<>();
     for (Job job : history.jobs.values()) {
       History.Id id = history.id(job.send.id());
       int losses = 0;
@@ -42,16 +48,11 @@ record Charges(History history, Verdict verdict, Faults faults) {
         if (!faults.isCalm(since, until)) {
           break;
         }
-        if (losses >= LOSSES_TO_RUN_ALONE) {
-          verdict.expect(
-              CRASH_ISOLATION,
-              ofSameProcess(run).noneMatch(other -> ranTogether(run, other)),
-              "a job that had twice been lost in company did not run alone",
-              id);
+        if (losses >= LOSSES_OF_A_SUSPECT) {
+          suspects.put(run, job);
         }
         boolean spared =
-            (i < SHARED_LOSSES_MAX && wasLostInCompany(run))
-                || (i < LOSSES_AT_ADDRESS_MAX && wasLostBesideOlder(run));
+            i < SHARED_LOSSES_MAX && (wasLostInCompany(run) || wasLostBesideOlder(run));
         if (!isLast) {
           checkCost(id, run, spared, job.runs.get(i + 1).delivery().attempt());
         } else if (spared) {
@@ -64,6 +65,27 @@ record Charges(History history, Verdict verdict, Faults faults) {
         losses = spared ? losses + 1 : run.reports().isEmpty() ? losses : 0;
       }
     }
+    suspects.forEach((run, job) ->
+        verdict.expect(
+            CRASH_ISOLATION,
+            ofSameProcess(run)
+                .filter(other -> suspects.containsKey(other) && ranTogether(run, other))
+                .allMatch(other -> mayJoin(run, job, other, suspects.get(other))),
+            "two jobs that had twice been lost in company were not kept apart",
+            history.id(job.send.id())));
+  }
+
+  /** After its turn, or in a group of a type whose suspects have begun to prove harmless. */
+  private boolean mayJoin(Run run, Job job, Run other, @Nullable Job otherJob) {
+    long lastStart = Math.max(run.delivery().end(), other.delivery().end());
+    return lastStart - Math.min(run.delivery().start(), other.delivery().start()) >= TURN
+        || (otherJob != null
+            && otherJob.send.kind() == job.send.kind()
+            && history.jobs.values().stream()
+                .filter(any -> any.send.kind() == job.send.kind())
+                .flatMap(any -> any.runs.stream().skip(LOSSES_OF_A_SUSPECT))
+                .flatMap(rerun -> rerun.said(Action.COMPLETE))
+                .anyMatch(completion -> completion.start() < lastStart));
   }
 
   private void checkCost(History.Id id, Run run, boolean spared, int nextAttempt) {

@@ -68,6 +68,7 @@ public final class WatchedNode implements Program {
   @Override
   public void closed(Link client) {
     Link watched = watchedLinks.remove(client);
+    audits.relays().closed(watched == null ? client : watched);
     node.closed(watched == null ? client : watched);
   }
 

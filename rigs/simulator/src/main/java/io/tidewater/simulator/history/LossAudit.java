@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Checks that an expired lease is spared its attempt if, and only if, it was lost in company. */
+/**
+ * Checks that an expired lease is spared its attempt if, and only if, it was lost in company or
+ * with its subscribed worker.
+ */
 final class LossAudit {
   private static final class Held {
     final LeaseToken lease;
@@ -25,6 +28,7 @@ final class LossAudit {
     long reportedAt = History.NEVER;
     long expiredAt = History.NEVER;
     boolean spared;
+    boolean lostItsWorker;
 
     Held(LeaseToken lease, long sentAt, long earliestEnd, List<Held> batch) {
       this.lease = lease;
@@ -71,6 +75,12 @@ final class LossAudit {
     }
   }
 
+  void closed(Link worker) {
+    for (Held held : byConnection.getOrDefault(worker, List.of())) {
+      held.lostItsWorker |= held.batch.isEmpty() && held.expiredAt == History.NEVER;
+    }
+  }
+
   void reported(int node, Outcome outcome) {
     Held held = leases.get(outcome.lease());
     if (held != null
@@ -90,6 +100,7 @@ final class LossAudit {
     lost.spared = spared;
     Check.ATTEMPTS_EXACT.require(
         !spared
+            || lost.lostItsWorker
             || lost.neighbours.stream()
                 .flatMap(List::stream)
                 .anyMatch(any -> any.isCompanyOf(lost)),

@@ -4,6 +4,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
@@ -99,6 +100,10 @@ public final class RelayAudit {
       feed.fresh().forEach(job -> relayed(from, reign, job));
       feed.pulled().forEach(pull -> pull.jobs().forEach(job -> relayed(from, reign, job)));
     }
+  }
+
+  public void closed(Link client) {
+    losses.closed(client);
   }
 
   private void answered(int leader, RouteMessage.Answer answer) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     that time out of {@code atMillis}, or a later payload has taken its place in line
  * @param heldUntilMillis the end of a snooze or a backoff, which no later payload's delay shortens;
  *     null for a backoff that ends at {@code atMillis}. Stored from cluster format 4
+ * @param leaseMillis the length with which the open lease began. Stored from cluster format 4
  */
 public record Status(
     State state,
@@ -31,7 +32,8 @@ public record Status(
     @Extension(88) @Nullable Long expiresInMillis,
     @Extension(89) @Nullable Version version,
     @Extension(92) @Nullable Long fellDueAtMillis,
-    @Extension(120) @Nullable Long heldUntilMillis) {
+    @Extension(120) @Nullable Long heldUntilMillis,
+    @Extension(154) @Nullable Long leaseMillis) {
   /** The status of a record that is only a later payload of another job, and goes with that job. */
   public static final Status PAYLOAD = new Status(State.REMEMBERED, 0, Long.MAX_VALUE, 0, "");
 
@@ -59,7 +61,7 @@ public record Status(
   public static final long LEASE_GRACE_MILLIS = 500;
 
   public Status(State state, int attempts, long atMillis, long leaseId, String error) {
-    this(state, attempts, atMillis, leaseId, error, null, null, null, null, null);
+    this(state, attempts, atMillis, leaseId, error, null, null, null, null, null, null);
   }
 
   public int losses() {
@@ -77,7 +79,8 @@ public record Status(
         expiresInMillis,
         version,
         fellDueAtMillis,
-        heldUntilMillis);
+        heldUntilMillis,
+        leaseMillis);
   }
 
   public Status withError(String text) {
@@ -91,7 +94,8 @@ public record Status(
         expiresInMillis,
         version,
         fellDueAtMillis,
-        heldUntilMillis);
+        heldUntilMillis,
+        leaseMillis);
   }
 
   public Status withExpiry(@Nullable Long millis) {
@@ -105,7 +109,8 @@ public record Status(
         millis,
         version,
         fellDueAtMillis,
-        heldUntilMillis);
+        heldUntilMillis,
+        leaseMillis);
   }
 
   public Status withVersion(long sequence, long rerunAtMillis) {
@@ -119,7 +124,8 @@ public record Status(
         expiresInMillis,
         new Version(sequence, rerunAtMillis),
         fellDueAtMillis,
-        heldUntilMillis);
+        heldUntilMillis,
+        leaseMillis);
   }
 
   /** Undoes what {@link #next} did to the clock of its expiry. */
@@ -141,7 +147,23 @@ public record Status(
         expiresInMillis,
         version,
         fellDueAt,
-        heldUntilMillis);
+        heldUntilMillis,
+        leaseMillis);
+  }
+
+  public Status withLeaseLength(@Nullable Long millis) {
+    return new Status(
+        state,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        version,
+        fellDueAtMillis,
+        heldUntilMillis,
+        millis);
   }
 
   public Status heldUntil(long millis) {
@@ -155,7 +177,8 @@ public record Status(
         expiresInMillis,
         version,
         fellDueAtMillis,
-        millis);
+        millis,
+        leaseMillis);
   }
 
   /**
@@ -172,6 +195,7 @@ public record Status(
         sharedLosses,
         expiresInMillis,
         version,
+        null,
         null,
         null);
   }

@@ -1,0 +1,61 @@
+package io.tidewater.dispatch.lease;
+
+import io.tidewater.dispatch.state.Company.Loss;
+import io.tidewater.dispatch.state.Lease;
+import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Taker;
+import io.tidewater.dispatch.state.Worker;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Expired leases, until it is known whether another job may be to blame. That takes up to 1 s. */
+final class Losses {
+  private final Map<Lease, Long> lostAt = new LinkedHashMap<>();
+
+  void add(Lease lease, long now) {
+    lostAt.put(lease, now);
+    if (!isOwnForSure(lease, now)) {
+      lease.taker().company().noteLoss(lease, now);
+    }
+  }
+
+  void forget(Lease lease) {
+    lostAt.remove(lease);
+  }
+
+  /** Gives up each lease that can be judged by now, with whether its loss is shared. */
+  void judge(BiConsumer<Lease, Boolean> report, long now) {
+    lostAt
+        .entrySet()
+        .removeIf(lost -> {
+          Loss loss = lossOf(lost.getKey(), lost.getValue(), now);
+          if (loss != Loss.NOT_YET_KNOWN) {
+            report.accept(lost.getKey(), loss == Loss.SHARED);
+          }
+          return loss != Loss.NOT_YET_KNOWN;
+        });
+  }
+
+  private static Loss lossOf(Lease lease, long lostAt, long now) {
+    if (isOwnForSure(lease, lostAt)) {
+      return Loss.OWN;
+    }
+    Taker taker = lease.taker();
+    Worker worker = taker.worker();
+    // A process that has died may have run more than this dispatcher knows of.
+    boolean hadUnseenCompany =
+        !taker.pool().key().polled()
+            && worker.isGone()
+            && (worker.hasOtherSources() || !lease.isSuspect());
+    return hadUnseenCompany ? Loss.SHARED : taker.company().judge(lease, lostAt, now);
+  }
+
+  /** SQS counts every receive, and a live worker gives up a job that has run for too long. */
+  private static boolean isOwnForSure(Lease lease, long now) {
+    Taker taker = lease.taker();
+    return taker.visibilityTimeouts()
+        || (!taker.ended()
+            && now - lease.startedAt() >= lease.type().policy().maxRunMillis() * Nanos.MILLI);
+  }
+}

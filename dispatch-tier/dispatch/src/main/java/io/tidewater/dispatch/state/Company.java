@@ -1,0 +1,120 @@
+package io.tidewater.dispatch.state;
+
+import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The running leases that one crash would take down together: those of a connection, or of a poller
+ * that gives its name. Unnamed pollers at an address count as one too, though they may be a whole
+ * fleet behind a proxy, and so does a Java process that leases by hand.
+ */
+public final class Company {
+  /** Whose fault an expired lease may be. */
+  public enum Loss {
+    OWN,
+    SHARED,
+    NOT_YET_KNOWN
+  }
+
+  /** A whole fleet's jobs may be lost a few times, and must not queue up at its one address. */
+  private static final int LOSSES_TO_TAKE_TURNS = 4;
+
+  /** In a fleet some short job is always open, which says nothing of a crash. */
+  private static final long SILENCE = Nanos.SECOND;
+
+  /** How long a running suspect keeps others out. It grows fourfold with each further loss. */
+  private static final long TURN = 5 * Nanos.SECOND;
+
+  private final boolean mayBeFleet;
+
+  /** Both in order of their start. */
+  private final SequencedSet<Lease> leases = new LinkedHashSet<>(0);
+
+  private final SequencedSet<Lease> suspects = new LinkedHashSet<>(0);
+  private int polls;
+  private long lastLossAt = Nanos.NEVER;
+  private long lastSharedLossAt = Nanos.NEVER;
+
+  public Company(boolean mayBeFleet) {
+    this.mayBeFleet = mayBeFleet;
+  }
+
+  void countPolls(int change) {
+    polls += change;
+  }
+
+  void count(Lease lease, int change) {
+    count(leases, lease, change);
+    if (lease.isSuspect()) {
+      count(suspects, lease, change);
+    }
+  }
+
+  private static void count(SequencedSet<Lease> set, Lease lease, int change) {
+    if (change > 0) {
+      set.add(lease);
+    } else {
+      set.remove(lease);
+    }
+  }
+
+  public int size() {
+    return leases.size();
+  }
+
+  public @Nullable Lease oldestSuspect() {
+    return suspects.isEmpty() ? null : suspects.getFirst();
+  }
+
+  public boolean isAway() {
+    return leases.isEmpty() && polls == 0;
+  }
+
+  /** How many suspects like this one may start here now, if so many may run together. */
+  public int roomFor(BufferedJob job, int together, long now) {
+    int losses = job.relayed().sharedLosses();
+    if (!takesTurns(losses)) {
+      return together;
+    }
+    int room = together;
+    for (var each = suspects.reversed().iterator(); room > 0 && each.hasNext(); ) {
+      Lease other = each.next();
+      if (takesTurns(other.sharedLosses()) && isInItsTurn(other, now)) {
+        room = other.type().equals(job.type()) && other.sharedLosses() == losses ? room - 1 : 0;
+      }
+    }
+    return room;
+  }
+
+  private boolean takesTurns(int losses) {
+    return !mayBeFleet || losses >= LOSSES_TO_TAKE_TURNS;
+  }
+
+  /** The turn has no end once a loss would be charged whatever its company. */
+  private static boolean isInItsTurn(Lease lease, long now) {
+    int repeats = lease.sharedLosses() - Relayed.LOSSES_OF_A_SUSPECT;
+    return lease.sharedLosses() >= Relayed.SHARED_LOSSES_MAX
+        || now - lease.startedAt() < TURN << (2 * repeats);
+  }
+
+  public void noteLoss(Lease lease, long now) {
+    if (lastLossAt > lease.startedAt()) {
+      lastSharedLossAt = now;
+    }
+    lastLossAt = now;
+  }
+
+  /** For a lease that has stopped, and whose loss was noted at the given time. */
+  public Loss judge(Lease lease, long lostAt, long now) {
+    if (lastSharedLossAt > lease.startedAt()) {
+      return Loss.SHARED;
+    }
+    if (leases.isEmpty() || leases.getFirst().startedAt() >= lostAt) {
+      return Loss.OWN;
+    }
+    long silence = mayBeFleet ? Math.min(SILENCE, lease.lengthMillis() * Nanos.MILLI / 4) : 0;
+    return now - leases.getFirst().startedAt() >= silence ? Loss.SHARED : Loss.NOT_YET_KNOWN;
+  }
+}

@@ -1,0 +1,252 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.WorkerTag;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.world.Connection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What jobs that were lost together cost each other, and the jobs around them. None has retries.
+ */
+class CrashSuspectsTest {
+  private static final long LEASE_MILLIS = 3_000;
+  private static final long STEP_MILLIS = 100;
+  private static final long CRASH = -1;
+  private static final WorkerTag UNNAMED = WorkerTag.ofPoller(SmallCluster.QUEUE, "", "host", 1);
+
+  private final SmallCluster cluster = new SmallCluster(1);
+  private final Map<String, Integer> completedAtAttempt = new HashMap<>();
+  private final Map<String, Long> firstStartMillis = new HashMap<>();
+  private long requests;
+
+  /** A process with a subscription. It renews its leases, and a job may kill it. */
+  private final class Subscriber {
+    private final List<Delivery> arrived = new ArrayList<>();
+    private final Map<Delivery, Long> endsAt = new LinkedHashMap<>();
+    private final Connection link = connect(arrived);
+    private final ToLongFunction<String> runMillis;
+    private int steps;
+    private boolean crashed;
+
+    Subscriber(boolean hasOtherSources, ToLongFunction<String> runMillis) {
+      this.runMillis = runMillis;
+      link.send(
+          new WorkerRequest.Subscribe(
+              ++requests,
+              SmallCluster.QUEUE,
+              List.of(),
+              16,
+              LEASE_MILLIS,
+              List.of(),
+              null,
+              hasOtherSources));
+    }
+
+    void step() {
+      cluster.world.runFor(STEP_MILLIS);
+      steps++;
+      long now = cluster.world.nowMillis();
+      for (Delivery job : arrived) {
+        long millis = runMillis.applyAsLong(job.job().id());
+        firstStartMillis.putIfAbsent(job.job().id(), now);
+        crashed |= millis == CRASH;
+        endsAt.put(job, now + millis);
+      }
+      arrived.clear();
+      if (crashed) {
+        link.close();
+        return;
+      }
+      endsAt.forEach((job, end) -> {
+        if (end <= now) {
+          complete(link, job);
+        } else if (steps % 10 == 0) {
+          report(link, job, Outcome.Action.EXTEND);
+        }
+      });
+      endsAt.values().removeIf(end -> end <= now);
+    }
+  }
+
+  @BeforeEach
+  void allowNoRetries() {
+    new Rules(cluster).setPolicy("a", Policy.EMPTY.withRetries(List.of()));
+  }
+
+  @Test
+  void noOtherJobWaitsForAWorkerThatRunsSuspects() {
+    IntStream.range(0, 3).forEach(i -> cluster.enqueue("slow-" + i));
+    loseAll(2, 3);
+    Subscriber worker = new Subscriber(false, id -> id.startsWith("slow") ? 4_000 : 300);
+    Map<String, Long> savedMillis = new HashMap<>();
+    for (int step = 0; step < 150; step++) {
+      cluster.enqueue("fresh-" + step);
+      savedMillis.put("fresh-" + step, cluster.world.nowMillis());
+      worker.step();
+    }
+
+    savedMillis.forEach((id, saved) ->
+        assertThat(firstStartMillis.get(id)).as(id).isBetween(saved, saved + 2 * STEP_MILLIS));
+    assertThat(completedAtAttempt).containsKeys("slow-0", "slow-1", "slow-2");
+  }
+
+  /** The worker is never idle, so the culprit is never lost alone. */
+  @ParameterizedTest(name = "beside jobs of {0} ms")
+  @ValueSource(longs = {300, 8_000, 30_000})
+  void aCulpritOnABusyWorkerDiesAndTakesNoOtherJob(long goodMillis) {
+    IntStream.range(0, 4).forEach(i -> cluster.enqueue("good-" + i));
+    cluster.enqueue("poison");
+    ToLongFunction<String> runMillis =
+        id -> id.equals("poison") ? CRASH : id.startsWith("good") ? goodMillis : 300;
+    Subscriber worker = new Subscriber(false, runMillis);
+    int fresh = 0;
+    for (int step = 0; step < 3_000; step++) {
+      if (step % 2 == 0 && step < 2_500) {
+        cluster.enqueue("fresh-" + fresh++);
+      }
+      worker = worker.crashed ? new Subscriber(false, runMillis) : worker;
+      worker.step();
+    }
+
+    assertThat(stateOf("poison")).isEqualTo(JobView.State.DEAD);
+    assertThat(completedAtAttempt.values()).hasSize(4 + fresh).containsOnly(1);
+  }
+
+  @ParameterizedTest(name = "lost {0} times")
+  @ValueSource(ints = {2, 3})
+  void jobsThatWereOnlyLateDrainInWholeBatches(int losses) {
+    IntStream.range(0, 400).forEach(i -> cluster.enqueue("late-" + i));
+    loseAll(losses, 400);
+    List<Delivery> arrived = new ArrayList<>();
+    Connection link = connect(arrived);
+    int polls = 0;
+    for (; completedAtAttempt.size() < 400 && polls < 400; polls++) {
+      link.send(poll(100, List.of(), LEASE_MILLIS));
+      cluster.world.runFor(STEP_MILLIS);
+      arrived.forEach(job -> complete(link, job));
+      arrived.clear();
+    }
+
+    assertThat(completedAtAttempt.values()).hasSize(400).containsOnly(1);
+    assertThat(polls).isLessThan(50);
+  }
+
+  @ParameterizedTest(name = "which is lost too: {0}")
+  @ValueSource(booleans = {true, false})
+  void aLeaseThatExpiresBesideAYoungOneIsJudgedByThatOnesFate(boolean lost) {
+    cluster.enqueue("old");
+    cluster.enqueue("young", "b", 1);
+    List<Delivery> arrived = new ArrayList<>();
+    Connection link = connect(arrived);
+    link.send(poll(1, List.of("a"), LEASE_MILLIS));
+    cluster.world.runFor(LEASE_MILLIS - 300);
+    link.send(poll(1, List.of("b"), LEASE_MILLIS));
+    cluster.world.runFor(500);
+    assertThat(arrived).hasSize(2);
+    if (!lost) {
+      complete(link, arrived.getLast());
+    }
+    cluster.world.runFor(2 * LEASE_MILLIS);
+
+    assertThat(stateOf("old") == JobView.State.DEAD).isEqualTo(!lost);
+  }
+
+  /** The job that kills the process comes from another dispatcher, so this one sees no company. */
+  @ParameterizedTest(name = "which says so: {0}")
+  @ValueSource(booleans = {false, true})
+  void aJobIsNotChargedForTheDeathOfAProcessThatMayHaveRunOthers(boolean hasOtherSources) {
+    cluster.enqueue("good");
+    for (int crashes = 0; crashes < (hasOtherSources ? 8 : 2); crashes++) {
+      Subscriber worker = new Subscriber(hasOtherSources, _ -> CRASH);
+      for (int step = 0; step < 200 && !worker.crashed; step++) {
+        worker.step();
+      }
+      assertThat(worker.crashed).as("the job is delivered").isTrue();
+    }
+    Subscriber worker = new Subscriber(hasOtherSources, _ -> 0);
+    IntStream.range(0, 200).forEach(_ -> worker.step());
+
+    assertThat(completedAtAttempt).containsEntry("good", 1);
+  }
+
+  @Test
+  void aSuspectThatGainedCompanyIsNotChargedThoughItsDispatcherIsLostToo() {
+    cluster.enqueue("good");
+    cluster.enqueue("other");
+    loseAll(2, 2);
+    List<Delivery> arrived = new ArrayList<>();
+    Connection link = connect(arrived);
+    link.send(
+        new WorkerRequest.Subscribe(
+            ++requests, SmallCluster.QUEUE, List.of(), 8, 5_000, List.of()));
+    cluster.world.runFor(1_500);
+    cluster.enqueue("poison");
+    cluster.world.runFor(STEP_MILLIS);
+    assertThat(arrived).hasSize(2);
+    cluster.host(arrived.getFirst().lease().dispatcher()).crash();
+    cluster.world.runFor(6_000);
+    List<Integer> attempts = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      cluster.lease(60_000).forEach(lease -> attempts.add(lease.attempt()));
+    }
+
+    assertThat(attempts).containsExactly(1, 1, 1);
+  }
+
+  /** Polls take the jobs, in as few batches as they can get, and drop them. */
+  private void loseAll(int times, int jobs) {
+    for (int loss = 0; loss < times; loss++) {
+      List<Delivery> arrived = new ArrayList<>();
+      Connection link = connect(arrived);
+      for (int polls = 0; arrived.size() < jobs && polls < 2 * jobs; polls++) {
+        link.send(poll(jobs, List.of(), 20_000));
+        cluster.world.runFor(20);
+      }
+      assertThat(arrived).hasSize(jobs);
+      link.close();
+      cluster.world.runFor(22_000);
+    }
+  }
+
+  private WorkerRequest.Poll poll(int jobsMax, List<String> types, long leaseMillis) {
+    return new WorkerRequest.Poll(
+        ++requests, SmallCluster.QUEUE, types, jobsMax, 50, leaseMillis, false, 0, UNNAMED);
+  }
+
+  private Connection connect(List<Delivery> arrived) {
+    return cluster
+        .host(cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst())
+        .connect(reply ->
+            arrived.addAll(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of()));
+  }
+
+  private void complete(Connection link, Delivery job) {
+    completedAtAttempt.put(job.job().id(), job.lease().attempt());
+    report(link, job, Outcome.Action.COMPLETE);
+  }
+
+  private void report(Connection link, Delivery job, Outcome.Action action) {
+    link.send(new WorkerRequest.Report(++requests, List.of(Outcome.of(job.lease(), action))));
+  }
+
+  private JobView.State stateOf(String id) {
+    return cluster.lookUp(id).getFirst().state();
+  }
+}
