@@ -56,15 +56,13 @@ export class Run {
     private readonly freeSlot: () => void,
   ) {
     this.#extensionMs = Math.min(delivery.lease_ms, EXTENSION_MS_MAX);
+    this.#timers.push(setInterval(() => this.#renew(), this.#extensionMs / 3));
+    this.#loseIn(delivery.lease_ms);
   }
 
   async start(handler: Handler): Promise<void> {
-    const { lease_ms, max_run_ms } = this.delivery;
-    this.#timers.push(
-      setInterval(() => this.#renew(), this.#extensionMs / 3),
-      setTimeout(() => this.#overran(), Math.min(max_run_ms, TIMER_MS_MAX)),
-    );
-    this.#loseIn(lease_ms);
+    if (this.#stale) return this.release();
+    this.#timers.push(setTimeout(() => this.#overran(), Math.min(this.delivery.max_run_ms, TIMER_MS_MAX)));
     let outcome: Outcome = { action: 'complete' };
     try {
       if (types.isGeneratorObject(await handler(this.#job()))) throw new TypeError('a handler must not be a generator');

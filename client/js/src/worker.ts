@@ -6,6 +6,9 @@ import { mayPass, type Nodes, pauseMs } from './nodes.js';
 import { type Delivery, type Handler, Run, TIMER_MS_MAX } from './run.js';
 
 const WAIT_MS = 15_000;
+const BLOCKED_MS_MAX = 50;
+/** A request takes several turns of the event loop to leave. */
+const TURN_MS = 3;
 const OWN_NAME = `${process.pid}@${hostname()}`.slice(0, 64);
 
 export interface WorkerOptions {
@@ -65,7 +68,7 @@ export class Worker {
         continue;
       }
       try {
-        for (const delivery of await this.#poll()) this.#start(delivery);
+        await this.#start(await this.#poll());
         failures = 0;
         // Quick handlers end meanwhile, so the next poll asks for their slots too.
         await nextTurn();
@@ -85,14 +88,27 @@ export class Worker {
     return jobs as Delivery[];
   }
 
-  #start(delivery: Delivery): void {
+  /** All leases are renewed from now on, and handlers that block take turns with those renewals. */
+  async #start(deliveries: Delivery[]): Promise<void> {
+    const runs = deliveries.map((delivery) => [this.#hold(delivery), delivery.type] as const);
+    let turnAt = performance.now();
+    for (const [run, type] of runs) {
+      if (performance.now() - turnAt > BLOCKED_MS_MAX) {
+        await sleep(TURN_MS);
+        turnAt = performance.now();
+      }
+      if (this.#closing.signal.aborted) run.release();
+      else void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[type] as Handler));
+    }
+  }
+
+  #hold(delivery: Delivery): Run {
     const run: Run = new Run(delivery, this.outcomes, this.#warn, () => {
       this.#runs.delete(run);
       this.#wake();
     });
     this.#runs.add(run);
-    if (this.#closing.signal.aborted) run.release();
-    else void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[delivery.type] as Handler));
+    return run;
   }
 
   async #finishJobs(): Promise<void> {

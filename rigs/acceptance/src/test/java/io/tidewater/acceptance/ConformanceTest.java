@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -212,6 +213,25 @@ class ConformanceTest {
     try (var _ = start(client, "work", queue, 1, 60_000, 0)) {
       Api.eventually(
           () -> assertThat(job(queue, "j").path("error").asString("")).contains("generator"));
+    }
+  }
+
+  @Test
+  void nodeHandlersThatBlockInTurnKeepTheirLeases() throws Exception {
+    String queue = UUID.randomUUID().toString();
+    // A type's first jobs are handed out a few at a time.
+    api.enqueue(queue, "t", 50);
+    for (int i = 0; i < 50; i++) {
+      api.report(api.lease(queue, 1).getFirst(), "complete", "");
+    }
+    var job = Map.of("queue", queue, "type", "t", "payload", "block 300");
+    api.post("/v1/jobs", "{'jobs':%s}", Collections.nCopies(32, job)).ok();
+    try (Program worker = start(Client.NODE, "work", queue, 32, 5_000, 0)) {
+      Api.eventually(() -> assertThat(worker.said("start").size()).isGreaterThan(24));
+      String poll = "{'queue':%s,'max':32,'wait_ms':0}";
+      assertThat(api.post("/v1/leases", poll, queue).ok().findValuesAsString("attempt"))
+          .doesNotContain("2");
+      assertThat(unfinishedIn(queue)).as("those that have ended are reported").isLessThan(16);
     }
   }
 
