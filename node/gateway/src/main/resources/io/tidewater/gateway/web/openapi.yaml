@@ -393,7 +393,7 @@ components:
           schema:
             type: object
             additionalProperties: false
-            description: Give `queue`, `type`, both, `keys`, or `all`. Purge and delete do not take `type` alone.
+            description: Give `queue`, `type`, both, `keys` with or without `queue`, or `all`. Purge and delete do not take `type` alone.
             properties:
               queue: {type: string}
               type: {type: string}
@@ -648,6 +648,7 @@ components:
         dead: *long
         refusing: {type: boolean, description: Enqueues are being refused for the disk quota or a queue's}
         refusal: {type: string, description: "While they are, why, and what holds the disk"}
+        queue_quotas_only: {type: boolean, description: Only queues that are at their own quota are refused}
         time_ms: *long
         copies: {type: integer}
         missing_shards: {type: array, items: {type: integer}}
