@@ -6,6 +6,7 @@ import io.tidewater.protocol.wire.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,13 @@ final class BlobFile {
     return (long) Math.ceilDiv(blob.length, DATA_BYTES) * BLOCK_BYTES;
   }
 
-  static void write(DiskFile file, byte[] key, byte[] blob) throws IOException {
+  /** Returns the file's {@linkplain SecondSums second checksum}. */
+  static long write(DiskFile file, byte[] key, byte[] blob) throws IOException {
     int blocks = Math.ceilDiv(blob.length, DATA_BYTES);
     ByteBuffer out = ByteBuffer.allocate(Math.min(blocks, BLOCKS_PER_WRITE) * BLOCK_BYTES);
     CRC32C crc = new CRC32C();
+    CRC32 second = new CRC32();
     int salt = Arrays.hashCode(key);
-
     for (int block = 0; block < blocks; ) {
       long position = (long) block * BLOCK_BYTES;
       for (out.clear(); block < blocks && out.hasRemaining(); block++) {
@@ -40,11 +42,13 @@ final class BlobFile {
         Arrays.fill(out.array(), at + length, at + DATA_BYTES, (byte) 0);
         out.putInt(checksum(crc, out.array(), at, salt + block));
       }
+      second.update(out.array(), 0, out.position());
       file.write(position, out.flip());
       if (block == blocks || block % BLOCKS_PER_SYNC == 0) {
         file.sync();
       }
     }
+    return second.getValue();
   }
 
   /** Is given a block that had one flipped bit, as it should be. */

@@ -8,7 +8,9 @@ import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -38,6 +40,7 @@ final class Blobs implements Closeable {
   private final Path folder;
   private final Index rows;
   private final OpenFiles open;
+  private final SecondSums sums;
 
   /** By name, which is the key in hexadecimal. */
   private final Map<String, Long> fileBytes = new ConcurrentHashMap<>();
@@ -45,6 +48,7 @@ final class Blobs implements Closeable {
   Blobs(Path folder, Index rows) {
     this.folder = folder;
     this.rows = rows;
+    sums = new SecondSums(folder, folder.resolveSibling("blob-sums"));
     open = new OpenFiles(this::openListed);
   }
 
@@ -60,6 +64,7 @@ final class Blobs implements Closeable {
         fileBytes.put(file.getName(), file.length());
       }
     }
+    sums.keepOnly(fileBytes.keySet());
   }
 
   /** Makes the files of a write durable, and returns its changes to rows. */
@@ -86,7 +91,7 @@ final class Blobs implements Closeable {
     String name = HEX.formatHex(key);
     Path path = folder.resolve(name);
     try (DiskFile file = create(path)) {
-      BlobFile.write(file, key, blob);
+      sums.record(name, BlobFile.write(file, key, blob));
     } catch (IOException e) {
       if (!fileBytes.containsKey(name)) {
         Files.deleteIfExists(path);
@@ -124,6 +129,7 @@ final class Blobs implements Closeable {
   private void deleteFile(String name) throws IOException {
     if (fileBytes.remove(name) != null) {
       open.forget(name);
+      sums.forget(name);
       Files.deleteIfExists(folder.resolve(name));
     }
   }
@@ -147,11 +153,18 @@ final class Blobs implements Closeable {
       return BlobFile.read(file, key, from, to, (at, block) -> writeBack(name, at, block));
     } catch (NoSuchFileException _) {
       return null;
+    } catch (DamagedIndexException | FileSystemException | ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      throw Unreadable.of(folder.resolve(name) + ": " + e.getMessage());
     }
   }
 
   private void writeBack(String name, long position, ByteBuffer block) throws IOException {
     Path path = folder.resolve(name);
+    if (sums.refutes(name, position, block)) {
+      throw new DamagedIndexException(path + " is damaged");
+    }
     try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
       file.write(block, position);
     }

@@ -135,9 +135,13 @@ public final class DataDirectory implements Disk, Closeable {
     return index;
   }
 
-  /** Returns whether the damage was one bit, which is now right. The index must be closed. */
+  /**
+   * Returns whether the index is worth another try: a read failed, or one bit is now right. The
+   * index must be closed.
+   */
   public boolean mendIndex(DamagedIndexException damage) throws IOException {
-    return RocksMender.mendTable(root.resolve(INDEX), String.valueOf(damage.getMessage()));
+    return Unreadable.isCauseOf(damage)
+        || RocksMender.mendTable(root.resolve(INDEX), String.valueOf(damage.getMessage()));
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -260,6 +262,7 @@ public final class RocksIndex implements Index, Closeable {
    * flushes the last deletions, which would otherwise keep what they delete on disk.
    */
   public void tidy() throws IOException {
+    sumTables();
     boolean written = writtenSinceTidy.getAndSet(false);
     if (!ranOutOfRoom && !isCramped()) {
       call(open -> {
@@ -276,6 +279,23 @@ public final class RocksIndex implements Index, Closeable {
     }
     if (ranOutOfRoom) {
       reopen();
+    }
+  }
+
+  private void sumTables() throws IOException {
+    Set<String> tables = new TreeSet<>();
+    call(open -> tables.addAll(open.tables()));
+    SecondSums sums = RocksMender.tableSums(folder);
+    sums.keepOnly(tables);
+    tables.removeAll(sums.names());
+    for (String table : tables) {
+      try {
+        if (RocksStore.isSound(folder.resolve(table))) {
+          sums.record(table);
+        }
+      } catch (IOException _) {
+        // It has been compacted away, or its next reader finds out what is wrong.
+      }
     }
   }
 
@@ -307,7 +327,9 @@ public final class RocksIndex implements Index, Closeable {
         || message.contains("No such file or directory")) {
       return new DamagedIndexException(message);
     }
-    return new IOException(message, failure);
+    return Unreadable.isNamedIn(message)
+        ? Unreadable.of(message)
+        : new IOException(message, failure);
   }
 
   @Override

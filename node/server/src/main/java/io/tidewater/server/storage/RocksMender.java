@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidewater.platform.DiskFile;
 import io.tidewater.protocol.wire.Checksums;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -30,11 +34,15 @@ final class RocksMender {
   private static final int LENGTH_AT = 4;
   private static final int TYPE_AT = 6;
   private static final int PAYLOAD_AT = 7;
+  private static final int WHOLE_WRITE = 1;
   private static final int LAST_TYPE_THAT_STARTS_A_WRITE = 2;
+  private static final int END_OF_WRITE = 4;
 
   private static final Pattern BAD_TABLE_BLOCK =
       Pattern.compile(
           "stored[^=]*= (\\d+), computed = (\\d+), type = 1 +in .*/(\\d+\\.sst) offset (\\d+) size (\\d+)");
+
+  private record Flip(long offset, int bit) {}
 
   private RocksMender() {}
 
@@ -66,15 +74,31 @@ final class RocksMender {
     // The checksum also covers the byte after the block.
     int bytes = Integer.parseInt(block.group(5)) + 1;
     int bit = Checksums.flippedBit(difference, bytes);
-    if (bit >= 0) {
-      flip(folder.resolve(block.group(3)), Long.parseLong(block.group(4)), bit);
+    if (bit < 0) {
+      return false;
     }
-    return bit >= 0;
+    Path table = folder.resolve(block.group(3));
+    long offset = Long.parseLong(block.group(4));
+    if (tableSums(folder)
+        .refutes(block.group(3), offset + bit / Byte.SIZE, flipped(table, offset, bit))) {
+      return false;
+    }
+    flip(table, offset, bit);
+    return true;
+  }
+
+  static SecondSums tableSums(Path folder) {
+    return new SecondSums(folder, folder.resolve("table-sums"));
   }
 
   private static void mendRecords(Path path, long durableSequence) throws IOException {
-    ByteBuffer log = ByteBuffer.wrap(Files.readAllBytes(path)).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer log = ByteBuffer.wrap(readAll(path)).order(ByteOrder.LITTLE_ENDIAN);
     long sequence = 0;
+    List<Flip> flips = new ArrayList<>();
+    ByteArrayOutputStream write = new ByteArrayOutputStream();
+    // The bits of the writes before the first that is in doubt.
+    int confirmed = 0;
+    boolean hasSums = false;
     for (int at = 0; at + PAYLOAD_AT <= log.limit(); ) {
       int room = Math.min(BLOCK_BYTES - at % BLOCK_BYTES, log.limit() - at);
       if (room < PAYLOAD_AT) {
@@ -84,16 +108,41 @@ final class RocksMender {
       ByteBuffer record = log.slice(at, room).order(ByteOrder.LITTLE_ENDIAN);
       int bit = isIntact(record) ? -1 : mend(record);
       if (bit < 0 && !isIntact(record)) {
-        return;
+        break;
       }
       if (record.get(TYPE_AT) <= LAST_TYPE_THAT_STARTS_A_WRITE
           && bytesOf(record) >= PAYLOAD_AT + Long.BYTES) {
         sequence = record.getLong(PAYLOAD_AT);
       }
       if (bit >= 0 && sequence <= durableSequence) {
-        flip(path, at, bit);
+        flips.add(new Flip(at, bit));
       }
+      write.write(log.array(), at + PAYLOAD_AT, bytesOf(record) - PAYLOAD_AT);
       at += bytesOf(record);
+      if (record.get(TYPE_AT) == WHOLE_WRITE || record.get(TYPE_AT) == END_OF_WRITE) {
+        byte[] batch = write.toByteArray();
+        write.reset();
+        hasSums |= BatchSums.hasTrailer(batch);
+        if (hasSums && !BatchSums.isConfirmed(batch)) {
+          break;
+        }
+        confirmed = hasSums ? flips.size() : 0;
+      }
+    }
+    // A manifest has no second checksums, nor has the log of an earlier release.
+    for (Flip each : hasSums ? flips.subList(0, confirmed) : flips) {
+      flip(path, each.offset, each.bit);
+    }
+  }
+
+  private static byte[] readAll(Path path) throws IOException {
+    try {
+      return Files.readAllBytes(path);
+    } catch (FileSystemException e) {
+      // It could not be opened, which says nothing of its sectors.
+      throw e;
+    } catch (IOException e) {
+      throw Unreadable.of(path + ": " + e.getMessage());
     }
   }
 
@@ -150,13 +199,20 @@ final class RocksMender {
     }
   }
 
+  /** The byte that holds this bit, as it would be. */
+  private static ByteBuffer flipped(Path path, long offset, int bit) throws IOException {
+    try (DiskFile file = new ChannelFile(path)) {
+      ByteBuffer one = ByteBuffer.allocate(1);
+      file.read(offset + bit / Byte.SIZE, one);
+      Checksums.flip(one, 0, bit % Byte.SIZE);
+      return one.clear();
+    }
+  }
+
   private static void flip(Path path, long offset, int bit) throws IOException {
     long position = offset + bit / Byte.SIZE;
     try (DiskFile file = new ChannelFile(path)) {
-      ByteBuffer one = ByteBuffer.allocate(1);
-      file.read(position, one);
-      Checksums.flip(one, 0, bit % Byte.SIZE);
-      file.write(position, one.clear());
+      file.write(position, flipped(path, offset, bit));
       file.sync();
     }
     LOG.warn("Mended a flipped bit at offset {} of {}. The disk may be failing", position, path);

@@ -17,6 +17,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -89,6 +90,7 @@ final class RocksStore implements Closeable {
           case Index.DeleteRange range -> batch.deleteRange(range.from(), range.toExclusive());
         }
       }
+      batch.putLogData(BatchSums.trailerOf(batch.data()));
       db.write(durably, batch);
     }
   }
@@ -98,6 +100,24 @@ final class RocksStore implements Closeable {
     return compacting
         && Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")) > FRESH_FILES_MAX
         && !hasFailedInBackground();
+  }
+
+  List<String> tables() {
+    return db.getLiveFilesMetaData().stream()
+        .map(table -> Path.of(table.fileName()).toFile().getName())
+        .toList();
+  }
+
+  /** False also for a table that a compaction has just deleted. */
+  static boolean isSound(Path table) {
+    try (Options options = new Options();
+        SstFileReader reader = new SstFileReader(options)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
+      return true;
+    } catch (RocksDBException _) {
+      return false;
+    }
   }
 
   boolean hasFailedInBackground() throws RocksDBException {

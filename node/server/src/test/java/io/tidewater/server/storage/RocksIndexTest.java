@@ -1,6 +1,7 @@
 package io.tidewater.server.storage;
 
 import static org.assertj.core.api.Assertions.*;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.DiskFile;
@@ -303,6 +304,76 @@ class RocksIndexTest {
     try (RocksIndex index = open()) {
       assertThatThrownBy(() -> index.read(key(1, 0), 50_000, 50_200))
           .isInstanceOf(DamagedIndexException.class);
+    }
+  }
+
+  /**
+   * These bytes change a CRC32C by nothing, so with one more bit they change it as that bit does.
+   */
+  private static void damageLikeOneBit(Path file, int at) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    byte[] change = HexFormat.of().parseHex("80783bf682000001");
+    for (int i = 0; i < change.length; i++) {
+      bytes[at + i] ^= change[i];
+    }
+    Files.write(file, bytes);
+  }
+
+  @Test
+  void wideDamageInItsLogIsNotMendedAsOneBit() throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(List.of(new Put(key(1, 0), new byte[1_000])));
+    }
+    damageLikeOneBit(largest(".log"), 500);
+    assertThatThrownBy(() -> open().close()).isInstanceOf(DamagedIndexException.class);
+  }
+
+  @Test
+  void wideDamageInABlobIsNotMendedAsOneBit() throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(List.of(new PutBlob(key(1, 0), blob(100_000))));
+    }
+    damageLikeOneBit(folder.resolve("blobs").resolve(HexFormat.of().formatHex(key(1, 0))), 100);
+    try (RocksIndex index = open()) {
+      assertThatThrownBy(() -> index.read(key(1, 0), 0, 200))
+          .isInstanceOf(DamagedIndexException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableIsMendedOnlyIfOneBitIsWrong(boolean wide) throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(List.of(new Put(key(1, 0), new byte[100_000])));
+      while (largest(".log").toFile().length() > 0) {
+        flush(index);
+      }
+      index.tidy();
+    }
+    if (wide) {
+      damageLikeOneBit(largest(".sst"), 500);
+    } else {
+      flip(".sst", 0.2, 1);
+    }
+    Throwable damage =
+        catchThrowable(() -> {
+          try (RocksIndex index = open()) {
+            index.get(key(1, 0));
+          }
+        });
+    assertThat(damage).isInstanceOf(DamagedIndexException.class);
+    assertThat(RocksMender.mendTable(folder, String.valueOf(damage.getMessage()))).isEqualTo(!wide);
+  }
+
+  @Test
+  void anIndexThatWasSetAsideStillGivesItsBlobs() throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(
+          List.of(new PutBlob(key(1, 0), blob(100_000)), new PutBlob(key(2, 0), blob(100))));
+    }
+    try (OldRocksIndex old = new OldRocksIndex(folder)) {
+      assertThat(old.read(key(1, 0), 0, 100_000)).isEqualTo(blob(100_000));
+      assertThat(old.read(key(2, 0), 0, 100)).isEqualTo(blob(100));
     }
   }
 
