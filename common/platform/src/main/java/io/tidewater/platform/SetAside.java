@@ -2,6 +2,7 @@ package io.tidewater.platform;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public record SetAside(Disk disk, String folder) {
   public static final String ALL = "damaged";
 
+  /** Its entries hold no job, and are never salvaged. */
+  public static final int CONTROL_GROUP = 0;
+
   private static final Logger LOG = LoggerFactory.getLogger(SetAside.class);
 
   /** A crash leaves this one as garbage. */
@@ -27,9 +31,13 @@ public record SetAside(Disk disk, String folder) {
   private static final String WAL = "wal";
   private static final String INDEX = "index";
   private static final String DIVERGED = "diverged-";
+  private static final String CUT = "cut-";
   private static final String DONE = "done-";
   private static final String MOVING = "moving-";
   private static final String LOG_ONLY = "log-only";
+
+  /** Enough of a segment for the random numbers in its first header. */
+  private static final int START_BYTES = 64;
 
   public static List<SetAside> on(Disk disk) throws IOException {
     return disk.list(ALL).stream().map(name -> new SetAside(disk, ALL + "/" + name)).toList();
@@ -40,18 +48,73 @@ public record SetAside(Disk disk, String folder) {
     return disk.list(WAL).isEmpty();
   }
 
-  /** Keeps a damaged log as it is, before recovery cuts it short. */
-  public static void copyOfLog(Disk disk) throws IOException {
+  /** The node has not changed its log, and cannot go on with it. */
+  public static final class NoRoomException extends IOException {
+    NoRoomException(long bytes) {
+      super(
+          ("the write-ahead log is damaged, and the disk has no room for the copy from which its"
+                  + " jobs are salvaged; free %d MB and start the node again")
+              .formatted(Math.ceilDiv(bytes, 1 << 20) + 1));
+    }
+  }
+
+  /** Keeps a damaged log as it is, before recovery cuts these groups' entries short. */
+  public static void copyOfLog(Disk disk, Set<Integer> cut) throws IOException {
+    for (SetAside earlier : on(disk)) {
+      if (earlier.hasLiveLog()) {
+        return;
+      }
+    }
     try {
       disk.makeRoom(disk.usedBytes(WAL) + DiskFile.BLOCK_BYTES);
       // Nothing else keeps these entries, so they come before the quota.
       copyLog(disk, Long.MAX_VALUE);
+      for (int group : cut) {
+        touch(disk, COPYING + "/" + CUT + group);
+      }
       touch(disk, COPYING + "/" + LOG_ONLY);
       disk.moveFolder(COPYING, freeName(disk));
-    } catch (DiskFullException e) {
+    } catch (DiskFullException _) {
       disk.deleteFolder(COPYING);
-      LOG.error("The disk has no room for a copy of the damaged write-ahead log");
+      throw new NoRoomException(disk.usedBytes(WAL));
     }
+  }
+
+  /** Whether the node has written nothing to its log since this copy was made. */
+  private boolean hasLiveLog() throws IOException {
+    List<String> copied = disk.list(folder + "/" + WAL);
+    List<String> names = new ArrayList<>(List.of(WAL + WriteMark.SUFFIX));
+    disk.list(WAL).stream().filter(copied::contains).forEach(file -> names.add(WAL + "/" + file));
+    for (String name : copied.isEmpty() ? List.<String>of() : names) {
+      ByteBuffer live = startOf(name);
+      // Recovery clears a torn segment, and deletes or makes spares.
+      boolean cleared = name.startsWith(WAL + "/") && live.equals(ByteBuffer.allocate(START_BYTES));
+      if (!cleared && !live.equals(startOf(folder + "/" + name))) {
+        return false;
+      }
+    }
+    return !copied.isEmpty();
+  }
+
+  private ByteBuffer startOf(String name) throws IOException {
+    return read(name, 0, START_BYTES).clear();
+  }
+
+  /** Part of a file that will be deleted or overwritten. A bad sector reads as zeros. */
+  public ByteBuffer read(String name, long position, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    try (DiskFile file = disk.open(name)) {
+      Sectors.readForGood(disk, name, file, position, bytes);
+    }
+    return bytes.flip();
+  }
+
+  /**
+   * The groups whose entries the node is about to cut short, if this is the copy that was made for
+   * that. Until the node writes to its log, {@link #begin} can still take them from it whole.
+   */
+  public Set<Integer> aboutToBeCut() throws IOException {
+    return isLogOnly() && hasLiveLog() ? marked(CUT) : Set.of();
   }
 
   /**
@@ -60,6 +123,13 @@ public record SetAside(Disk disk, String folder) {
    * @param diverged shards whose part of the log must go too
    */
   public static void begin(Disk disk, Set<Integer> diverged, long quotaBytes) throws IOException {
+    for (SetAside copy : on(disk)) {
+      if (!diverged.isEmpty() && copy.aboutToBeCut().containsAll(diverged)) {
+        disk.moveFolder(copy.folder, DISCARDING);
+        resume(disk);
+        return;
+      }
+    }
     try {
       copyLog(disk, quotaBytes);
       for (int shard : diverged) {
@@ -80,6 +150,15 @@ public record SetAside(Disk disk, String folder) {
     disk.deleteFolder(COPYING);
     if (!disk.list("").contains(DISCARDING)) {
       return false;
+    }
+    SetAside discarding = new SetAside(disk, DISCARDING);
+    if (discarding.isLogOnly()) {
+      for (int group : discarding.marked(CUT)) {
+        if (group != CONTROL_GROUP) {
+          touch(disk, DISCARDING + "/" + DIVERGED + group);
+        }
+      }
+      disk.deleteDurably(DISCARDING + "/" + LOG_ONLY);
     }
     for (String name : List.of(WAL, INDEX, "spill")) {
       if (!disk.list(DISCARDING).contains(name)) {
@@ -135,7 +214,8 @@ public record SetAside(Disk disk, String folder) {
         throw new DiskFullException("the quota has no room for a copy of " + name);
       }
       for (long at = 0; at < from.size(); at += buffer.capacity()) {
-        from.read(at, buffer.clear());
+        buffer.clear().limit((int) Math.min(buffer.capacity(), from.size() - at));
+        Sectors.readForGood(disk, name, from, at, buffer);
         to.write(at, buffer.flip());
       }
       to.sync();

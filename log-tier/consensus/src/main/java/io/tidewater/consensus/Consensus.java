@@ -4,6 +4,7 @@ import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.consensus.raft.RaftNode;
 import io.tidewater.consensus.raft.Replica;
 import io.tidewater.consensus.wal.Ring;
+import io.tidewater.consensus.wal.Wal;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.platform.Component;
 import io.tidewater.platform.Platform;
@@ -58,17 +59,45 @@ public final class Consensus implements Component {
 
   /** Forgets the group. A machine that leads is told to stop, and is not called again. */
   public void remove(int group) {
+    retire(group, () -> {}).run();
+  }
+
+  /**
+   * Like {@link #remove}, for a machine that is still at work in the background. It can read and
+   * link its entries until it runs the returned action.
+   *
+   * @param recorded runs once no restart can bring the group back
+   */
+  public Runnable retire(int group, Runnable recorded) {
     Replica replica = byGroup.remove(group);
     if (replica != null) {
       replicas = replicas.stream().filter(other -> other.group() != group).toList();
       replica.close();
     }
-    host.wal().remove(group);
+    return host.wal().remove(group, recorded);
   }
 
   /** Those recovered at start-up and those opened since, less those removed. */
   public Set<Integer> groupsOnDisk() {
     return new TreeSet<>(host.wal().groups());
+  }
+
+  /** See {@link Wal#neededCheckpoint}. */
+  public long neededCheckpoint(int group) {
+    return host.wal().neededCheckpoint(group);
+  }
+
+  /** That of the group's last entry on this node, or 0. */
+  public long lastTerm(int group) {
+    return host.wal().groups().contains(group) ? host.wal().storeOf(group).log().end().term() : 0;
+  }
+
+  /** Tells an open replica of a term that this node had reached before it lost its log. */
+  public void recallTerm(int group, long term) {
+    Replica replica = byGroup.get(group);
+    if (replica != null) {
+      replica.observeTerm(term);
+    }
   }
 
   public WalReader walReader() {

@@ -2,6 +2,7 @@ package io.tidewater.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.platform.SetAside;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
@@ -51,6 +52,10 @@ final class RandomFaults {
 
   void run() {
     for (int node : cluster.nodes()) {
+      // It will not cut a damaged log that it cannot copy, and must recover once it has room.
+      cluster
+          .host(node)
+          .mayStopOn(failure -> failure.getCause() instanceof SetAside.NoRoomException);
       // A sync that failed in a storm may stop its node only after the calm has begun.
       cluster
           .host(node)

@@ -107,9 +107,10 @@ public final class LogTier implements Component {
             new PacedWriter(platform.disk(), consensus.walReader(), sizes.fileBytes()),
             kept,
             new CheckpointPace(platform.clock()),
-            () -> policies.topology().map().hasFormat(3));
+            () -> policies.topology().map().hasFormat(3),
+            salvage);
     context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
-    unopened = storage.recover();
+    unopened = storage.recover(salvage.neededCheckpoints());
   }
 
   public Group open(int shard) {
@@ -137,18 +138,31 @@ public final class LogTier implements Component {
 
   /** Deletes a replica that has left its group for good. */
   public void remove(int shard) {
-    consensus.remove(shard);
+    Replica replica = replicas.remove(shard);
+    // A log that outlived its index would look like damage, so the erasure waits for both.
+    int[] awaited = {2};
+    Runnable eraseWhenReady =
+        () -> {
+          if (--awaited[0] == 0) {
+            erase(shard, () -> leaving.remove(replica));
+          }
+        };
+    Runnable releaseLog = consensus.retire(shard, eraseWhenReady);
+    Runnable stopped =
+        () -> {
+          releaseLog.run();
+          eraseWhenReady.run();
+        };
     unopened.remove(shard);
     groups.remove(shard);
     departures.removed(shard);
     erasing.merge(shard, 1, Integer::sum);
-    Replica replica = replicas.remove(shard);
     storage.names().shareAmong(replicas.size() + unopened.size());
     if (replica == null) {
-      erase(shard, () -> {});
+      stopped.run();
     } else {
       leaving.add(replica);
-      replica.stop(() -> erase(shard, () -> leaving.remove(replica)));
+      replica.stop(stopped);
     }
   }
 
@@ -192,6 +206,7 @@ public final class LogTier implements Component {
 
   public void topologyChanged(Topology topology) {
     policies = new Policies(topology);
+    salvage.beforeOpening();
   }
 
   public void receive(int from, LogMessage message) {
@@ -234,7 +249,7 @@ public final class LogTier implements Component {
   public void tick() {
     kept.tick();
     quota.tick();
-    salvage.tick(groups);
+    salvage.tick(groups, quota.room() == Room.EXHAUSTED);
     departures.tick(policies.topology());
     if (quota.isFull()) {
       replicas.forEach((shard, replica) ->
@@ -264,8 +279,7 @@ public final class LogTier implements Component {
 
   public List<NodeStats.Replica> replicas() {
     return replicas.entrySet().stream()
-        .map(each ->
-            each.getValue().stats(salvage.describe(each.getKey(), quota.room() == Room.EXHAUSTED)))
+        .map(each -> each.getValue().stats(salvage.describe(each.getKey())))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
+import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.copy.CatchUp;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
@@ -15,7 +16,9 @@ import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.checkpoint.Checkpointer;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.Survival;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -90,6 +93,10 @@ final class Replica implements StateMachine {
     catchUp.abandon();
     appliedAtMillis = platform.clock().monotonicMillis();
     store.apply(index, data, walPosition);
+    // A later epoch may commit what a deposed leader left, under numbers that the lost one reused.
+    if (!group.acceptedLossSince(group.applied().term())) {
+      store.noteCommittedIn(group.epoch());
+    }
     if (leader != null) {
       leader.attachIfOpen(context.relays());
       leader.applied(index);
@@ -176,10 +183,22 @@ final class Replica implements StateMachine {
   /** After a commit, a majority has every job that the leader has. */
   private void answer(int asker, LogMessage.LossQuery query) {
     if (leader != null && (query.leaving() == null || !group.voters().contains(asker))) {
-      var answer =
-          new LogMessage.LossAnswer(shard, query.id(), group.acceptedLossSince(query.term()));
-      leader.afterCommit(() -> platform.network().send(asker, answer));
+      boolean lost = group.acceptedLossSince(query.term());
+      leader.afterCommit(() ->
+          platform
+              .network()
+              .send(
+                  asker,
+                  new LogMessage.LossAnswer(shard, query.id(), lost, survivedBelow(query.term()))));
     }
+  }
+
+  private @Nullable Long survivedBelow(long term) {
+    Changes.Range range = store.range();
+    Survival survival = range == null ? null : range.survival();
+    return survival != null && term > 0 && Epochs.of(term) == survival.epoch()
+        ? survival.sequencesBelow()
+        : null;
   }
 
   private void serve(int from, LogMessage.PageRequest request) {
@@ -259,8 +278,8 @@ final class Replica implements StateMachine {
 
   NodeStats.Replica stats(String salvage) {
     String trouble = group.trouble();
-    if (trouble.isEmpty() && repair.damagedJobs() > 0) {
-      trouble = repair.damagedJobs() + " jobs are damaged on this disk, and wait for a peer's copy";
+    if (trouble.isEmpty()) {
+      trouble = repair.trouble();
     }
     if (!salvage.isEmpty()) {
       trouble = trouble.isEmpty() ? salvage : trouble + "; " + salvage;

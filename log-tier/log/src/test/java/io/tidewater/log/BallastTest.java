@@ -10,6 +10,7 @@ import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +34,7 @@ class BallastTest {
       file.write(0, ByteBuffer.allocate((int) (3_950_000 - disk.usedBytes(""))));
     }
 
-    SetAside.copyOfLog(disk);
+    SetAside.copyOfLog(disk, Set.of(1));
 
     assertThat(disk.list("damaged/1/wal")).isEqualTo(disk.list("wal"));
     assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(4_000_000);

@@ -3,12 +3,19 @@ package io.tidewater.log;
 import static io.tidewater.protocol.EnqueueResult.Status.QUOTA_EXHAUSTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.Group;
+import io.tidewater.consensus.Room;
+import io.tidewater.consensus.StateMachine;
+import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class KeptSegmentsTest {
@@ -159,5 +166,64 @@ class KeptSegmentsTest {
     cluster.world.runFor(60_000);
     cluster.world.network().tap((_, _, message) -> !(message instanceof LogMessage.Fetch));
     assertIntactAfterAPowerCut(_ -> true);
+  }
+
+  @Test
+  void theLogOfARemovedReplicaStaysUntilItsLastCheckpointHasEnded() {
+    Host<LogNode> host = cluster.host(2);
+    fill();
+    drive.setMaintenanceQueueMillis(3_000);
+    List<String> before = kept();
+    WalSegments wal = host.program().consensus.walSegments();
+    BooleanSupplier isLinking =
+        () ->
+            LongStream.range(0, 1_000)
+                .anyMatch(
+                    segment -> wal.isGivenAway(segment) && !before.contains("log-" + segment));
+    for (int part = 0; !isLinking.getAsBoolean(); part++) {
+      cluster.enqueueBacklog(part + PREFIX, 50);
+    }
+    host.execute(node -> node.log.remove(1));
+
+    // Another group takes every segment that it can get.
+    Group other = host.program().consensus.found(9, Forgetful::new);
+    for (int i = 0; i < 2_000 && other.applied().index() <= 100; i++) {
+      if (other.canPropose() && !other.isCongested()) {
+        other.propose(new byte[50_000]);
+      }
+      cluster.world.runFor(10);
+    }
+    drive.setMaintenanceQueueMillis(0);
+    cluster.world.await("its files are gone", () -> drive.list("spill").isEmpty(), 30_000);
+    assertThat(other.applied().index()).isGreaterThan(100);
+  }
+
+  private record Forgetful(Group group) implements StateMachine {
+    @Override
+    public Checkpoint recovered() {
+      return Checkpoint.NONE;
+    }
+
+    @Override
+    public void apply(long index, byte[] data, long walPosition) {}
+
+    @Override
+    public void startedLeading(long term) {}
+
+    @Override
+    public void stoppedLeading() {}
+
+    @Override
+    public void checkpointWanted(long index) {
+      group.checkpointed(index);
+    }
+
+    @Override
+    public void catchUpFrom(int leader) {}
+
+    @Override
+    public Room room() {
+      return Room.AVAILABLE;
+    }
   }
 }

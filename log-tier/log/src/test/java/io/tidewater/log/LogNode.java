@@ -34,8 +34,7 @@ final class LogNode implements Program {
     bare.disk().syncAll();
     ballast = new Ballast(bare, quotaBytes);
     Platform platform = ballast.platform();
-    Salvage.makeRoomToStart(ballast);
-    consensus = new Consensus(platform, LogTier.walBytesFor(quotaBytes));
+    consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(quotaBytes));
     log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, this::attach);
   }
 

@@ -532,4 +532,83 @@ class SalvageTest {
     cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
     checkWhole(cluster);
   }
+
+  @ParameterizedTest(name = "after a restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDiskThatTurnsUpBringsBackNoJobThatHasFinishedSinceTheLoss(boolean restarts) {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    cluster.setFormat(4);
+    load(cluster, "a", 100);
+    cluster.world.runFor(1_000);
+    cluster.host(3).crash();
+    load(cluster, "b", 600);
+    cluster.hosts.forEach(Host::crash);
+    var kept = cluster.host(1).drive().snapshot();
+    cluster.host(1).drive().wipe();
+    cluster.host(2).drive().wipe();
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    for (int i = 50; i < 100; i++) {
+      cluster.complete("a" + i);
+      expected.put("a" + i, List.of());
+    }
+    load(cluster, "c", 600);
+
+    List<Host<LogNode>> stopped = restarts ? cluster.hosts : List.of(cluster.host(1));
+    stopped.forEach(Host::crash);
+    cluster.host(1).drive().rollBackTo(kept);
+    stopped.forEach(Host::start);
+    cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
+    checkWhole(cluster);
+  }
+
+  @Test
+  void aFullNodeWithPeersMovesItsDamagedLogAsideAndDeletesNoneOfIt() throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    load(cluster, "a", 600);
+    cluster.world.runFor(4_000);
+    load(cluster, "b", 45);
+    cluster.enqueueAtOnce("c", 20);
+    IntStream.range(0, 20).forEach(i -> expected.put("c" + i, lookUp(cluster, "c" + i)));
+    cluster.world.runFor(200);
+    Host<LogNode> host = cluster.host(3);
+    List.of(1, 2).forEach(peer -> cluster.world.network().cut(peer, 3));
+    host.crash();
+    garbleInLog(host, "|c7|c7|");
+    host.drive().setCapacityBytes(host.drive().usedBytes());
+    host.start();
+    cluster.world.runFor(1_000);
+    assertThat(host.isUp()).isTrue();
+    assertThat(host.drive().list("damaged/1/wal")).isNotEmpty();
+
+    cluster.world.network().heal();
+    host.drive().setCapacityBytes(QUOTA_BYTES);
+    checkWhole(cluster);
+  }
+
+  @ParameterizedTest(name = "the old index can be read: {0}")
+  @ValueSource(booleans = {true, false})
+  void recordsWithNoSealBehindDamageRunOnlyIfTheIndexKnowsThem(boolean readable)
+      throws IOException {
+    LogCluster cluster = cluster(1, 1);
+    Host<LogNode> host = cluster.host(1);
+    host.drive().refuseLinks();
+    cluster.enqueueBacklog("a", 6_000);
+    cluster.world.runFor(2_000);
+    host.crash();
+    int at = textOf(host, "spill/1-1").indexOf("a7|a7|");
+    host.drive().open("spill/1-1").write(at - 100, ByteBuffer.allocate(100));
+    if (!readable) {
+      host.drive().index().damage();
+    }
+    loseIndex(host);
+    host.start();
+    cluster.world.await("the salvage ends", () -> !hasSetAside(host), 60_000);
+
+    assertThat(cluster.lookUp("a5")).singleElement().returns("", JobView::lastError);
+    assertThat(cluster.lookUp("a8"))
+        .singleElement()
+        .returns(readable ? JobView.State.WAITING : JobView.State.DEAD, JobView::state);
+  }
 }

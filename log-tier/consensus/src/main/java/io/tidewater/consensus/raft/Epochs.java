@@ -5,7 +5,7 @@ package io.tidewater.consensus.raft;
  * that the lost disks knew is then used again, their logs can win no election if they come back,
  * and every replica can tell from the term alone that it has happened.
  */
-final class Epochs {
+public final class Epochs {
   private static final long TERMS = 10_000_000;
 
   /** The relay keeps a term in 31 bits. */
@@ -13,7 +13,7 @@ final class Epochs {
 
   private Epochs() {}
 
-  static long of(long term) {
+  public static long of(long term) {
     return term / TERMS;
   }
 

@@ -52,9 +52,18 @@ final class BatchWriter {
     }
   }
 
-  /** It may be tried again only after a {@link DiskFullException}. */
+  /**
+   * It may be tried again only after a {@link DiskFullException}.
+   *
+   * @param onlyCopy no peer would notice if damage to the batch were taken for a torn write
+   */
   Written write(
-      Batch batch, Segment segment, long previousEnd, List<Ring.Retired> retired, boolean uncached)
+      Batch batch,
+      Segment segment,
+      long previousEnd,
+      List<Ring.Retired> retired,
+      boolean uncached,
+      boolean onlyCopy)
       throws IOException {
     for (Ring.Retired old : retired) {
       if (old.spare()) {
@@ -86,9 +95,9 @@ final class BatchWriter {
     }
     lastFile = file;
     end = header.end();
-    // A second sync would double the cost of a commit, so the kernel writes it when it will.
+    // A second sync doubles the cost of a commit, so with peers the kernel writes it when it will.
     mark.write(end);
-    if (markIsAhead) {
+    if (markIsAhead || onlyCopy) {
       mark.sync();
       markIsAhead = false;
     }

@@ -29,6 +29,13 @@ final class LogScan {
   /** The positions that a file's latest use has filled. */
   record Extent(SegmentFile file, long from, long to) {}
 
+  private enum Reach {
+    NEEDED,
+    WHOLE,
+    /** Also the whole entries of batches that are not whole. */
+    REMAINS
+  }
+
   private record Found(WalRecord record, long position, int bytes) {}
 
   private final List<Segment> segments = new ArrayList<>();
@@ -36,6 +43,8 @@ final class LogScan {
   private final NavigableMap<Integer, Replay> replays = new TreeMap<>();
   private final List<Gap> gaps = new ArrayList<>();
   private final List<Extent> extents = new ArrayList<>();
+  private final List<Extent> damagedData = new ArrayList<>();
+  private final boolean readsRemains;
   private final int skipped;
   private @Nullable BatchHeader last;
   private long end;
@@ -43,10 +52,16 @@ final class LogScan {
 
   /** Reads all of the log. It leaves the files open. */
   LogScan(Disk disk, String folder) throws IOException {
-    this(disk, folder, /* whole= */ true);
+    this(disk, folder, Reach.WHOLE);
   }
 
-  private LogScan(Disk disk, String folder, boolean whole) throws IOException {
+  /** For a log that was set aside, and will not be written again. */
+  static LogScan ofRemains(Disk disk, String folder) throws IOException {
+    return new LogScan(disk, folder, Reach.REMAINS);
+  }
+
+  private LogScan(Disk disk, String folder, Reach reach) throws IOException {
+    readsRemains = reach == Reach.REMAINS;
     long largest = 0;
     for (String name : disk.list(folder)) {
       if (name.matches("[1-9][0-9]{0,8}")) {
@@ -59,7 +74,7 @@ final class LogScan {
 
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer = arena.allocate(largest, BatchHeader.BLOCK_BYTES).asByteBuffer();
-      skipped = whole ? 0 : NeededSegments.countSkippable(segments);
+      skipped = reach != Reach.NEEDED ? 0 : NeededSegments.countSkippable(segments);
       for (Segment segment : segments.subList(skipped, segments.size())) {
         scan(segment, load(segment.file(), buffer));
       }
@@ -82,7 +97,7 @@ final class LogScan {
    * Leaves out the oldest segments, if the rest are sound and hold all that is not checkpointed.
    */
   static LogScan ofWhatIsNeeded(Disk disk, String folder) throws IOException {
-    LogScan scan = new LogScan(disk, folder, /* whole= */ false);
+    LogScan scan = new LogScan(disk, folder, Reach.NEEDED);
     if (scan.skipped == 0 || scan.isEnough()) {
       return scan;
     }
@@ -126,6 +141,11 @@ final class LogScan {
     return extents;
   }
 
+  /** The bodies of damaged records, where it is known at which position they start. */
+  List<Extent> damagedData() {
+    return damagedData;
+  }
+
   /** The last whole batch. */
   @Nullable BatchHeader last() {
     return last;
@@ -155,7 +175,7 @@ final class LogScan {
   }
 
   private static ByteBuffer load(SegmentFile file, ByteBuffer buffer) throws IOException {
-    file.read(0, buffer.clear());
+    file.readForGood(0, buffer.clear());
     return buffer.flip();
   }
 
@@ -179,6 +199,9 @@ final class LogScan {
         end = offset == 0 ? end : header.position();
       }
       if (records == null) {
+        if (readsRemains) {
+          replayRemains(segment, header, bytes);
+        }
         offset += BatchHeader.BLOCK_BYTES;
       } else {
         records.forEach(this::replay);
@@ -232,6 +255,20 @@ final class LogScan {
       file.sync();
     }
     return records;
+  }
+
+  private void replayRemains(Segment segment, BatchHeader header, ByteBuffer bytes) {
+    long start = Segment.startOf(segment.sequence());
+    for (BatchRemains.Part part : BatchRemains.of(header, bytes)) {
+      WalRecord record = part.whole();
+      Replay replay = record == null ? null : replays.get(record.group());
+      if (record == null) {
+        damagedData.add(new Extent(segment.file(), start + part.dataFrom(), start + part.to()));
+      } else if (replay != null && replay.isExtendedBy(record)) {
+        // Any other may be left from the file's last use, under a torn write.
+        replay(new Found(record, start + part.from(), part.to() - part.from()));
+      }
+    }
   }
 
   private void replay(Found found) {

@@ -46,7 +46,7 @@ final class NeededSegments {
 
   private static Map<Integer, Opening> openingOf(Segment segment) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(OPENING_BYTES_MAX);
-    segment.file().read(BatchHeader.BYTES, bytes);
+    segment.file().readForGood(BatchHeader.BYTES, bytes);
     bytes.flip();
     Map<Integer, Opening> groups = new HashMap<>();
     for (int offset = 0, size;

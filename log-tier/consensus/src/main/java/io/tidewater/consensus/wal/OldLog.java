@@ -15,16 +15,18 @@ public final class OldLog {
   /** Part of a file. */
   public record Stretch(String file, long from, long to) {}
 
-  private record GroupLog(long lastTerm, List<Stretch> proposals) {}
+  private record GroupLog(long lastTerm, long base, long unvouchedBase, List<Stretch> proposals) {}
 
-  private static final GroupLog UNKNOWN = new GroupLog(0, List.of());
+  private static final GroupLog UNKNOWN = new GroupLog(0, Long.MAX_VALUE, 0, List.of());
 
   private final Map<Integer, GroupLog> groups = new TreeMap<>();
   private final List<Stretch> damaged = new ArrayList<>();
+  private final List<Stretch> damagedProposals = new ArrayList<>();
+  private final List<Stretch> headless = new ArrayList<>();
 
   /** Reads the log of a set-aside folder. Blocking. */
   public OldLog(Disk disk, String setAside) throws IOException {
-    LogScan scan = new LogScan(disk, setAside + "/" + SegmentFile.FOLDER);
+    LogScan scan = LogScan.ofRemains(disk, setAside + "/" + SegmentFile.FOLDER);
     Map<Long, String> files = new HashMap<>();
     for (Segment segment : scan.segments()) {
       files.put(segment.sequence(), segment.file().name());
@@ -39,16 +41,26 @@ public final class OldLog {
             String file = Objects.requireNonNull(files.get(Segment.sequenceOf(position)));
             proposals.add(new Stretch(file, from, from + length));
           });
-          groups.put(group, new GroupLog(replay.lastTerm(), proposals));
+          groups.put(
+              group,
+              new GroupLog(replay.lastTerm(), replay.base(), replay.unvouchedBase(), proposals));
         });
     for (LogScan.Gap gap : scan.gaps()) {
-      for (LogScan.Extent extent : scan.extents()) {
-        long from = Math.max(gap.from(), extent.from());
-        long to = Math.min(gap.to(), extent.to());
-        if (from < to) {
-          damaged.add(
-              new Stretch(extent.file().name(), Segment.offsetOf(from), Segment.offsetOf(to)));
-        }
+      addOverlaps(gap, scan.extents(), damaged);
+      addOverlaps(gap, scan.damagedData(), damagedProposals);
+    }
+    if (!scan.segments().isEmpty()) {
+      long start = Segment.startOf(scan.segments().getFirst().sequence());
+      addOverlaps(new LogScan.Gap(0, start), scan.extents(), headless);
+    }
+  }
+
+  private static void addOverlaps(LogScan.Gap gap, List<LogScan.Extent> extents, List<Stretch> to) {
+    for (LogScan.Extent extent : extents) {
+      long from = Math.max(gap.from(), extent.from());
+      long end = Math.min(gap.to(), extent.to());
+      if (from < end) {
+        to.add(new Stretch(extent.file().name(), Segment.offsetOf(from), Segment.offsetOf(end)));
       }
     }
   }
@@ -62,6 +74,11 @@ public final class OldLog {
     return groups.getOrDefault(group, UNKNOWN).lastTerm();
   }
 
+  /** The index before the group's first entry. */
+  public long base(int group) {
+    return groups.getOrDefault(group, UNKNOWN).base();
+  }
+
   /** In order. Damage may have left holes among them, and the last may never have committed. */
   public List<Stretch> proposals(int group) {
     return groups.getOrDefault(group, UNKNOWN).proposals();
@@ -70,5 +87,20 @@ public final class OldLog {
   /** Batches that are not whole, and may hold parts of any group's proposals. */
   public List<Stretch> damaged() {
     return damaged;
+  }
+
+  /** The parts of {@link #damaged} that start where a proposal of some group may. */
+  public List<Stretch> damagedProposals() {
+    return damagedProposals;
+  }
+
+  /** Unless its machine had checkpointed through this index, the group's first entries are lost. */
+  public long neededCheckpoint(int group) {
+    return groups.getOrDefault(group, UNKNOWN).unvouchedBase();
+  }
+
+  /** Files from before the oldest segment: spares, unless damage has taken their first header. */
+  public List<Stretch> headless() {
+    return headless;
   }
 }

@@ -4,6 +4,7 @@ import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.Sectors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ public final class OldSegment {
   private final String name;
   private final Map<Integer, List<Stretch>> proposals = new TreeMap<>();
   private final List<Stretch> damaged = new ArrayList<>();
+  private final List<Stretch> damagedProposals = new ArrayList<>();
 
   /** Blocking. */
   public OldSegment(Disk disk, String name) throws IOException {
@@ -24,7 +26,7 @@ public final class OldSegment {
     ByteBuffer bytes;
     try (DiskFile file = disk.open(name)) {
       bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
-      file.read(0, bytes);
+      Sectors.readForGood(disk, name, file, 0, bytes);
     }
     bytes.flip();
     BatchHeader first = null;
@@ -40,7 +42,7 @@ public final class OldSegment {
         if (end < offset) {
           damaged.add(new Stretch(name, end, offset));
         }
-        read(bytes, offset + BatchHeader.BYTES, offset + BatchHeader.BYTES + header.recordBytes());
+        BatchRemains.of(header, bytes).forEach(this::note);
         end = Segment.offsetOf(header.end());
       }
     }
@@ -50,18 +52,17 @@ public final class OldSegment {
     }
   }
 
-  private void read(ByteBuffer bytes, int from, int to) {
-    for (int at = from, length; at < to; at += length) {
-      length = WalRecord.verifiedBytes(bytes, at);
-      WalRecord record = length == 0 ? null : WalRecord.outline(bytes, at);
-      if (record == null) {
-        damaged.add(new Stretch(name, at, Math.min(to, bytes.limit())));
-        return;
-      }
-      List<Stretch> ofGroup = proposals.computeIfAbsent(record.group(), _ -> new ArrayList<>());
-      if (record.kind() == Entry.Kind.PROPOSAL) {
-        ofGroup.add(new Stretch(name, (long) at + WalRecord.HEADER_BYTES, (long) at + length));
-      }
+  private void note(BatchRemains.Part part) {
+    WalRecord record = part.whole();
+    Stretch data = new Stretch(name, part.dataFrom(), part.to());
+    if (record == null) {
+      damaged.add(data);
+      damagedProposals.add(data);
+      return;
+    }
+    List<Stretch> ofGroup = proposals.computeIfAbsent(record.group(), _ -> new ArrayList<>());
+    if (record.kind() == Entry.Kind.PROPOSAL) {
+      ofGroup.add(data);
     }
   }
 
@@ -78,5 +79,10 @@ public final class OldSegment {
   /** These may hold parts of any group's proposals. */
   public List<Stretch> damaged() {
     return damaged;
+  }
+
+  /** The parts of {@link #damaged} that start where a proposal of some group may. */
+  public List<Stretch> damagedProposals() {
+    return damagedProposals;
   }
 }

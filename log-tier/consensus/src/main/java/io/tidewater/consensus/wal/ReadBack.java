@@ -3,6 +3,7 @@ package io.tidewater.consensus.wal;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.EntryLog;
 import io.tidewater.consensus.state.Position;
+import io.tidewater.platform.Sectors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -63,7 +64,7 @@ public final class ReadBack {
 
   private @Nullable Entry read(Wanted entry, ByteBuffer buffer) {
     try {
-      ring.read(entry.position, buffer);
+      Sectors.read(ring.fileOf(entry.position), Segment.offsetOf(entry.position), buffer);
     } catch (IOException e) {
       return null; // Unreadable is as good as damaged, unless the segment has merely been reused.
     }

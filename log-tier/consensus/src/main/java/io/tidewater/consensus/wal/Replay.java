@@ -102,6 +102,21 @@ final class Replay {
     return store;
   }
 
+  boolean isExtendedBy(WalRecord record) {
+    return record.type() == WalRecord.Type.APPENDED
+        && record.index() > end.index()
+        && record.term() >= end.term();
+  }
+
+  long base() {
+    return slots.isEmpty() ? end.index() : slots.getFirst().index - 1;
+  }
+
+  /** The {@link #base}, if no state record says that it was checkpointed; else 0. */
+  long unvouchedBase() {
+    return base() > saved.checkpointed() ? base() : 0;
+  }
+
   long lastTerm() {
     return end.term();
   }

@@ -2,6 +2,7 @@ package io.tidewater.consensus.wal;
 
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.Sectors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,11 @@ final class SegmentFile {
 
   void read(long offset, ByteBuffer into) throws IOException {
     opened().read(offset, into);
+  }
+
+  /** For recovery, which builds on what it reads. A bad sector reads as zeros. */
+  void readForGood(long offset, ByteBuffer into) throws IOException {
+    Sectors.readForGood(disk, name(), opened(), offset, into);
   }
 
   /** Its failure is never a {@code DiskFullException}, as nothing may be tried again after it. */

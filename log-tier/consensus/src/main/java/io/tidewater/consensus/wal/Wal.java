@@ -6,6 +6,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.platform.RunningTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -32,6 +33,12 @@ public final class Wal {
   private final SpaceWatch space;
   private final CacheUse cacheUse = new CacheUse();
   private final Batcher batcher;
+  private final boolean foundDamage;
+
+  /** Removed groups whose machines may still read or link their entries. */
+  private final List<GroupStore> leaving = new ArrayList<>();
+
+  private final List<Runnable> afterRemovals = new ArrayList<>();
   private long durableEnd;
   private long writtenEnd;
   private boolean mayHaveWork = true;
@@ -53,6 +60,7 @@ public final class Wal {
     WalRecovery recovery = new WalRecovery(platform.disk());
     ring.adopt(recovery.segments(), recovery.unusedFiles());
     stores = recovery.stores();
+    foundDamage = recovery.foundDamage();
     long incarnation = platform.random().nextLong();
     writer =
         new BatchWriter(
@@ -62,7 +70,7 @@ public final class Wal {
     batcher = new Batcher(ring, stores, time, platform.random(), durableEnd);
     release();
     if (recovery.foundDamage() && ring.freeSegments() <= 0) {
-      dropTailsThatCannotMove();
+      dropTailsThatCannotMove(recovery);
     }
   }
 
@@ -73,6 +81,15 @@ public final class Wal {
 
   public Set<Integer> groups() {
     return Collections.unmodifiableSet(stores.keySet());
+  }
+
+  /**
+   * Before a group is opened: its machine must have a checkpoint at this index or later, or it has
+   * fallen behind the log. Entries that the log itself has lost to damage do not count.
+   */
+  public long neededCheckpoint(int group) {
+    GroupStore store = storeOf(group);
+    return foundDamage ? Math.min(store.log().base(), store.checkpointed()) : store.log().base();
   }
 
   public long unappliedBytes() {
@@ -95,11 +112,30 @@ public final class Wal {
     return batcher.entryBytesMax();
   }
 
-  public void remove(int group) {
-    if (stores.remove(group) != null) {
+  /**
+   * Forgets a group. Its entries stay where they are until the returned action is run.
+   *
+   * @param recorded runs once no restart can bring the group back
+   */
+  public Runnable remove(int group, Runnable recorded) {
+    GroupStore store = stores.remove(group);
+    if (store != null) {
+      leaving.add(store);
       batcher.remove(group);
       changed();
-      release();
+    }
+    afterRemovals.add(recorded);
+    tellIfRemoved();
+    return () -> {
+      if (store != null && leaving.remove(store)) {
+        release();
+      }
+    };
+  }
+
+  private void tellIfRemoved() {
+    while (!afterRemovals.isEmpty() && batcher.pendingRemovals() == 0) {
+      afterRemovals.removeFirst().run();
     }
   }
 
@@ -133,6 +169,9 @@ public final class Wal {
   public void release() {
     long oldest = durableEnd;
     for (GroupStore store : stores.values()) {
+      oldest = Math.min(oldest, store.oldestPosition());
+    }
+    for (GroupStore store : leaving) {
       oldest = Math.min(oldest, store.oldestPosition());
     }
     ring.syncedThrough(durableEnd);
@@ -194,9 +233,10 @@ public final class Wal {
   /**
    * Damage may have taken the copies that freed the oldest segment, or the news of their commit.
    */
-  private void dropTailsThatCannotMove() {
+  private void dropTailsThatCannotMove(WalRecovery recovery) throws IOException {
     for (GroupStore store : stores.values()) {
       if (store.hasUncommittedBefore(ring.oldestPinnedEnd())) {
+        recovery.keepCopyFor(Set.of(store.group()));
         long kept = Math.max(store.commit(), store.log().base());
         LOG.error("Group {} gives up its entries after {} to damage", store.group(), kept);
         store.loseEntriesAfter(kept);
@@ -225,6 +265,7 @@ public final class Wal {
     boolean grows = !ring.isWhole(target.file());
     boolean uncached =
         cacheUse.bypasses(batch.recordBytes(), grows, ring.readBytes(), time.millis());
+    boolean onlyCopy = commitsAlone();
     busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
     bytesUnderWay += batch.recordBytes();
     writtenEnd = batch.end();
@@ -232,7 +273,7 @@ public final class Wal {
         .background()
         .run(
             Pool.WAL,
-            () -> writer.write(batch, target, previousEnd, retired, uncached),
+            () -> writer.write(batch, target, previousEnd, retired, uncached, onlyCopy),
             written -> {
               if (grows && !uncached) {
                 cacheUse.grew(BatchHeader.padded(batch.recordBytes()), written.copyNanos());
@@ -241,11 +282,22 @@ public final class Wal {
               durableEnd = written.end();
               batch.succeeded(writesUnderWay > 1);
               finished(batch.recordBytes(), false);
+              tellIfRemoved();
             },
             failure -> {
               makeDo(failure, batch, ring.isWhole(target.file()));
               finished(batch.recordBytes(), true);
             });
+  }
+
+  private boolean commitsAlone() {
+    int self = platform.self();
+    for (GroupStore store : stores.values()) {
+      if (store.log().membership().hasQuorum(node -> node == self)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void finished(int bytes, boolean failed) {

@@ -104,7 +104,8 @@ record WalRecord(
     return (short) crc.getValue();
   }
 
-  private static int statedBytes(ByteBuffer in, int offset) {
+  /** The size that its header states, or 0 if that does not fit. */
+  static int statedBytes(ByteBuffer in, int offset) {
     int room = in.limit() - offset - HEADER_BYTES;
     int length = room < 0 ? -1 : in.getInt(offset + LENGTH_OFFSET);
     return length < 0 || length > room ? 0 : HEADER_BYTES + length;

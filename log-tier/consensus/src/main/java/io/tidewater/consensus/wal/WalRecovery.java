@@ -1,20 +1,29 @@
 package io.tidewater.consensus.wal;
 
 import io.tidewater.platform.Disk;
+import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.Sectors;
 import io.tidewater.platform.SetAside;
+import io.tidewater.platform.WriteMark;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Readies the write-ahead log at start-up, so that writing can go on from what was read. */
 final class WalRecovery {
+  private final Disk disk;
   private final LogScan scan;
   private final List<Segment> segments;
   private final List<SegmentFile> unusedFiles;
 
   WalRecovery(Disk disk) throws IOException {
+    this.disk = disk;
+    dropUnreadableMark();
     // A machine that has lost its state can still be rebuilt from a log that reaches back far
     // enough.
     scan =
@@ -23,10 +32,15 @@ final class WalRecovery {
             : new LogScan(disk, SegmentFile.FOLDER);
     segments = new ArrayList<>(scan.segments());
     unusedFiles = new ArrayList<>(scan.unusedFiles());
-    if (foundDamage()
-        && scan.replays().values().stream()
-            .anyMatch(each -> each.losesEntries(scan.damagedBefore()))) {
-      SetAside.copyOfLog(disk);
+    if (foundDamage()) {
+      Set<Integer> cut = new TreeSet<>();
+      scan.replays()
+          .forEach((group, replay) -> {
+            if (replay.losesEntries(scan.damagedBefore())) {
+              cut.add(group);
+            }
+          });
+      keepCopyFor(cut);
     }
     while (!segments.isEmpty() && segments.getLast().sequence() > Segment.sequenceOf(end())) {
       // Its first batch was torn. The header goes, as its sequence number will be used again.
@@ -40,6 +54,25 @@ final class WalRecovery {
     if (last != null && last.end() == end()) {
       // The last incarnation may have stopped because this batch's sync failed.
       segments.getLast().file().rewrite(Segment.offsetOf(last.position()), Segment.offsetOf(end()));
+    }
+  }
+
+  /** Comes before these groups give up entries, which may be the last copy of some jobs. */
+  void keepCopyFor(Set<Integer> groups) throws IOException {
+    if (!groups.isEmpty()) {
+      SetAside.copyOfLog(disk, groups);
+    }
+  }
+
+  /** It is too short for a write to mend its sector. */
+  private void dropUnreadableMark() throws IOException {
+    String name = SegmentFile.FOLDER + WriteMark.SUFFIX;
+    boolean readable;
+    try (DiskFile file = disk.open(name)) {
+      readable = Sectors.readForGood(disk, name, file, 0, ByteBuffer.allocate(1));
+    }
+    if (!readable) {
+      disk.deleteDurably(name);
     }
   }
 

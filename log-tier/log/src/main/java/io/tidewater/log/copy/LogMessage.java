@@ -106,9 +106,18 @@ public sealed interface LogMessage extends Message {
     long id();
   }
 
-  /** With no loss, the leader has every job. */
+  /**
+   * With no loss, the leader has every job.
+   *
+   * @param survivedBelow after a loss, it still had every job of the asker with a lower number
+   */
   @Tag(223)
-  record LossAnswer(int shard, long id, boolean lossAccepted) implements LogMessage, ToSalvage {}
+  record LossAnswer(
+      int shard,
+      long id,
+      boolean lossAccepted,
+      @Extension(value = 132, advisory = true) @Nullable Long survivedBelow)
+      implements LogMessage, ToSalvage {}
 
   /** How many of the first jobs are saved. With none, {@code leader} may name whom to try. */
   @Tag(224)

@@ -8,6 +8,7 @@ import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.index.Bitmaps;
 import java.util.ArrayList;
@@ -59,6 +60,12 @@ public final class PageSource {
         });
   }
 
+  /** No peer will ever mend it. An older node would take a placeholder for the job. */
+  private boolean mayStandIn(JobRef job) {
+    Changes.Range range = store.range();
+    return store.isRuined(job.sequence()) && range != null && range.isInFormatFour();
+  }
+
   private static long endAfter(long[] listed, long to) {
     return listed.length == JOBS_PER_PAGE ? listed[JOBS_PER_PAGE - 1] + 1 : to;
   }
@@ -104,6 +111,9 @@ public final class PageSource {
       for (JobRef job : jobs) {
         if (job.sequence() >= request.haveBelow()) {
           byte[] record = loaded.get(job.sequence());
+          if (record == null && mayStandIn(job)) {
+            record = JobRecords.placeholderOf(job);
+          }
           if (record == null) {
             to = job.sequence();
             break;

@@ -5,6 +5,7 @@ import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.index.Bitmaps;
+import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Platform;
 import java.util.List;
 import java.util.Objects;
@@ -83,6 +84,10 @@ final class Pass {
     }
     from = page.to();
     place = place == null || page.place().index() < place.index() ? page.place() : place;
+    if (page.to() - page.from() > SpillFile.SPAN_MAX) {
+      return new Sequences(store)
+          .list(Sequences.Kind.ALL, page.from(), page.to(), Integer.MAX_VALUE);
+    }
     RoaringBitmap gone = new Sequences(store).bitmap(page.from(), page.to());
     gone.andNot(Bitmaps.fromBytes(page.present()));
     return gone.stream().mapToLong(bit -> page.from() + bit).toArray();

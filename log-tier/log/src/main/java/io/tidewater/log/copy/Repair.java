@@ -41,8 +41,27 @@ public final class Repair {
     scrubAtMillis = askAtMillis + SCRUB_REST_MILLIS;
   }
 
-  public int damagedJobs() {
-    return damage.count();
+  /** Empty unless jobs are damaged here. */
+  public String trouble() {
+    if (damage.count() == 0) {
+      return "";
+    }
+    return damage.count()
+        + " jobs are damaged on this disk, and "
+        + (isAlone()
+            ? "have no other copy; listings show them with a last error that starts with \"damaged\""
+            : "wait for a peer's copy");
+  }
+
+  private boolean isAlone() {
+    return group.voters().equals(List.of(platform.self()));
+  }
+
+  private void warn() {
+    if (!warned && damage.count() > 0) {
+      LOG.warn("Shard {}: {}", shard, trouble());
+      warned = true;
+    }
   }
 
   public void tick() {
@@ -58,7 +77,15 @@ public final class Repair {
     }
     if (damage.count() > 0 && now >= askAtMillis) {
       askAtMillis = now + ASK_EVERY_MILLIS;
-      ask(damage.wanted(JOBS_PER_FETCH));
+      if (isAlone()) {
+        askAtMillis = Long.MAX_VALUE;
+        damage.recheck(
+            JOBS_PER_FETCH,
+            () -> askAtMillis = platform.clock().monotonicMillis() + ASK_EVERY_MILLIS);
+        warn();
+      } else {
+        ask(damage.wanted(JOBS_PER_FETCH));
+      }
     }
     warned &= damage.count() > 0;
   }
@@ -67,13 +94,7 @@ public final class Repair {
     if (wanted.length == 0) {
       return;
     }
-    if (!warned) {
-      LOG.warn(
-          "shard {} has {} damaged jobs on this disk, and is fetching them from its peers",
-          shard,
-          damage.count());
-      warned = true;
-    }
+    warn();
     for (int peer : group.voters()) {
       if (peer != platform.self()) {
         platform.network().send(peer, new LogMessage.Fetch(shard, wanted));

@@ -95,11 +95,7 @@ public final class SplitImport {
                 opens ? Objects.requireNonNull(ending).marks() : List.of(),
                 List.of(),
                 opens
-                    ? new Changes.Range(
-                        split.firstHash(),
-                        split.lastHash(),
-                        false,
-                        Objects.requireNonNull(page.range()).ticked())
+                    ? Objects.requireNonNull(page.range()).part(split.firstHash(), split.lastHash())
                     : null,
                 page.to())
             .with(opens ? Objects.requireNonNull(ending).outcomes() : List.of())

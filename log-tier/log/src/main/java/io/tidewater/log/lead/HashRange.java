@@ -1,9 +1,17 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Changes.Range;
+import io.tidewater.log.store.entry.Changes.Ticked;
+import io.tidewater.log.store.entry.Seals;
+import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +34,19 @@ public final class HashRange {
   HashRange(ShardLeader leader) {
     this.leader = leader;
     proposals = leader.proposals;
+    noteSurvival();
+  }
+
+  /** It comes before all else that the first leader after an accepted loss proposes. */
+  private void noteSurvival() {
+    Range range = proposals.range();
+    Survival had = leader.store.committed();
+    if (range != null
+        && range.isInFormatFour()
+        && had.epoch() < leader.group.epoch()
+        && (range.survival() == null || range.survival().epoch() < had.epoch())) {
+      proposals.setRange(range.with(had));
+    }
   }
 
   /**
@@ -53,6 +74,8 @@ public final class HashRange {
       sealIfQuiet(range);
     } else if (range.strays() && !awaitsHeir()) {
       removeStrays(range);
+    } else if (range.seal() == null && topology.map().hasFormat(Seals.FORMAT)) {
+      proposals.setRange(range.withSeal(Seals.draw(leader.random, /* fromTheStart= */ false)));
     }
   }
 
@@ -71,8 +94,42 @@ public final class HashRange {
     if (listed != null
         && listed.equals(topology.shardOf(listed.firstHash()))
         && leader.hasAllCopies()) {
-      proposals.setRange(new Range(listed.firstHash(), listed.lastHash(), false, null));
+      open(listed, topology.map());
     }
+  }
+
+  private void open(ClusterMap.Shard listed, ClusterMap map) {
+    Long seal =
+        map.hasFormat(Seals.FORMAT) ? Seals.draw(leader.random, /* fromTheStart= */ true) : null;
+    Range range = new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null);
+    if (!leader.group.acceptedLossSince(0)) {
+      proposals.setRange(range);
+      return;
+    }
+    PastTicks past = leader.store.storage().refill().pastTicksOf(leader.shard());
+    if (past != null) {
+      Ticked notes = notesOf(past, map);
+      long first =
+          map.hasFormat(Sequences.LIVES_FORMAT) ? Sequences.firstOfNewLife(leader.random) : 0;
+      var opening =
+          new Changes(
+              List.of(),
+              new long[0],
+              List.of(),
+              List.of(),
+              notes == null ? range : range.with(notes),
+              first);
+      proposals.proposeImport(List.of(), opening, () -> {});
+    }
+  }
+
+  /** With no notes, a shard that starts again empty would make every tick of the past once more. */
+  private @Nullable Ticked notesOf(PastTicks past, ClusterMap map) {
+    Map<String, Long> last = new TreeMap<>();
+    for (String name : map.defined().schedules().keySet()) {
+      last.put(name, Math.min(past.lastOf(name), leader.clock.wallMillis()));
+    }
+    return last.isEmpty() ? null : new Ticked(map.version(), last);
   }
 
   private void sealIfQuiet(Range range) {
@@ -83,7 +140,7 @@ public final class HashRange {
     } else if (!leader.relay().hasShortLeasesFrom(withdrawnFrom)
         || now - withdrawnAtMillis > QUIESCE_MILLIS_MAX) {
       LOG.info("shard {} gives up the upper part of its range", leader.shard());
-      proposals.setRange(new Range(range.firstHash(), withdrawnFrom - 1, true, range.ticked()));
+      proposals.setRange(range.endingAt(withdrawnFrom - 1, true));
       leader.relay().revokeFrom(withdrawnFrom);
       withdrawnFrom = -1;
       strays = null;
@@ -98,7 +155,7 @@ public final class HashRange {
     strays.tick(() -> {
       Range now = proposals.range();
       if (now != null && now.lastHash() == range.lastHash() && now.strays()) {
-        proposals.setRange(new Range(now.firstHash(), now.lastHash(), false, now.ticked()));
+        proposals.setRange(now.endingAt(now.lastHash(), false));
       }
     });
   }

@@ -92,6 +92,7 @@ public final class Proposals {
   private Changes.@Nullable Range range;
   private long nextSequence;
   private long successorsBelow;
+
   private long sentAtNanos;
   private long errorChars;
   private boolean stopped;
@@ -146,7 +147,7 @@ public final class Proposals {
 
   private long append(Job job) {
     open().jobs.add(job);
-    builder.add(nextSequence, job);
+    builder.add(nextSequence, range == null ? null : range.seal(), job);
     return nextSequence++;
   }
 
@@ -246,11 +247,12 @@ public final class Proposals {
   }
 
   void setRange(Changes.Range newRange) {
+
     open().range = newRange;
     range = newRange;
   }
 
-  /** Proposes a whole entry that a split made. Only a shard that is not yet open does this. */
+  /** Proposes a whole entry, such as a split makes. Only a shard that is not yet open does this. */
   void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
     seal();
     records.forEach(builder::addRecord);

@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
+import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Status.State;
@@ -201,7 +202,7 @@ public final class Settlement {
       result = Outcome.Status.ELSEWHERE;
     } else if (job == null) {
       result =
-          completes && key.sequence() < leader.store.nextSequence()
+          completes && new Sequences(leader.store).isUsed(key.sequence())
               ? Outcome.Status.OK
               : Outcome.Status.STALE;
     } else if (job.hash() != key.hash() || job.state() == State.REMEMBERED) {

@@ -103,6 +103,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Lookups lookups;
   private final Sweeps sweeps;
   private final HashRange hashRange;
+  private final Withheld withheld;
   private final Issuer issuer;
   private final Schedules schedules;
   private final Expiry expiry;
@@ -145,6 +146,7 @@ public final class ShardLeader implements Issuer.Host {
     lookups = new Lookups(this);
     sweeps = new Sweeps(this, lookups, 2 * entryBytes);
     hashRange = new HashRange(this);
+    withheld = new Withheld(this);
     issuer = new Issuer(this, platform);
     leaseCounts = new LeaseCounts(this, platform.network());
     fences = new Fences(this, platform.network());
@@ -215,6 +217,7 @@ public final class ShardLeader implements Issuer.Host {
   public void tick() {
     admission.tick();
     hashRange.tick();
+    withheld.tick();
     issuer.tick();
     leaseCounts.tick();
     fences.tick();
@@ -315,7 +318,9 @@ public final class ShardLeader implements Issuer.Host {
 
   /** False while a decision about the job is in flight, which the listener will hear of. */
   public boolean mayRelay(JobRef job) {
-    return hashRange.mayRelay(job.hash()) && !proposals.isChanging(job.sequence());
+    return hashRange.mayRelay(job.hash())
+        && !proposals.isChanging(job.sequence())
+        && !withheld.contains(job);
   }
 
   public void recordHolders(Changes.Holders holders) {

@@ -1,6 +1,7 @@
 package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.wal.OldLog;
+import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,8 @@ final class OldFiles {
   private final Map<String, Set<Integer>> doneBySegment = new HashMap<>();
   private final Set<Integer> movingAtStart;
   private final Map<Integer, ReplacedFiles> replaced = new HashMap<>();
+  private final Map<Integer, PastTicks> pastTicks = new ConcurrentHashMap<>();
+  private final boolean lacksFirstEntries;
   private @Nullable Index index;
   private boolean triedIndex;
 
@@ -36,6 +40,10 @@ final class OldFiles {
     movingAtStart = aside.moving();
     shards.addAll(Remains.shardsIn(aside, log));
     shards.removeAll(aside.done());
+    lacksFirstEntries =
+        shards.stream()
+            .anyMatch(shard ->
+                log.neededCheckpoint(shard) > 0 && Remains.lacksFirstEntries(log, index(), shard));
     if (shards.isEmpty()) {
       aside.delete();
     }
@@ -54,13 +62,32 @@ final class OldFiles {
   }
 
   boolean hasEveryJob() {
-    return !logOnly && log.damaged().isEmpty() && !log.groups().isEmpty();
+    return !logOnly && log.damaged().isEmpty() && !log.groups().isEmpty() && !lacksFirstEntries;
   }
 
-  Remains read(int shard, Topology topology) throws IOException {
+  /** Whether the index went here while the shard's log ended in this term or a later one. */
+  boolean tookIndexOf(int shard, long lastTerm) {
+    return !logOnly && log.lastTerm(shard) >= lastTerm;
+  }
+
+  /** For each shard that has been {@linkplain #read read}. */
+  Map<Integer, PastTicks> pastTicks() {
+    return pastTicks;
+  }
+
+  Remains read(int shard, long survivedBelow, Topology topology) throws IOException {
     aside.noteEmptied(shard);
-    return new Remains(
-        aside, log, index(), shard, hashesOf(shard, topology), segment -> doneWith(segment, shard));
+    Remains remains =
+        new Remains(
+            aside,
+            log,
+            index(),
+            shard,
+            survivedBelow,
+            hashesOf(shard, topology),
+            segment -> doneWith(segment, shard));
+    pastTicks.put(shard, remains.pastTicks());
+    return remains;
   }
 
   boolean wasMoving(int shard) {

@@ -1,5 +1,6 @@
 package io.tidewater.log.salvage;
 
+import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
@@ -13,6 +14,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -33,6 +35,13 @@ final class OldStates {
   private static final String IN_DOUBT =
       "salvaged: this may be only the remembered ID of a job that had finished";
 
+  private static final String UNPROVEN =
+      "salvaged: this was found beside damage, and may be only part of another job's payload";
+
+  /** A tick that was due this long before a job was added had been made by then. */
+  private static final long TICK_LAG_MILLIS = 1_000;
+
+  private final Authenticity authenticity = new Authenticity();
   private final @Nullable ShardIndex index;
   private final TreeMap<Long, SpillFile> filesByFirst = new TreeMap<>();
   private final Roaring64Bitmap addedInLog = new Roaring64Bitmap();
@@ -44,17 +53,27 @@ final class OldStates {
   /** The index is known to list every unfinished job below this number. */
   private long listedBelow;
 
+  private Rows.@Nullable Shard shardRow;
+  private boolean knowsPlaces;
+  private Changes.@Nullable Range loggedRange;
+  private long lastEnqueuedAtMillis;
+
   OldStates(@Nullable Index oldIndex, int shard) {
     index = oldIndex == null ? null : new ShardIndex(oldIndex, shard);
     try {
       if (index != null) {
         index.forEachFile(row -> filesByFirst.put(row.first(), new SpillFile(row, 0)));
-        Rows.Shard shardRow = index.readShard();
+        shardRow = index.readShard();
+        if (shardRow != null && shardRow.range() != null) {
+          authenticity.know(shardRow.range().seal());
+        }
         long fileSum = filesByFirst.values().stream().mapToLong(file -> file.id()).sum();
         listedBelow =
             shardRow != null && Objects.equals(shardRow.fileSum(), fileSum)
                 ? shardRow.coldBelow()
                 : 0;
+        index.slots().recover(filesByFirst.values());
+        knowsPlaces = true;
       }
     } catch (IOException e) {
       LOG.warn("Finished jobs of shard {} may run again: {}", shard, e.getMessage());
@@ -66,12 +85,64 @@ final class OldStates {
     int end = EntryBuilder.recordsEnd(entry);
     for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
       addedInLog.addLong(JobRecords.sequenceAt(entry, at));
+      authenticity.know(JobRecords.sealAt(entry, at));
+      lastEnqueuedAtMillis =
+          Math.max(lastEnqueuedAtMillis, JobRecords.headAt(entry, at).enqueuedAtMillis());
     }
     Changes changes = EntryBuilder.changesOf(entry);
+    if (changes.range() != null) {
+      loggedRange = changes.range();
+      authenticity.know(loggedRange.seal());
+    }
     changes.statuses().forEach(job -> changedInLog.put(job.sequence(), job));
     for (long sequence : changes.finished()) {
       finishedInLog.addLong(sequence);
       changedInLog.remove(sequence);
+    }
+  }
+
+  Authenticity authenticity() {
+    return authenticity;
+  }
+
+  /** Every entry that makes a tick notes them all, so the last one in the log tells everything. */
+  PastTicks pastTicks(long logBase) {
+    PastTicks indexed = ticksIn(shardRow == null ? null : shardRow.range());
+    if (loggedRange != null || (shardRow != null && shardRow.checkpoint().index() >= logBase)) {
+      return indexed.with(ticksIn(loggedRange));
+    }
+    return lastEnqueuedAtMillis == 0
+        ? PastTicks.UNKNOWN
+        : new PastTicks(indexed.lastMillis(), lastEnqueuedAtMillis - TICK_LAG_MILLIS);
+  }
+
+  private static PastTicks ticksIn(Changes.@Nullable Range range) {
+    return new PastTicks(
+        range == null || range.ticked() == null ? Map.of() : range.ticked().lastMillis(), 0);
+  }
+
+  /** Like {@link #take}, for a record that may be only part of a payload. */
+  @Nullable Status takeUnproven(RecordScan.Found record) {
+    long sequence = record.sequence();
+    if (isInLog(sequence) || statusOf(sequence, record.job()) == null) {
+      return null;
+    }
+    Rows.Slot slot = slotOf(sequence);
+    if (slot == null) {
+      return dead(record.job(), UNPROVEN);
+    }
+    return slot.offset() == record.position() && slot.hash() == record.hash()
+        ? take(sequence, record.job())
+        : null;
+  }
+
+  private Rows.@Nullable Slot slotOf(long sequence) {
+    try {
+      List<Rows.Stored> rows =
+          index != null && knowsPlaces ? index.slots().locate(new long[] {sequence}) : List.of();
+      return rows.isEmpty() ? null : rows.getFirst().slot();
+    } catch (IOException _) {
+      return null;
     }
   }
 
@@ -130,7 +201,8 @@ final class OldStates {
   private @Nullable Status statusOf(long sequence, Job job) {
     SpillFile file = fileCovering(sequence);
     int bit = file == null ? 0 : file.bit(sequence);
-    if (finishedInLog.contains(sequence) || (file != null && !file.live().contains(bit))) {
+    if (finishedInLog.contains(sequence)
+        || (file != null ? !file.live().contains(bit) : sequence < listedBelow)) {
       return null;
     }
 

@@ -1,11 +1,17 @@
 package io.tidewater.log.salvage;
 
+import static io.tidewater.platform.SetAside.CONTROL_GROUP;
+
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
+import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.ShardIndex;
+import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.index.SpillNames;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
@@ -14,7 +20,6 @@ import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's unfinished and dead jobs out of set-aside files. Blocking. */
 public final class Remains {
-  private static final int CONTROL_GROUP = 0;
 
   private enum Source {
     KEPT_SEGMENT,
@@ -38,7 +42,11 @@ public final class Remains {
     DAMAGED_BATCH
   }
 
-  private record Part(Source source, Stretch stretch) {}
+  private record Part(Source source, RecordScan scan) {
+    Part(Source source, Stretch stretch, boolean framed) {
+      this(source, new RecordScan(stretch, framed));
+    }
+  }
 
   /**
    * Hears of each kept segment whose jobs of this shard are saved. Other shards may still need it.
@@ -49,11 +57,13 @@ public final class Remains {
 
   private final Disk disk;
   private final int shard;
+  private final long survivedBelow;
   private final SegmentListener segments;
   private final List<String> readSegments = new ArrayList<>();
   private final SetAside aside;
   private final LongPredicate ownsHash;
   private final OldStates states;
+  private final PastTicks pastTicks;
   private final ArrayDeque<Part> unread = new ArrayDeque<>();
   private final List<String> readFiles = new ArrayList<>();
 
@@ -63,9 +73,11 @@ public final class Remains {
       OldLog log,
       @Nullable Index index,
       int shard,
+      long survivedBelow,
       LongPredicate ownsHash,
       SegmentListener segments)
       throws IOException {
+    this.survivedBelow = survivedBelow;
     this.ownsHash = ownsHash;
     disk = aside.disk();
     this.aside = aside;
@@ -73,24 +85,58 @@ public final class Remains {
 
     this.segments = segments;
     this.shard = shard;
-    addWhole(Source.KEPT_SEGMENT, keptSegments(aside));
-    addWhole(Source.SPILL_FILE, filesOf(aside, shard));
+    addWhole(Source.KEPT_SEGMENT, keptSegments(aside), 0);
+    addWhole(Source.SPILL_FILE, filesOf(aside, shard), SpillFile.HEADER_BYTES);
     for (Stretch proposal : log.proposals(shard)) {
-      byte[] entry = read(disk, proposal);
+      byte[] entry = read(aside, proposal);
       states.apply(entry);
       if (JobRecords.anyIn(entry)) {
         long from = proposal.from() + EntryBuilder.RECORDS_AT;
         long to = proposal.from() + EntryBuilder.recordsEnd(entry);
-        unread.add(new Part(Source.LOG_ENTRY, new Stretch(proposal.file(), from, to)));
+        unread.add(new Part(Source.LOG_ENTRY, new Stretch(proposal.file(), from, to), true));
       }
     }
-    log.damaged().forEach(stretch -> unread.add(new Part(Source.DAMAGED_BATCH, stretch)));
+    for (Stretch proposal : log.damagedProposals()) {
+      unread.add(recordsOf(Source.DAMAGED_BATCH, proposal));
+    }
+    log.damaged().forEach(stretch -> unread.add(new Part(Source.DAMAGED_BATCH, stretch, false)));
+    if (lacksFirstEntries(log, index, shard)) {
+      log.headless().forEach(stretch -> unread.add(new Part(Source.DAMAGED_BATCH, stretch, false)));
+    }
+    pastTicks = states.pastTicks(log.base(shard));
   }
 
-  private void addWhole(Source source, List<String> names) throws IOException {
+  /** Whether the index shows that the log starts too late. */
+  static boolean lacksFirstEntries(OldLog log, @Nullable Index index, int shard) {
+    try {
+      Rows.Shard row = index == null ? null : new ShardIndex(index, shard).readShard();
+      return index != null
+          && (row == null ? 0 : row.checkpoint().index()) < log.neededCheckpoint(shard);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  PastTicks pastTicks() {
+    return pastTicks;
+  }
+
+  /** Leaves out the entry's changes, whose errors are text that a worker chose. */
+  private Part recordsOf(Source source, Stretch proposal) throws IOException {
+    byte[] start = aside.read(proposal.file(), proposal.from(), EntryBuilder.RECORDS_AT).array();
+    long from = proposal.from() + EntryBuilder.RECORDS_AT;
+    long to = Math.min(proposal.to(), proposal.from() + EntryBuilder.recordsEnd(start));
+    return new Part(source, new Stretch(proposal.file(), from, Math.max(from, to)), true);
+  }
+
+  private void addWhole(Source source, List<String> names, int from) throws IOException {
     for (String name : names) {
       try (DiskFile file = disk.open(name)) {
-        unread.add(new Part(source, new Stretch(name, 0, file.size())));
+        Part part = new Part(source, new Stretch(name, from, Math.max(from, file.size())), true);
+        unread.add(part);
+        if (source == Source.SPILL_FILE) {
+          states.authenticity().accept(part.scan().firstSeal(aside));
+        }
       }
     }
   }
@@ -123,7 +169,7 @@ public final class Remains {
     OldLog log = new OldLog(aside.disk(), aside.folder());
     for (int group : log.groups()) {
       for (Stretch proposal : group == CONTROL_GROUP ? List.<Stretch>of() : log.proposals(group)) {
-        if (JobRecords.anyIn(read(aside.disk(), proposal))) {
+        if (JobRecords.anyIn(read(aside, proposal))) {
           return false;
         }
       }
@@ -131,12 +177,10 @@ public final class Remains {
     return log.damaged().isEmpty();
   }
 
-  private static byte[] read(Disk disk, Stretch stretch) throws IOException {
-    byte[] bytes = new byte[(int) (stretch.to() - stretch.from())];
-    try (DiskFile file = disk.open(stretch.file())) {
-      file.read(stretch.from(), ByteBuffer.wrap(bytes));
-    }
-    return bytes;
+  private static byte[] read(SetAside aside, Stretch stretch) throws IOException {
+    return aside
+        .read(stretch.file(), stretch.from(), (int) (stretch.to() - stretch.from()))
+        .array();
   }
 
   /** A shard's spill files there, oldest first. */
@@ -189,48 +233,62 @@ public final class Remains {
     List<JobView> jobs = new ArrayList<>();
     for (long left = bytes; left > 0 && hasNext(); ) {
       Part part = unread.remove();
+      Stretch stretch = part.scan().stretch();
       if (part.source() == Source.KEPT_SEGMENT) {
-        unfold(part.stretch());
+        unfold(stretch.file());
         continue;
       }
-      Stretch rest;
-      try (DiskFile file = disk.open(part.stretch().file())) {
-        rest =
-            RecordScan.next(
-                file,
-                part.stretch(),
-                (int) left,
-                (sequence, job) -> {
-                  JobKey key = new JobKey(JobKey.hashOf(job.id()), sequence);
-                  Status status =
-                      isTakenFrom(part.source(), key) ? states.take(sequence, job) : null;
-                  if (status != null) {
-                    jobs.add(status.viewOf(key, job));
-                  }
-                });
-      }
-      left -= rest.from() - part.stretch().from();
-      if (rest.from() < rest.to()) {
+      RecordScan rest =
+          part.scan().next(aside, (int) left, record -> take(part.source(), record, jobs));
+      left -= rest.stretch().from() - stretch.from();
+      if (!rest.isDone()) {
         unread.addFirst(new Part(part.source(), rest));
       } else if (part.source() == Source.SPILL_FILE) {
-        readFiles.add(rest.file());
+        readFiles.add(stretch.file());
       } else if (part.source() == Source.END_OF_KEPT_SEGMENT) {
-        readSegments.add(rest.file());
+        readSegments.add(stretch.file());
       }
     }
     return jobs;
   }
 
+  private void take(Source source, RecordScan.Found record, List<JobView> jobs) {
+    JobKey key = new JobKey(record.hash(), record.sequence());
+    if (record.framed() && (source == Source.SPILL_FILE || source == Source.KEPT_ENTRY)) {
+      states.authenticity().know(record.seal());
+    } else if (record.framed()) {
+      states.authenticity().accept(record.seal());
+    }
+    boolean survived = key.sequence() < survivedBelow && ownsHash.test(key.hash());
+    if (survived || !isTakenFrom(source, key)) {
+      return;
+    }
+    Status status =
+        switch (states.authenticity().of(record)) {
+          case REAL -> states.take(record.sequence(), record.job());
+          case UNKNOWN -> states.takeUnproven(record);
+          case FORGED -> null;
+        };
+    if (status != null) {
+      jobs.add(status.viewOf(key, record.job()));
+    }
+  }
+
   /** Puts a kept segment's parts next in line. */
-  private void unfold(Stretch whole) throws IOException {
-    OldSegment segment = new OldSegment(disk, whole.file());
-    unread.addFirst(new Part(Source.END_OF_KEPT_SEGMENT, new Stretch(whole.file(), 0, 0)));
+  private void unfold(String name) throws IOException {
+    OldSegment segment = new OldSegment(disk, name);
+    List<Part> parts = new ArrayList<>();
+    for (Stretch proposal : segment.proposals(shard)) {
+      parts.add(recordsOf(Source.KEPT_ENTRY, proposal));
+    }
+    for (Stretch proposal : segment.damagedProposals()) {
+      parts.add(recordsOf(Source.DAMAGED_KEPT_BATCH, proposal));
+    }
     segment
         .damaged()
-        .forEach(stretch -> unread.addFirst(new Part(Source.DAMAGED_KEPT_BATCH, stretch)));
-    for (Stretch proposal : segment.proposals(shard).reversed()) {
-      unread.addFirst(new Part(Source.KEPT_ENTRY, proposal));
-    }
+        .forEach(stretch -> parts.add(new Part(Source.DAMAGED_KEPT_BATCH, stretch, false)));
+    parts.add(new Part(Source.END_OF_KEPT_SEGMENT, new Stretch(name, 0, 0), false));
+    parts.reversed().forEach(unread::addFirst);
   }
 
   private boolean isTakenFrom(Source source, JobKey key) {

@@ -4,11 +4,11 @@ import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.SetAside;
-import io.tidewater.protocol.JobKey;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -66,18 +66,16 @@ final class ReplacedFiles {
 
   private boolean isBelow(String name, List<Stretch> stretches, LongPredicate counts, long below)
       throws IOException {
-    RecordScan.Visitor note =
-        (sequence, job) -> {
-          if (counts.test(JobKey.hashOf(job.id()))) {
-            highestSeen.merge(name, sequence, Math::max);
+    Consumer<RecordScan.Found> note =
+        record -> {
+          if (counts.test(record.hash())) {
+            highestSeen.merge(name, record.sequence(), Math::max);
           }
         };
-    try (DiskFile file = aside.disk().open(name)) {
-      for (Stretch stretch : stretches) {
-        Stretch rest = stretch;
-        while (rest.from() < rest.to() && mayBeBelow(name, below)) {
-          rest = RecordScan.next(file, rest, SCAN_BYTES, note);
-        }
+    for (Stretch stretch : stretches) {
+      RecordScan rest = new RecordScan(stretch, /* framed= */ false);
+      while (!rest.isDone() && mayBeBelow(name, below)) {
+        rest = rest.next(aside, SCAN_BYTES, note);
       }
     }
     return mayBeBelow(name, below);

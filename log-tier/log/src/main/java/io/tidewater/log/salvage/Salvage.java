@@ -2,10 +2,15 @@ package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
+import io.tidewater.consensus.state.Membership;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.store.Refill;
+import io.tidewater.log.store.index.Rows;
+import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
+import io.tidewater.platform.Index;
 import io.tidewater.platform.Platform;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
@@ -16,15 +21,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks after a node's set-aside replicas. Their state never votes or leads. Their jobs go back in
  * through each shard's leader, and only if the shard went on without them.
  */
-public final class Salvage {
+public final class Salvage implements Refill {
   /** Many elections. A shard that has not answered by then probably needs this node's replica. */
   private static final long ANSWER_MILLIS = 5_000;
 
@@ -34,6 +41,14 @@ public final class Salvage {
   private final SetAsideSize size;
   private final long startMillis;
   private final List<ShardSalvage> pending = new ArrayList<>();
+  private final List<Folder> folders = new ArrayList<>();
+  private final Set<Integer> aboutToBeCut = new TreeSet<>();
+  private final Map<Integer, Long> neededCheckpoints = new TreeMap<>();
+  private final Map<Integer, Long> lastTerms = new TreeMap<>();
+  private boolean outOfRoom;
+
+  /** What is remembered of a set-aside folder, also once it is gone. */
+  private record Folder(Map<Integer, PastTicks> ticks, Map<Integer, ShardSalvage> unfinished) {}
 
   /** Reads what is set aside, and empties the replicas that had diverged. Blocks. */
   public Salvage(
@@ -42,22 +57,101 @@ public final class Salvage {
     this.platform = platform;
     this.consensus = consensus;
     this.topology = topology;
+    for (int group : consensus.groupsOnDisk()) {
+      neededCheckpoints.put(group, consensus.neededCheckpoint(group));
+    }
+    neededCheckpoints.remove(SetAside.CONTROL_GROUP);
     for (SetAside aside : SetAside.on(platform.disk())) {
       aside.diverged().forEach(consensus::remove);
+      aboutToBeCut.addAll(aside.aboutToBeCut());
       OldFiles files = new OldFiles(aside);
-      files
-          .shards()
-          .forEach(shard -> pending.add(new ShardSalvage(platform, files, shard, batchBytes)));
+      Folder folder = new Folder(files.pastTicks(), new TreeMap<>());
+      folders.add(folder);
+      for (int shard : files.shards()) {
+        pending.add(new ShardSalvage(platform, files, shard, batchBytes));
+        folder.unfinished.put(shard, pending.getLast());
+
+        lastTerms.merge(shard, files.lastTerm(shard), Math::max);
+      }
+      neededCheckpoints
+          .keySet()
+          .removeIf(shard -> files.tookIndexOf(shard, consensus.lastTerm(shard)));
     }
     size = new SetAsideSize(platform);
     startMillis = platform.clock().monotonicMillis();
   }
 
   /**
-   * Frees what it safely can for a new write-ahead log. Only a node that has started can learn that
-   * the rest may go. Blocks.
+   * Recovers the write-ahead log, with room for a new one or for a copy of a damaged one. Blocks.
    */
-  public static void makeRoomToStart(Ballast ballast) throws IOException {
+  public static Consensus recoverLog(Ballast ballast, long walBytesMax) throws IOException {
+    makeRoomToStart(ballast);
+    try {
+      return new Consensus(ballast.platform(), walBytesMax);
+    } catch (SetAside.NoRoomException e) {
+      if (hasPeers(ballast.platform().index())) {
+        // Moving it takes no room, and the peers supply what the node then lacks.
+        throw new DamagedIndexException(
+            "the write-ahead log is damaged, and there is no room to copy it");
+      }
+      throw e;
+    }
+  }
+
+  private static boolean hasPeers(Index index) throws IOException {
+    boolean any = false;
+    for (int shard : ShardIndex.shardsIn(index)) {
+      Rows.Shard row = new ShardIndex(index, shard).readShard();
+      any |= row != null && Membership.decode(row.checkpoint().membership()).from().size() > 2;
+    }
+    return any;
+  }
+
+  /** By shard, how far its index must reach for its log to go on from it, as the node starts. */
+  public Map<Integer, Long> neededCheckpoints() {
+    return neededCheckpoints;
+  }
+
+  /**
+   * An only copy that went on from a hole in its log would undo all that happened to its jobs after
+   * the hole. So it is salvaged whole. This comes before the node writes anything.
+   */
+  public void beforeOpening() {
+    Set<Integer> cut = new TreeSet<>(aboutToBeCut);
+    aboutToBeCut.clear();
+    cut.removeIf(shard -> !isOnlyCopy(shard));
+    if (!cut.isEmpty()) {
+      throw new UncheckedIOException(
+          new DamagedIndexException("the only log of shards " + cut + " is damaged", cut));
+    }
+  }
+
+  @Override
+  public boolean holdsJobsOf(int shard) {
+    // With no room, the salvage goes on only as jobs finish.
+    return holdsUp(shard) && !outOfRoom;
+  }
+
+  @Override
+  public @Nullable PastTicks pastTicksOf(int shard) {
+    PastTicks known = null;
+    for (Folder folder : isOnlyCopy(shard) ? folders : List.<Folder>of()) {
+      PastTicks read = folder.ticks.get(shard);
+
+      if (read != null) {
+        known = known == null ? read : known.with(read);
+      } else if (folder.unfinished.containsKey(shard)) {
+        return null;
+      }
+    }
+    return known != null ? known : PastTicks.UNKNOWN;
+  }
+
+  /**
+   * Frees what it safely can for a new write-ahead log. Only a node that has started can learn that
+   * the rest may go.
+   */
+  private static void makeRoomToStart(Ballast ballast) throws IOException {
     Disk disk = ballast.platform().disk();
     if (SetAside.on(disk).isEmpty()) {
       return;
@@ -97,13 +191,18 @@ public final class Salvage {
   }
 
   /** {@code groups} are this node's open replicas. */
-  public void tick(Map<Integer, Group> groups) {
+  public void tick(Map<Integer, Group> groups, boolean isOutOfRoom) {
+    outOfRoom = isOutOfRoom;
+    aboutToBeCut.clear();
     setAsideIfDiverged(groups);
+    folders.forEach(folder -> folder.unfinished.values().removeIf(ShardSalvage::isDone));
     size.tick(pending.removeIf(ShardSalvage::isDone) || isRunning());
     for (ShardSalvage each : pending) {
       Group group = groups.get(each.shard());
       if (group != null) {
         each.protect(group);
+        // A shard that starts again empty would otherwise count its accepted losses from none.
+        consensus.recallTerm(each.shard(), lastTerms.getOrDefault(each.shard(), 0L));
       }
       if (group != null
           && each.awaitsEmptyShard()
@@ -151,7 +250,7 @@ public final class Salvage {
   }
 
   /** Empty unless files of the shard are set aside here. */
-  public String describe(int shard, boolean outOfRoom) {
+  public String describe(int shard) {
     return pending.stream()
         .filter(each -> each.shard() == shard)
         .map(each -> each.describe(outOfRoom))

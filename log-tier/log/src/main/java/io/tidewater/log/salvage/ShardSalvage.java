@@ -8,6 +8,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ final class ShardSalvage {
   private boolean busy;
   private boolean moving;
   private long replacedBelow = 1;
+  private long survivedBelow;
   private long notBeforeMillis = Long.MIN_VALUE;
 
   ShardSalvage(Platform platform, OldFiles files, int shard, int batchBytes) {
@@ -144,6 +146,7 @@ final class ShardSalvage {
     switch (answer) {
       case LogMessage.Restored restored -> delivery.receive(restored);
       case LogMessage.LossAnswer loss when stage == Stage.ASKING && loss.id() == queryId -> {
+        survivedBelow = Objects.requireNonNullElse(loss.survivedBelow(), 0L);
         stage = loss.lossAccepted() ? Stage.SALVAGING : Stage.DELETING;
         LOG.info(
             loss.lossAccepted()
@@ -159,7 +162,7 @@ final class ShardSalvage {
   private void salvage(Topology topology) {
     Remains reading = remains;
     if (reading == null) {
-      inBackground(() -> files.read(shard, topology), opened -> remains = opened);
+      inBackground(() -> files.read(shard, survivedBelow, topology), opened -> remains = opened);
     } else if (!delivery.isDone()) {
       delivery.sendIfDue(topology);
     } else if (reading.hasNext()) {

@@ -6,11 +6,13 @@ import io.tidewater.log.store.files.RecordReader.Extent;
 import io.tidewater.log.store.ids.IdTable;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Background;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a store's damaged records, and replaces them with a peer's. */
@@ -32,12 +34,61 @@ public final class Damage {
    * Some jobs that need a peer's copy now; none while memory holds as many as one rewrite takes.
    */
   public long[] wanted(int count) {
-    store
-        .damaged()
-        .removeIf(sequence -> !store.contains(sequence) || store.loose().get(sequence) != null);
+    forgetSettled();
     return store.loose().bytes() > store.storage().fileBytesMax()
         ? new long[0]
         : store.damaged().stream().limit(count).mapToLong(Long::longValue).toArray();
+  }
+
+  private void forgetSettled() {
+    store.damaged().stream()
+        .filter(sequence -> !store.contains(sequence) || store.loose().get(sequence) != null)
+        .toList()
+        .forEach(store::noteMended);
+  }
+
+  /**
+   * For an only copy: reads some damaged records again, since a read may have failed in passing.
+   * Each is then whole or ruined, unless the disk still fails.
+   */
+  public void recheck(int count, Runnable done) {
+    forgetSettled();
+    List<Extent> extents = new ArrayList<>();
+    LongArrayList cold = new LongArrayList();
+    store.damaged().stream()
+        .filter(sequence -> !store.isRuined(sequence))
+        .limit(count)
+        .forEach(sequence -> {
+          if (store.hot().contains(sequence)) {
+            extents.add(Extent.of(store.hot().get(sequence)));
+          } else {
+            cold.addLong(sequence);
+          }
+        });
+    List<Long> whole = new ArrayList<>();
+    store
+        .gate()
+        .run(
+            Background.Pool.MAINTENANCE,
+            () -> {
+              store
+                  .index()
+                  .slots()
+                  .locate(cold.toLongArray())
+                  .forEach(row -> extents.add(Extent.of(row)));
+              try {
+                return store
+                    .reader()
+                    .readForGood(extents, (extent, _, _) -> whole.add(extent.sequence()));
+              } catch (UncheckedIOException _) {
+                return List.<Long>of();
+              }
+            },
+            ruined -> {
+              whole.forEach(store::noteMended);
+              ruined.stream().filter(store.damaged()::contains).forEach(store.ruined()::add);
+              done.run();
+            });
   }
 
   public int count() {
@@ -48,8 +99,9 @@ public final class Damage {
   public void mend(byte[] record) {
     long sequence = JobRecords.sequenceAt(record, 0);
     if (JobRecords.isIntact(record, 0, record.length, sequence)
-        && store.damaged().remove(sequence)
+        && store.damaged().contains(sequence)
         && store.contains(sequence)) {
+      store.noteMended(sequence);
       store.loose().put(sequence, record);
     }
   }

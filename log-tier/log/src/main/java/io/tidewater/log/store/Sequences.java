@@ -2,6 +2,7 @@ package io.tidewater.log.store;
 
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.SpillFile;
+import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -47,10 +48,33 @@ public final class Sequences {
     }
   }
 
+  /** The cluster format from which every node can walk past the gap before a later life. */
+  public static final int LIVES_FORMAT = 4;
+
+  private static final long LIFE_SPAN = 1L << 40;
+  private static final int LIVES_MAX = 255;
+
   private final ShardStore store;
 
   public Sequences(ShardStore store) {
     this.store = store;
+  }
+
+  /**
+   * The first number of a shard that starts again empty. Old files and old leases still have the
+   * numbers of its last life, which must not come to mean other jobs.
+   */
+  public static long firstOfNewLife(RandomGenerator random) {
+    return random.nextInt(1, LIVES_MAX) * LIFE_SPAN;
+  }
+
+  /** Whether the shard has given out this number since it last started empty. */
+  public boolean isUsed(long sequence) {
+    return sequence >= firstOfLife() && sequence < store.nextSequence();
+  }
+
+  private long firstOfLife() {
+    return store.nextSequence() / LIFE_SPAN * LIFE_SPAN;
   }
 
   /** Up to {@code count} numbers, ascending, in a range; fewer only if there are no more. */
@@ -91,8 +115,14 @@ public final class Sequences {
     return found.toLongArray();
   }
 
-  /** An end for a range from here that {@link #bitmap} covers in a millisecond or so. */
+  /**
+   * An end for a range from here that {@link #bitmap} covers in a millisecond or so. A longer one
+   * than a file can span has no job.
+   */
   public long endOfStretch(long from) {
+    if (from < firstOfLife() && list(Kind.ALL, from, firstOfLife(), 1).length == 0) {
+      return firstOfLife();
+    }
     long end = Math.min(store.nextSequence(), from + SpillFile.SPAN_MAX);
     return store.cold().filesByFirst().tailMap(from, false).keySet().stream()
         .skip(FILES_PER_STRETCH_MAX)

@@ -3,6 +3,7 @@ package io.tidewater.log.store;
 import static io.tidewater.platform.Invariant.check;
 
 import io.tidewater.consensus.Checkpoint;
+import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.store.cold.ColdJobs;
 import io.tidewater.log.store.cold.ColdLanes;
 import io.tidewater.log.store.cold.DueCounts;
@@ -13,6 +14,7 @@ import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.entry.Survival;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.files.LooseRecords;
 import io.tidewater.log.store.files.ReadGate;
@@ -34,6 +36,7 @@ import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +61,10 @@ public final class ShardStore {
   private final ColdJobs cold;
   private final LooseRecords loose = new LooseRecords();
   private final Set<Long> damaged = new TreeSet<>();
+
+  /** Those of the damaged records that no later read will bring back. */
+  private final Set<Long> ruined = new HashSet<>();
+
   private final ReadGate gate;
   private final RecordReader reader;
   private final ReadAhead readAhead;
@@ -82,6 +89,9 @@ public final class ShardStore {
   private final FenceTable fences;
   private Changes.@Nullable Range range;
   private long nextSequence = 1;
+  private Survival committed = new Survival(0, 0);
+  private long lastPlaceholder;
+  private long mends;
 
   public ShardStore(Storage storage, int shard) {
     this.storage = storage;
@@ -172,6 +182,7 @@ public final class ShardStore {
             durable.outcomes(),
             durable.fences()),
         0);
+    committed = new Survival(Epochs.of(durable.checkpoint().term()), durable.coldBelow());
     cold.lanes().recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
 
@@ -218,7 +229,13 @@ public final class ShardStore {
         if (walPosition == NOT_IN_WAL) {
           loose.put(sequence, Arrays.copyOfRange(entry, offset, offset + length));
         }
-        hot.add(sequence, JobRecords.headAt(entry, offset), length, logIndex, walPosition + offset);
+        JobRecords.Head head = JobRecords.headAt(entry, offset);
+        long hash = JobRecords.hashAt(entry, offset, head);
+        hot.add(sequence, head, hash, length, logIndex, walPosition + offset);
+        if (head.id().length == 0) {
+          lastPlaceholder = sequence;
+          damaged.add(sequence);
+        }
         if (listener != null) {
           listener.added(Objects.requireNonNull(hot.ref(sequence)));
         }
@@ -408,6 +425,15 @@ public final class ShardStore {
     return range;
   }
 
+  /** As of the last entry that was applied in the epoch in which it was proposed. */
+  public Survival committed() {
+    return committed;
+  }
+
+  public void noteCommittedIn(long epoch) {
+    committed = new Survival(epoch, nextSequence);
+  }
+
   public long nextSequence() {
     return nextSequence;
   }
@@ -421,6 +447,35 @@ public final class ShardStore {
     check(row.coldBelow() >= durable.coldBelow(), "a cold job never turns hot", shard);
     check(row.format() >= durable.format(), "the format never goes back", shard);
     durable = row;
+  }
+
+  /** Whether the job's record, or that of its newest payload, failed when it was last read. */
+  public boolean isDamaged(JobRef job) {
+    return !damaged.isEmpty()
+        && damaged.contains(Objects.requireNonNullElse(job.version(), job.sequence()));
+  }
+
+  Set<Long> ruined() {
+    return ruined;
+  }
+
+  public boolean isRuined(long sequence) {
+    return ruined.contains(sequence);
+  }
+
+  /** It grows whenever a job is no longer {@linkplain #isDamaged damaged}. */
+  public long mends() {
+    return mends;
+  }
+
+  void noteMended(long sequence) {
+    ruined.remove(sequence);
+    mends += damaged.remove(sequence) && contains(sequence) ? 1 : 0;
+  }
+
+  /** A placeholder has no ID, and is found by its hash only once it is cold. */
+  public boolean hasHotPlaceholder() {
+    return lastPlaceholder != 0 && hot.contains(lastPlaceholder);
   }
 
   public void noteDamaged(Collection<Long> sequences) {

@@ -79,8 +79,7 @@ public final class Node implements Side {
     Platform platform = ballast.platform();
     this.self = platform.self();
     this.settings = settings;
-    Salvage.makeRoomToStart(ballast);
-    consensus = new Consensus(platform, LogTier.walBytesFor(settings.diskQuotaBytes()));
+    consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(settings.diskQuotaBytes()));
     relays = new RelayTier(platform, settings.logMemoryBytes() / 4);
     log =
         new LogTier(

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param statuses cold jobs with new statuses
  * @param touched files with finished jobs or new statuses, and those to rewrite
  * @param rewrite neighbouring files to be replaced by one
+ * @param onlyCopy no peer could supply a record that it fails to read
  */
 record CheckpointPlan(
     Rows.Shard shard,
@@ -29,7 +30,8 @@ record CheckpointPlan(
     List<SpillFile> rewrite,
     SlotTables.Step slots,
     ColdIds.Step ids,
-    DueCounts.Step due) {
+    DueCounts.Step due,
+    boolean onlyCopy) {
   /** Only the final numbers of {@code file} may be read in the background. */
   record Touched(SpillFile file, SpillFile copy) {}
 }

@@ -216,7 +216,7 @@ final class CheckpointWriter {
         file.absorb(old.copy());
       }
     }
-    SpillWriter writer = new SpillWriter(store, file.id());
+    SpillWriter writer = new SpillWriter(store, file.id(), plan.onlyCopy());
     for (Rows.Stored stored : survivors) {
       Rows.Slot slot = stored.slot();
       writer.add(
@@ -241,7 +241,7 @@ final class CheckpointWriter {
             spill.bytes(),
             spill.kept(),
             0);
-    SpillWriter writer = new SpillWriter(store, file.id());
+    SpillWriter writer = new SpillWriter(store, file.id(), plan.onlyCopy());
     List<HotJob> jobs = spill.jobs();
     for (HotJob job : jobs) {
       list(job, file, writer);

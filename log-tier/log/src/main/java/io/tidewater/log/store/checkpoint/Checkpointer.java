@@ -111,6 +111,9 @@ public final class Checkpointer {
     if (running || afterStop != null || now < notBeforeMillis) {
       return;
     }
+    if (store.hasHotPlaceholder()) {
+      spillAll();
+    }
     if (!pace.isResting() || chooser.isPressed() || toInstall != null) {
       startIfDue(now);
     }
@@ -219,7 +222,8 @@ public final class Checkpointer {
             rewrite,
             slots,
             ids,
-            due);
+            due,
+            group.voters().size() == 1);
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     platform

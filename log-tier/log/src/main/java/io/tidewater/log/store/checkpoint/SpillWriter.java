@@ -2,6 +2,7 @@ package io.tidewater.log.store.checkpoint;
 
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.files.RecordReader;
 import io.tidewater.log.store.files.RecordReader.Extent;
 import io.tidewater.log.store.index.Columns;
 import io.tidewater.log.store.index.Rows;
@@ -39,10 +40,12 @@ final class SpillWriter {
 
   private final ShardStore store;
   private final long fileId;
+  private final boolean onlyCopy;
   private final List<Extent> sources = new ArrayList<>();
   private final List<Rows.Slot> unplaced = new ArrayList<>();
 
-  SpillWriter(ShardStore store, long fileId) {
+  SpillWriter(ShardStore store, long fileId, boolean onlyCopy) {
+    this.onlyCopy = onlyCopy;
     this.store = store;
     this.fileId = fileId;
   }
@@ -124,17 +127,11 @@ final class SpillWriter {
     CRC32C crc = new CRC32C();
     crc.update(image, 0, header.position());
     header.putInt((int) crc.getValue());
-    damaged.addAll(
-        store
-            .reader()
-            .read(
-                sources,
-                (extent, bytes, offset) ->
-                    System.arraycopy(
-                        bytes,
-                        offset,
-                        image,
-                        offsetOf(extent.sequence(), slots),
-                        extent.length())));
+    RecordReader.Visitor copy =
+        (extent, bytes, offset) ->
+            System.arraycopy(
+                bytes, offset, image, offsetOf(extent.sequence(), slots), extent.length());
+    RecordReader reader = store.reader();
+    damaged.addAll(onlyCopy ? reader.readForGood(sources, copy) : reader.read(sources, copy));
   }
 }

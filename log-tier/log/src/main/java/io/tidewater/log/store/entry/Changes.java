@@ -134,15 +134,44 @@ public record Changes(
    *
    * @param strays jobs that a split gave away are still here
    * @param ticked goes with the hashes, so that a split hands over both at once
+   * @param seal see {@link Seals}
+   * @param survival what the shard kept through its last accepted loss
    */
   public record Range(
-      long firstHash, long lastHash, boolean strays, @Extension(85) @Nullable Ticked ticked) {
+      long firstHash,
+      long lastHash,
+      boolean strays,
+      @Extension(85) @Nullable Ticked ticked,
+      @Extension(130) @Nullable Long seal,
+      @Extension(131) @Nullable Survival survival) {
     public boolean contains(long hash) {
       return hash >= firstHash && hash <= lastHash;
     }
 
     public Range with(Ticked later) {
-      return new Range(firstHash, lastHash, strays, later);
+      return new Range(firstHash, lastHash, strays, later, seal, survival);
+    }
+
+    public Range with(Survival kept) {
+      return new Range(firstHash, lastHash, strays, ticked, seal, kept);
+    }
+
+    public Range withSeal(long drawn) {
+      return new Range(firstHash, lastHash, strays, ticked, drawn, survival);
+    }
+
+    /** A shard draws its seal as soon as the cluster has that format. */
+    public boolean isInFormatFour() {
+      return seal != null;
+    }
+
+    public Range endingAt(long last, boolean withStrays) {
+      return new Range(firstHash, last, withStrays, ticked, seal, survival);
+    }
+
+    /** For the child of a split, which has a history of its own. */
+    public Range part(long first, long last) {
+      return new Range(first, last, false, ticked, seal, null);
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidewater.protocol.wire.Codec;
 import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a shard's log entry: where its records end, the records, then its {@link Changes}. */
 public final class EntryBuilder {
@@ -18,9 +19,9 @@ public final class EntryBuilder {
   private ByteBuf bytes = Unpooled.buffer().writeInt(0);
   private int lastRecordLength;
 
-  public void add(long sequence, Job job) {
+  public void add(long sequence, @Nullable Long seal, Job job) {
     int start = size();
-    JobRecords.append(bytes, sequence, job);
+    JobRecords.append(bytes, sequence, seal, job);
     lastRecordLength = size() - start;
   }
 

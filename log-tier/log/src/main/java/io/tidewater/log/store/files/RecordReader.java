@@ -1,12 +1,14 @@
 package io.tidewater.log.store.files;
 
 import io.tidewater.consensus.WalReader;
+import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.hot.HotJobs;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SpillNames;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.ReadableFile;
+import io.tidewater.platform.Sectors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -78,19 +80,34 @@ public final class RecordReader {
 
   /** Returns the numbers of the records that are damaged or cannot be read. */
   public List<Long> read(List<Extent> extents, Visitor visitor) {
+    return read(extents, visitor, /* forGood= */ false);
+  }
+
+  /**
+   * For the only copy of records that are about to leave their place. A disk that fails for a while
+   * stops the node, where {@link #read} would report damage.
+   */
+  public List<Long> readForGood(List<Extent> extents, Visitor visitor) {
+    return read(extents, visitor, /* forGood= */ true);
+  }
+
+  private List<Long> read(List<Extent> extents, Visitor visitor, boolean forGood) {
     List<Extent> stored = new ArrayList<>(extents.size());
+    List<Long> damaged = new ArrayList<>();
     for (Extent extent : extents) {
       byte[] record = loose.get(extent.sequence());
-      if (record != null) {
+      if (record != null && JobRecords.isIntact(record, 0, record.length, extent.sequence())) {
         visitor.visit(extent, record, 0);
+      } else if (record != null) {
+        damaged.add(extent.sequence());
       } else if (extent.position() >= 0) {
         stored.add(extent);
       }
     }
     stored.sort(Extent.BY_PLACE);
-    List<Long> damaged = new ArrayList<>();
+
     for (int from = 0; from < stored.size(); ) {
-      from = readFile(stored, from, visitor, damaged);
+      from = readFile(stored, from, visitor, damaged, forGood);
     }
     return damaged;
   }
@@ -141,7 +158,7 @@ public final class RecordReader {
   private int awaitFetch(Extent span) throws IOException {
     try (ReadableFile file =
         span.file() == IN_WAL ? null : open(SpillNames.of(shard, span.file()))) {
-      fill(file, span.end() - 1, ByteBuffer.allocate(1));
+      fill(file, span.file(), span.end() - 1, ByteBuffer.allocate(1), /* forGood= */ false);
     }
     return span.length();
   }
@@ -160,7 +177,8 @@ public final class RecordReader {
   }
 
   /** Reads those that lie in the same file as the first, and returns where they end. */
-  private int readFile(List<Extent> extents, int first, Visitor visitor, List<Long> damaged) {
+  private int readFile(
+      List<Extent> extents, int first, Visitor visitor, List<Long> damaged, boolean forGood) {
     long id = extents.get(first).file();
     try (ReadableFile file = id == IN_WAL ? null : open(SpillNames.of(shard, id))) {
       byte[] span = SPANS.get();
@@ -170,7 +188,7 @@ public final class RecordReader {
         long start = extents.get(from).position();
         int length = (int) (extents.get(to - 1).end() - start);
         span = span.length < length ? new byte[length] : span;
-        int filled = fill(file, start, ByteBuffer.wrap(span, 0, length));
+        int filled = fill(file, id, start, ByteBuffer.wrap(span, 0, length), forGood);
         for (Extent extent : extents.subList(from, to)) {
           int offset = (int) (extent.position() - start);
           if (offset + extent.length() <= filled
@@ -192,13 +210,18 @@ public final class RecordReader {
   }
 
   /** An unreadable sector is damage like any other, which a peer can mend. */
-  private int fill(@Nullable ReadableFile file, long position, ByteBuffer into) {
+  private int fill(
+      @Nullable ReadableFile open, long id, long position, ByteBuffer into, boolean forGood)
+      throws IOException {
+    ReadableFile file = open != null ? open : wal.fileOf(position);
+    long offset = open != null ? position : WalSegments.offsetOf(position);
+    if (forGood) {
+      String name = open != null ? SpillNames.of(shard, id) : "the write-ahead log";
+      Sectors.readForGood(disk, name, file, offset, into);
+      return into.position();
+    }
     try {
-      if (file == null) {
-        wal.read(position, into);
-      } else {
-        file.read(position, into);
-      }
+      Sectors.read(file, offset, into);
     } catch (IOException e) {
       LOG.warn("cannot read jobs of shard {}: {}", shard, e.toString());
     }

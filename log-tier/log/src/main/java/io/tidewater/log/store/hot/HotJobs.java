@@ -13,7 +13,6 @@ import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -78,14 +77,15 @@ public final class HotJobs {
     return lanes;
   }
 
-  public void add(long sequence, JobRecords.Head head, int length, long index, long walPosition) {
+  public void add(
+      long sequence, JobRecords.Head head, long hash, int length, long index, long walPosition) {
     if (pages.isEmpty() || pages.getLast().isFull()) {
       pages.add(new HotPage(sequence, rowsPerPage));
     }
     HotPage page = pages.getLast();
     int row = page.append(sequence, head.id());
     int lane = lanes.numberOf(head.queue(), head.type());
-    long hash = JobKey.hashOf(head.id());
+
     page.set(row, HASH, hash);
     page.set(row, WAL_POSITION, walPosition);
     page.set(row, ADDED_INDEX, index);

@@ -15,7 +15,8 @@ class EntryBuilderTest {
   private static byte[] entryOf(long nextSequence, long... sequences) {
     EntryBuilder builder = new EntryBuilder();
     LongStream.of(sequences)
-        .forEach(n -> builder.add(n, new Job("job-" + n, "q", "t", 1, 1, Map.of(), new byte[50])));
+        .forEach(
+            n -> builder.add(n, null, new Job("job-" + n, "q", "t", 1, 1, Map.of(), new byte[50])));
     return builder.finish(
         new Changes(List.of(), new long[] {4}, MARKS, List.of(), null, nextSequence));
   }

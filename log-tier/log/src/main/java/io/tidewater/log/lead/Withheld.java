@@ -1,0 +1,41 @@
+package io.tidewater.log.lead;
+
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Status;
+
+/**
+ * The jobs that the relay passes over for now: those that are damaged, which would stop their
+ * lanes, and all while a salvage refills the shard.
+ */
+final class Withheld {
+  private final ShardLeader leader;
+  private final ShardStore store;
+  private boolean all;
+  private long mendsSeen;
+
+  Withheld(ShardLeader leader) {
+    this.leader = leader;
+    store = leader.store;
+    all = isRefilling();
+    mendsSeen = store.mends();
+  }
+
+  /** A lease on a damaged job still has to be ended. */
+  boolean contains(JobRef job) {
+    return all || (store.isDamaged(job) && job.state() != Status.State.LEASED);
+  }
+
+  void tick() {
+    boolean released = (all && !isRefilling()) || mendsSeen != store.mends();
+    all = isRefilling();
+    mendsSeen = store.mends();
+    if (released && leader.isOpen()) {
+      leader.relay().rescan();
+    }
+  }
+
+  private boolean isRefilling() {
+    return store.storage().refill().holdsJobsOf(store.shard());
+  }
+}

@@ -1,0 +1,33 @@
+package io.tidewater.log.store;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard's leader needs to know of a salvage that refills its only copy. */
+public interface Refill {
+  /**
+   * The ticks that a shard had made before it lost its state: for each schedule, those through the
+   * later of two times.
+   */
+  record PastTicks(Map<String, Long> lastMillis, long allThroughMillis) {
+    /** Any tick of the past may have been made. */
+    public static final PastTicks UNKNOWN = new PastTicks(Map.of(), Long.MAX_VALUE);
+
+    public PastTicks with(PastTicks other) {
+      Map<String, Long> last = new HashMap<>(lastMillis);
+      other.lastMillis.forEach((name, millis) -> last.merge(name, millis, Math::max));
+      return new PastTicks(last, Math.max(allThroughMillis, other.allThroughMillis));
+    }
+
+    public long lastOf(String schedule) {
+      return Math.max(allThroughMillis, lastMillis.getOrDefault(schedule, 0L));
+    }
+  }
+
+  /** Whether jobs should wait. One that finished now could be salvaged a second time. */
+  boolean holdsJobsOf(int shard);
+
+  /** Null until the old files have been read. */
+  @Nullable PastTicks pastTicksOf(int shard);
+}
