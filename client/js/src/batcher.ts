@@ -11,6 +11,9 @@ const BATCH_CHARS_MAX = 2 << 20;
 /** Jobs go one batch at a time, which keeps them in order. */
 const BATCHES_MAX = { jobs: 1, outcomes: 4 };
 
+/** A batch of outcomes that takes longer no longer counts, so that it holds up no renewal. */
+const STRAGGLER_MS = 500;
+
 interface Item {
   json: string;
   serial: number;
@@ -24,6 +27,7 @@ interface Item {
 export class Batcher {
   readonly #waiting: Item[] = [];
   readonly #senders = new Set<Promise<void>>();
+  readonly #stragglers = new Set<Promise<void>>();
   readonly #fence: Fence | undefined;
   #taken = 0;
   #lastSerial = 0;
@@ -46,23 +50,42 @@ export class Batcher {
   }
 
   async flush(): Promise<void> {
-    while (this.#senders.size > 0) await Promise.all(this.#senders);
+    while (this.#senders.size + this.#stragglers.size > 0) await Promise.all([...this.#senders, ...this.#stragglers]);
   }
 
   #startSender(): void {
     // Starting after the caller's turn lets all that it sends share a batch.
     const sender: Promise<void> = Promise.resolve().then(async () => {
-      let open: Item[] = [];
-      let failures = 0;
-      while (this.#fill(open)) {
-        const count = open.length;
-        open = await this.#try(open);
-        if (open.length < count) failures = 0;
-        if (open.length > 0) await sleep(pauseMs(++failures));
+      for (let batch: Item[] = []; this.#fill(batch); batch = []) {
+        await (this.#fence ? this.#settle(batch) : this.#settleOrLeave(batch));
       }
       this.#senders.delete(sender);
     });
     this.#senders.add(sender);
+  }
+
+  #settleOrLeave(batch: Item[]): Promise<void> {
+    return new Promise((goOn) => {
+      const timer = setTimeout(goOn, STRAGGLER_MS);
+      const settling: Promise<void> = this.#settle(batch).then(() => {
+        this.#stragglers.delete(settling);
+        clearTimeout(timer);
+        goOn();
+      });
+      this.#stragglers.add(settling);
+    });
+  }
+
+  async #settle(batch: Item[]): Promise<void> {
+    let open = await this.#try(batch);
+    for (let failures = 1; open.length > 0; failures++) {
+      await sleep(pauseMs(failures));
+      // New jobs cannot go ahead of these, so they go with them.
+      if (this.#fence) this.#fill(open);
+      const count = open.length;
+      open = await this.#try(open);
+      if (open.length < count) failures = 0;
+    }
   }
 
   /** Adds waiting items as far as they fit, and returns whether the batch has any. */

@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from ._errors import Json, NotDone, TidewaterError, Unknown
 from ._fence import RESEND_S_MAX, Fence
@@ -18,6 +19,9 @@ BUFFER_BYTES_MAX = 64 << 20
 # Jobs go one batch at a time, which keeps them in order.
 SENDERS = {"jobs": 1, "outcomes": 2}
 
+# A batch of outcomes that takes longer no longer counts, so that it holds up no renewal.
+STRAGGLER_S = 0.5
+
 Verdict = Json | TidewaterError
 
 
@@ -28,6 +32,10 @@ class _Item:
     deadline: float
     done: Callable[[Verdict], None]
     may_be_done: bool = False
+
+
+class _Sender(threading.Thread):
+    """A thread that gives results, and so must never wait for one."""
 
 
 class Batcher:
@@ -45,18 +53,15 @@ class Batcher:
         self._last_serial = 0
         self._open_bytes = 0
         self._closed = False
-        self._senders = [
-            threading.Thread(target=self._send, name=f"tidewater-{field}", daemon=True) for _ in range(SENDERS[field])
-        ]
-        for sender in self._senders:
-            sender.start()
+        for _ in range(SENDERS[field]):
+            self._start(self._send)
 
     def send(self, value: Json, done: Callable[[Verdict], None]) -> None:
         """Blocks while the buffer is full. `done` runs on a sender's thread, and must not wait."""
         text = json.dumps(value).encode()
         with self._added:
             # A sender that waited for room would wait for itself.
-            while self._open_bytes > BUFFER_BYTES_MAX and threading.current_thread() not in self._senders:
+            while self._open_bytes > BUFFER_BYTES_MAX and not isinstance(threading.current_thread(), _Sender):
                 self._settled.wait()
             if self._closed:
                 raise NotDone("closed", "the client is closed")
@@ -75,20 +80,31 @@ class Batcher:
             self._added.notify_all()
         self.flush()
 
-    def _send(self) -> None:
-        batch: list[_Item] = []
-        failures = 0
-        while self._fill(batch):
-            count = len(batch)
-            batch = self._try(batch)
-            if len(batch) < count:
-                failures = 0
-            if batch:
-                failures += 1
-                time.sleep(pause_s(failures))
+    def _start(self, task: Callable[[], None]) -> _Sender:
+        sender = _Sender(target=task, name=f"tidewater-{self._field}", daemon=True)
+        sender.start()
+        return sender
 
-    def _fill(self, batch: list[_Item]) -> bool:
-        """Adds waiting items as far as they fit, and returns whether the batch has any."""
+    def _send(self) -> None:
+        while batch := self._fill([]):
+            if self._fence:
+                self._settle(batch)
+                continue
+            try:
+                self._start(partial(self._settle, batch)).join(STRAGGLER_S)
+            except RuntimeError:  # No thread can be had, as when the interpreter is exiting.
+                self._settle(batch)
+
+    def _settle(self, batch: list[_Item]) -> None:
+        failures = 0
+        while again := self._try(batch):
+            failures = 1 if len(again) < len(batch) else failures + 1
+            time.sleep(pause_s(failures))
+            # New jobs cannot go ahead of these, so they go with them.
+            batch = self._fill(again) if self._fence else again
+
+    def _fill(self, batch: list[_Item]) -> list[_Item]:
+        """Adds waiting items as far as they fit. It stays empty only once the client is closed."""
         size = sum(len(item.text) for item in batch)
         with self._added:
             self._added.wait_for(lambda: batch or self._waiting or self._closed)
@@ -97,7 +113,7 @@ class Batcher:
                 if batch and size > BATCH_BYTES_MAX:
                     break
                 batch.append(self._waiting.popleft())
-        return bool(batch)
+        return batch
 
     def _try(self, batch: list[_Item]) -> list[_Item]:
         """Returns the items that are to be sent again."""

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Results are passed on to other futures.
 public final class Leases {
+  private static final long PATIENCE_NANOS = 500_000_000;
+
   private static final long EXPANDED_BYTES_MAX = 10 << 20;
 
   /** A wait for jobs. */
@@ -124,6 +127,20 @@ public final class Leases {
    * or if the cluster refuses them all. Beside others, one that is forbidden is {@code STALE}.
    */
   public CompletableFuture<List<Outcome.Status>> report(List<Outcome> outcomes) {
+    return report(outcomes, false);
+  }
+
+  /**
+   * Likewise, but once an extension has its answer, the others get half a second more and are then
+   * {@code UNKNOWN}. A worker must hear of it before its lease ends, whichever shard is down.
+   */
+  public CompletableFuture<List<Outcome.Status>> reportWithPromptExtensions(
+      List<Outcome> outcomes) {
+    return report(outcomes, true);
+  }
+
+  private CompletableFuture<List<Outcome.Status>> report(
+      List<Outcome> outcomes, boolean promptExtensions) {
     List<Outcome> copy = List.copyOf(outcomes);
     for (Outcome outcome : copy) {
       Objects.requireNonNull(outcome.lease().key(), "lease");
@@ -137,9 +154,24 @@ public final class Leases {
     return engine.call(core -> {
       List<CompletableFuture<Outcome.Status>> results =
           copy.stream().map(each -> core.report(each).exceptionally(Leases::unanswered)).toList();
+      if (promptExtensions && results.size() > 1) {
+        endSoonAfterAnExtension(copy, results);
+      }
       return CompletableFuture.allOf(results.toArray(new CompletableFuture<?>[0]))
           .handle((all, thrown) -> statusesOf(results));
     });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The results carry any failure.
+  private void endSoonAfterAnExtension(
+      List<Outcome> outcomes, List<CompletableFuture<Outcome.Status>> results) {
+    CompletableFuture<?>[] extensions =
+        IntStream.range(0, outcomes.size())
+            .filter(i -> outcomes.get(i).action() == Outcome.Action.EXTEND)
+            .mapToObj(results::get)
+            .toArray(CompletableFuture<?>[]::new);
+    Runnable giveUp = () -> results.forEach(result -> result.complete(Outcome.Status.UNKNOWN));
+    CompletableFuture.anyOf(extensions).thenRun(() -> engine.after(PATIENCE_NANOS, giveUp));
   }
 
   /**

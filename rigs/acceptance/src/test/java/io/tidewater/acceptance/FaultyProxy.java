@@ -13,10 +13,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Stands before a node, and lets a test decide what becomes of each next POST. */
@@ -35,8 +37,10 @@ final class FaultyProxy implements AutoCloseable {
   }
 
   /** A request, which can reach the node at any time. */
-  interface Post {
-    Reply deliver();
+  record Post(String body, Supplier<Reply> delivery) {
+    Reply deliver() {
+      return delivery.get();
+    }
   }
 
   private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
@@ -44,6 +48,7 @@ final class FaultyProxy implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final HttpServer server;
   private final String node;
+  private volatile Fault otherwise = Post::deliver;
   private volatile long aheadMillis;
 
   FaultyProxy(String node) throws IOException {
@@ -62,6 +67,11 @@ final class FaultyProxy implements AutoCloseable {
     faults.add(fault);
   }
 
+  /** For the requests that {@link #next} has nothing for. */
+  void always(Fault fault) {
+    otherwise = fault;
+  }
+
   /** Makes it seem that the node's clock is ahead of the caller's. */
   void setNodeAhead(long millis) {
     aheadMillis = millis;
@@ -71,9 +81,10 @@ final class FaultyProxy implements AutoCloseable {
     try (exchange) {
       Reply reply = new Reply(200, "ok");
       if (exchange.getRequestMethod().equals("POST")) {
-        HttpRequest request = requestOf(exchange);
-        Fault fault = faults.poll();
-        reply = fault == null ? deliver(request) : fault.strike(() -> deliver(request));
+        byte[] sent = exchange.getRequestBody().readAllBytes();
+        HttpRequest request = requestOf(exchange, sent);
+        Fault fault = Objects.requireNonNullElse(faults.poll(), otherwise);
+        reply = fault.strike(new Post(new String(sent, UTF_8), () -> deliver(request)));
       }
       if (reply != null) {
         byte[] body = reply.body().getBytes(UTF_8);
@@ -86,10 +97,10 @@ final class FaultyProxy implements AutoCloseable {
     }
   }
 
-  private HttpRequest requestOf(HttpExchange exchange) throws IOException {
+  private HttpRequest requestOf(HttpExchange exchange, byte[] body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(node + exchange.getRequestURI()))
-            .POST(HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
     exchange
         .getRequestHeaders()
         .forEach((name, values) -> {

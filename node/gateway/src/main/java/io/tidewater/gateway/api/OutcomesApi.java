@@ -36,7 +36,10 @@ final class OutcomesApi {
                     : null,
             valid ->
                 call.cluster()
-                    .report(Batches.map(valid, item -> requireNonNull(item.outcome())))
+                    .client()
+                    .leases()
+                    .reportWithPromptExtensions(
+                        Batches.map(valid, item -> requireNonNull(item.outcome())))
                     .thenApply(statuses -> Batches.map(statuses, OutcomesApi::resultOf)))
         .thenApply(
             results -> BatchForms.reply("outcomes", results, OutcomesApi::formOf, Result::error));

@@ -1,0 +1,103 @@
+package io.tidewater.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import io.tidewater.client.Tidewater;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Outcomes for a shard that has no majority hold up no HTTP worker's other outcomes. */
+@ExtendWith(SharedCluster.class)
+class StoppedShardTest {
+  private static final Path INSTALLED =
+      Path.of("target", "clients-" + UUID.randomUUID()).toAbsolutePath();
+
+  /** A gateway's own timeout, which is how long a reply would otherwise wait. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final String queue = UUID.randomUUID().toString();
+
+  @BeforeAll
+  static void install() throws Exception {
+    ClientPackages.install(INSTALLED, "driver.mjs", "driver.py");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"node, driver.mjs", "python3, driver.py"})
+  void aClientGoesOnReportingWhileOutcomesAreUnanswered(
+      String interpreter, String driver, LocalCluster cluster) throws Exception {
+    Semaphore held = new Semaphore(0);
+    CountDownLatch ended = new CountDownLatch(1);
+    try (FaultyProxy proxy = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      proxy.always(post -> {
+        if (post.body().contains("complete")) {
+          held.release();
+          ended.await();
+        }
+        return post.deliver();
+      });
+      List<String> command =
+          List.of(interpreter, driver, "work", proxy.address(), queue, "8", "600000", "0");
+      try (Program worker = Program.start(INSTALLED, Map.of(), command)) {
+        for (int job = 0; job < 6; job++) {
+          new Api(cluster).enqueue(queue, "t", 1);
+          assertThat(held.tryAcquire(20, TimeUnit.SECONDS)).as(worker::text).isTrue();
+        }
+      } finally {
+        ended.countDown();
+      }
+    }
+  }
+
+  @Test
+  void aGatewayConfirmsExtensionsWithoutWaitingForThatShard(@TempDir Path directory)
+      throws Exception {
+    var settings =
+        new LocalCluster.Settings(directory).nodes(5).memoryBytes(512 << 20).quotaBytes(300 << 20);
+    try (LocalCluster cluster = LocalCluster.start(settings);
+        Tidewater client = Tidewater.connect(String.join(",", cluster.addresses()))) {
+      List<Integer> replicas = client.connected().join().map().shards().getFirst().replicas();
+      String survivor =
+          cluster.nodes().stream()
+              .filter(node -> node.id() == replicas.getFirst())
+              .findAny()
+              .orElseThrow()
+              .http();
+      Api api = new Api(HttpClient.newHttpClient(), List.of(survivor), List.of());
+      var jobs =
+          IntStream.range(0, 100)
+              .mapToObj(i -> Map.of("id", "job-" + i, "queue", queue, "type", "t"))
+              .toList();
+      api.post("/v1/jobs", "{'jobs':%s}", jobs).ok();
+      var extensions =
+          api.lease(queue, jobs.size()).stream()
+              .map(
+                  job -> Map.of("lease", job.get("lease"), "action", "extend", "lease_ms", 600_000))
+              .toList();
+      assertThat(api.post("/v1/outcomes", "{'outcomes':%s}", extensions).statuses())
+          .containsOnly("ok");
+      cluster.kill(replicas.get(1));
+      cluster.kill(replicas.get(2));
+
+      long startNanos = System.nanoTime();
+      assertThat(api.post("/v1/outcomes", "{'outcomes':%s}", extensions).statuses())
+          .contains("ok", "unknown");
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+    }
+  }
+}
