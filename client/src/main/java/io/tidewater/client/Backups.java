@@ -1,12 +1,5 @@
 package io.tidewater.client;
 
-import io.tidewater.protocol.Selection;
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.security.DigestInputStream;
-import java.util.HexFormat;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Restores;
 import io.tidewater.client.core.Sweep;
@@ -16,6 +9,7 @@ import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Selection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,11 +19,16 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -120,9 +119,14 @@ public final class Backups {
         JobPage page =
             engine.await(() -> engine.call(core -> core.sweep(sweep, JOBS_PER_PART, cursor)));
         List<JobView> views =
-            page.jobs().stream().filter(view -> !exceptQueues.contains(view.job().queue())).toList();
+            page.jobs().stream()
+                .filter(view -> !exceptQueues.contains(view.job().queue()))
+                .toList();
         List<BackupFile.Kept> jobs =
-            views.stream().filter(view -> !view.job().id().isEmpty()).map(BackupFile.Kept::of).toList();
+            views.stream()
+                .filter(view -> !view.job().id().isEmpty())
+                .map(BackupFile.Kept::of)
+                .toList();
         BackupFile.write(out, new BackupFile.Jobs(jobs));
         written += jobs.size();
         damaged += views.size() - jobs.size();
@@ -170,7 +174,8 @@ public final class Backups {
     start.limits().forEach(admin::putLimit);
     start
         .policies()
-        .forEach((name, policy) -> admin.changePolicy(name.queue(), name.type(), PolicyChange.restoring(policy)));
+        .forEach((name, policy) ->
+            admin.changePolicy(name.queue(), name.type(), PolicyChange.restoring(policy)));
 
     long sender = new SecureRandom().nextLong();
     Restores restores =
@@ -250,7 +255,8 @@ public final class Backups {
 
   private void requireFormat3() {
     if (!admin.topology().map().hasFormat(3)) {
-      throw refusal(ClusterMap.needsFormat("a backup with expiries, shared limits or schedules", 3));
+      throw refusal(
+          ClusterMap.needsFormat("a backup with expiries, shared limits or schedules", 3));
     }
   }
 

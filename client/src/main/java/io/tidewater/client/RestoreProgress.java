@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How far an unfinished restore has got, so that a merge can finish it without bringing back the
- * jobs that have run since. The cluster keeps that in the labels of a policy until the restore ends.
- * A place in a backup is known by the digest of all bytes before it.
+ * jobs that have run since. The cluster keeps that in the labels of a policy until the restore
+ * ends. A place in a backup is known by the digest of all bytes before it.
  */
 final class RestoreProgress {
   private static final String QUEUE = "tidewater.restore";

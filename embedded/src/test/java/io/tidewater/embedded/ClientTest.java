@@ -171,16 +171,19 @@ final class ClientTest {
         .changePolicy(
             queue, "*", new PolicyEdit().lease(Duration.ofMillis(500)).retries(Duration.ZERO));
     client.enqueue(job("t"));
-    try (Tidewater doomed = Tidewater.connect(NODE.address())) {
-      doomed
-          .worker(queue)
-          .onAnyAsync(got -> {
-            ran.add(got);
-            return new CompletableFuture<>();
-          })
-          .start();
-      assertThat(ran.take().attempt()).isEqualTo(1);
-      doomed.abort();
+    // The first two crashes may have been the fault of a job that this node knows nothing of.
+    for (int crashes = 0; crashes < 3; crashes++) {
+      try (Tidewater doomed = Tidewater.connect(NODE.address())) {
+        doomed
+            .worker(queue)
+            .onAnyAsync(got -> {
+              ran.add(got);
+              return new CompletableFuture<>();
+            })
+            .start();
+        assertThat(ran.take().attempt()).isEqualTo(1);
+        doomed.abort();
+      }
     }
     worker().onAny(ran::add).start();
     assertThat(ran.take().attempt()).isEqualTo(2);

@@ -8,10 +8,12 @@ import io.tidewater.protocol.message.Reply;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -35,6 +37,7 @@ final class Cluster {
   final ChannelPool channels = new ChannelPool();
   private final Dialer dialer;
   private final Consumer<Reply> unclaimed;
+  private final Set<String> workedQueues = new HashSet<>();
   private final List<Peer> seeds = new ArrayList<>();
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
   private final Map<Place, List<Integer>> rankings = new HashMap<>();
@@ -245,6 +248,16 @@ final class Cluster {
 
   void unclaimed(Reply reply) {
     unclaimed.accept(reply);
+  }
+
+  void noteWorkerOf(String queue) {
+    if (!worksOnSeveralQueues() && workedQueues.add(queue)) {
+      changed();
+    }
+  }
+
+  boolean worksOnSeveralQueues() {
+    return workedQueues.size() > 1;
   }
 
   void changed() {

@@ -70,6 +70,10 @@ final class Feeds {
   private List<Peer> lastWanted = List.of();
   private boolean shared;
   private boolean shrinking;
+
+  /** Whether jobs of several dispatchers run here, so that none sees all that a crash takes. */
+  private boolean hasOtherSources;
+
   private int referral;
   private int source;
   private long deliveredAtMillis;
@@ -82,6 +86,7 @@ final class Feeds {
     this.demand = demand;
     this.owner = owner;
     lot = cluster.random.nextInt();
+    cluster.noteWorkerOf(demand.queue());
     retry =
         cluster.scheduler.alarm(() -> {
           refusing.clear();
@@ -108,6 +113,7 @@ final class Feeds {
       ranking = present;
       referral = 0;
     }
+    hasOtherSources |= width > 1 || cluster.worksOnSeveralQueues();
     boolean shares =
         !stopping && width > 1 && demand.count() >= QueueLoad.LARGE_WORKER_SLOTS * width;
     List<Peer> wanted;
@@ -292,6 +298,7 @@ final class Feeds {
 
     private boolean resized;
     private boolean hasDelivered;
+    private boolean toldOfOtherSources;
 
     Feed(Peer peer, int slots) {
       super(Kind.STREAM);
@@ -301,7 +308,9 @@ final class Feeds {
     }
 
     void resize(int newSlots) {
-      if (slots != 0 && slots != newSlots) {
+      // A queue that widens changes the slots anyway, once a second dispatcher has jobs.
+      boolean hasNews = !toldOfOtherSources && cluster.worksOnSeveralQueues();
+      if (slots != 0 && (slots != newSlots || hasNews)) {
         slots = newSlots;
         resized = true;
         followUp(subscribe(id(), List.of(), List.of()));
@@ -377,8 +386,16 @@ final class Feeds {
     }
 
     private Message subscribe(long number, List<String> types, List<LeaseToken> busy) {
+      toldOfOtherSources = hasOtherSources;
       return new WorkerRequest.Subscribe(
-          number, demand.queue(), types, slots, demand.leaseMillis(), busy, demand.tag());
+          number,
+          demand.queue(),
+          types,
+          slots,
+          demand.leaseMillis(),
+          busy,
+          demand.tag(),
+          hasOtherSources ? true : null);
     }
   }
 }

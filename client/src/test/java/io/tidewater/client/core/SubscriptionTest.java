@@ -264,6 +264,20 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aWorkerOfASecondQueueHasEveryDispatcherToldThatItSeesOnlyPartOfTheProcess() {
+    subscribe();
+    assertThat(feeds.get(first).message().hasOtherSources()).isNull();
+    cluster.core.subscribe(new Demand("second", List.of(), 1, 0), this);
+    cluster.run(100);
+
+    assertThat(cluster.take(Subscribe.class))
+        .extracting(Arrival::message)
+        .allMatch(again -> Boolean.TRUE.equals(again.hasOtherSources()))
+        .extracting(Subscribe::queue)
+        .containsExactlyInAnyOrder("second", "second", FakeCluster.QUEUE, FakeCluster.QUEUE);
+  }
+
+  @Test
   void aNewConnectionNamesTheLastJobThatTheOldOneBrought() {
     subscribe();
     deliver(first, 2);

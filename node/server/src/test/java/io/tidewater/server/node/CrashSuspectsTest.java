@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -15,12 +17,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What jobs that were lost together cost each other, and the jobs around them. None has retries.
@@ -208,6 +212,43 @@ class CrashSuspectsTest {
     }
 
     assertThat(attempts).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "hang-beside-long-lease", withExceptions = AssertionError.class)
+  void aJobThatHangsBesideALongOneAtItsAddressIsCharged() {
+    cluster.enqueue("hangs");
+    cluster.enqueue("long", "b", 1);
+    Connection link = connect(new ArrayList<>());
+    link.send(poll(1, List.of("b"), 600_000));
+    link.send(poll(1, List.of("a"), LEASE_MILLIS));
+    cluster.world.runFor(2 * LEASE_MILLIS);
+
+    assertThat(stateOf("hangs")).isEqualTo(JobView.State.DEAD);
+  }
+
+  @Test
+  @ExpectedToFail(value = "poller-of-two-dispatchers", withExceptions = AssertionError.class)
+  void aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher() {
+    Topology topology = cluster.node(1).topology();
+    ToIntFunction<String> dispatcher = queue -> topology.dispatchersOf(queue, 1).getFirst();
+    String elsewhere =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "queue" + i)
+            .filter(any -> dispatcher.applyAsInt(any) != dispatcher.applyAsInt(SmallCluster.QUEUE))
+            .findFirst()
+            .orElseThrow();
+    cluster.enqueue("good");
+    cluster.enqueue(new NewJob("poison", elsewhere, "a", 0, 0, Map.of(), new byte[1]));
+    for (String queue : List.of(SmallCluster.QUEUE, elsewhere)) {
+      WorkerTag tag = WorkerTag.ofPoller(queue, "process", "host", 1);
+      cluster.ask(
+          dispatcher.applyAsInt(queue),
+          new WorkerRequest.Poll(1, queue, List.of(), 1, 1_000, LEASE_MILLIS, false, 0, tag));
+    }
+    cluster.world.runFor(2 * LEASE_MILLIS);
+
+    assertThat(stateOf("good")).isNotEqualTo(JobView.State.DEAD);
   }
 
   /** Polls take the jobs, in as few batches as they can get, and drop them. */

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease that costs no attempt leaves a job's deadline where it was. */
 class ExpiryTest {
@@ -80,6 +81,18 @@ class ExpiryTest {
 
     assertThat(cluster.tellShard(Outcome.of(lease, Action.EXTEND))).isNotEqualTo(Outcome.Status.OK);
     assertAllExpired(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "started-job-expires", withExceptions = AssertionError.class)
+  void aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed() {
+    enqueue(2);
+    List<LeaseToken> leases = cluster.lease(List.of(), 2, 2_000);
+    leases.forEach(
+        lease -> cluster.tellDispatcher(new Outcome(lease, Action.EXTEND, "", EXPIRY_MILLIS)));
+    runUntil(deadline + 2_000);
+
+    leaseOne();
   }
 
   @Test

@@ -3,20 +3,24 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits as the workers see them, while nodes die, stand still, lose touch and join. */
 final class LimitFailoverTest {
@@ -159,6 +163,21 @@ final class LimitFailoverTest {
     var reply =
         cluster.ask(dispatcher, new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 0, 0));
     assertThat(((WorkerReply.Deliveries) reply).jobs()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "cancelled-job-frees-its-slot", withExceptions = AssertionError.class)
+  void aJobThatIsCancelledWhileItRunsKeepsItsSlotUntilItsWorkerKnows() {
+    SmallCluster cluster = new SmallCluster(1);
+    new Rules(cluster).setPolicy("a", concurrency(1));
+    cluster.enqueue("running");
+    cluster.tellDispatcher(Outcome.of(cluster.lease(60_000).getFirst(), Outcome.Action.EXTEND));
+    cluster.enqueue("next");
+    var shard = Objects.requireNonNull(topology(cluster).shardOf(JobKey.hashOf("running")));
+    var cancel = new ShardRequest.Cancel(1, shard.id(), SmallCluster.QUEUE, "running");
+    shard.replicas().forEach(node -> cluster.ask(node, cancel));
+
+    assertThat(cluster.lease(60_000)).isEmpty();
   }
 
   private static void assertRateHeld(Traffic traffic) {

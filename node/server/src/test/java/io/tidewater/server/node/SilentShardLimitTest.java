@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits on seven nodes, while some shard has no majority. */
 final class SilentShardLimitTest {
@@ -172,6 +173,22 @@ final class SilentShardLimitTest {
         .filteredOn(WorkerReply.Settled.class::isInstance)
         .map(reply -> ((WorkerReply.Settled) reply).results())
         .containsExactly(List.of(Outcome.Status.STALE));
+  }
+
+  @Test
+  @ExpectedToFail(value = "horizon-outlasts-its-lease", withExceptions = AssertionError.class)
+  void aLongLeaseThatHasEndedHoldsUpNoOtherShard() {
+    limit(SmallCluster.QUEUE, "a", 1);
+    cluster.enqueue("long");
+    LeaseToken lease = cluster.lease(0).getFirst();
+    cluster.tellDispatcher(extension(lease, 12 * 3_600_000L));
+    cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.COMPLETE));
+    cluster.world.runFor(30_000);
+    ids().forEach(cluster::enqueue);
+    shardOf(SmallCluster.QUEUE).replicas().subList(0, 2).forEach(n -> cluster.host(n).powerLoss());
+    cluster.world.runFor(STALL_MILLIS_MAX);
+
+    assertThat(IntStream.range(0, 5)).anyMatch(_ -> !cluster.lease(0).isEmpty());
   }
 
   private static List<String> ids() {

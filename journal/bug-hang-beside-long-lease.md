@@ -1,0 +1,11 @@
+# Open: a job that hangs at an unnamed poller may be spared its attempt
+
+**Found by** `chaos`, whose check of attempts has to accept either answer here.
+
+**How it shows.** A lease expires while another from the same address has been out for over a second. It costs no attempt, though the poller may be alive. That can happen eight times running, so the job runs more often than its policy allows.
+
+**Cause.** At that moment a crash of both jobs and a hang of one look the same. A later poll proves nothing, as it may come from a restarted process.
+
+**Tried.** The verdict now waits for the other lease's fate, but only while that one is under a second old. Waiting for any lease would hold a retry, and the answer `stale`, for up to 12 hours. Charging in doubt would kill good jobs, which is worse.
+
+**Test.** `CrashSuspectsTest.aJobThatHangsBesideALongOneAtItsAddressIsCharged`, expected to fail.
