@@ -11,12 +11,38 @@ import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every copy of an enqueue gets the answer of the first, from any leader, and changes nothing. */
 class ResentEnqueueTest {
   private final LogCluster cluster = new LogCluster(1, 16_000_000);
+
+  @Test
+  void aResentReplacementIsStillADuplicateAfterARestart() {
+    cluster.setFormat(4);
+    cluster.enqueue(job("t", 1, true));
+    Enqueue request = new Enqueue(1, 1, 8, 1, new long[] {1}, List.of(job("t", 2, true)));
+    List<EnqueueResult> first = ask(1, request);
+    assertThat(first).containsExactly(EnqueueResult.duplicateOf("q", "t"));
+    cluster.enqueueBacklog("other", 4_000);
+    cluster.host(2).crash();
+    cluster.host(2).start();
+    cluster.lead(2);
+    assertThat(ask(2, request)).isEqualTo(first);
+  }
+
+  @Test
+  void aResentDuplicateDoesNotFollowALaterJobWithItsId() {
+    cluster.setFormat(4);
+    cluster.enqueue(job("t", 1, false));
+    List<NewJob> jobs = List.of(job("another", 2, false), job("t", 3, true));
+    List<EnqueueResult> first = ask(1, new Enqueue(1, 1, 8, 1, new long[] {1, 2}, jobs));
+    cluster.cancel("doc");
+    assertThat(ask(1, new Enqueue(2, 1, 8, 1, new long[] {1, 2}, jobs))).isEqualTo(first);
+    assertThat(cluster.lookUp("doc")).isEmpty();
+  }
 
   @ParameterizedTest(name = "format {0}")
   @ValueSource(ints = {3, 4})

@@ -94,7 +94,7 @@ class HttpProducersTest {
   @EnumSource
   void aLateFirstTryBringsBackNoCancelledJob(Client client) throws Exception {
     Program producer = start(client);
-    for (String status : List.of("saved")) {
+    for (String status : List.of("saved", "duplicate")) {
       if (status.equals("duplicate")) {
         enqueue(producer, "user earlier");
       }

@@ -208,6 +208,7 @@ public final class History {
   /** Learns a generated ID, which must never change once it is sent. */
   void named(NewJob sent) {
     Submission submission = submissionOf(sent.payload());
+    submission.heardAt = Math.min(submission.heardAt, now());
     if (submission.job.id().isEmpty()) {
       submission.job = sent;
     }

@@ -18,6 +18,9 @@ public final class Submission {
   /** The jobs that carry this payload, by sequence: one, and another for each redrive. */
   final TreeMap<Long, JobStory> jobs = new TreeMap<>();
 
+  /** When a node first heard a copy. A resend may get the answer of any earlier one. */
+  long heardAt = History.NEVER;
+
   /** When a shard first said that it was saved. */
   long savedAt = History.NEVER;
 

@@ -131,7 +131,12 @@ public final class Witness {
             () -> job.id() + " of " + job.queue() + " is a duplicate of " + name);
         history.sighted(
             jobs.get(i).id(),
-            new History.Sighting(heard.at, history.now(), jobs.get(i).queue(), name, null));
+            new History.Sighting(
+                history.submissionOf(job.payload()).heardAt,
+                history.now(),
+                job.queue(),
+                name,
+                null));
       } else if (result.status() == EnqueueResult.Status.QUOTA_EXHAUSTED) {
         // A repeat is accepted even at quota, so a refusal says that the ID was free.
         history.sighted(

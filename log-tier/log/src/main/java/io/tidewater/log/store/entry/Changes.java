@@ -1,5 +1,6 @@
 package io.tidewater.log.store.entry;
 
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import java.util.Map;
@@ -110,11 +111,24 @@ public record Changes(
   }
 
   /**
-   * A sender's jobs that this shard has saved, from the lowest serial that it may still resend.
+   * A sender's jobs that this shard has decided, from the lowest serial that it may still resend.
    *
-   * @param fence its latest request in which a job was answered without being saved
+   * @param fence its latest request in which a job was answered without being listed here
+   * @param answers for those of the serials that were not answered {@code SAVED}. From format 4.
    */
-  public record Mark(long sender, long floor, long fence, long[] serials) {}
+  public record Mark(
+      long sender,
+      long floor,
+      long fence,
+      long[] serials,
+      @Extension(111) @Nullable List<Answer> answers) {
+    public Mark(long sender, long floor, long fence, long[] serials) {
+      this(sender, floor, fence, serials, null);
+    }
+  }
+
+  /** What these jobs were told. A duplicate of the job's own queue and type names neither. */
+  public record Answer(EnqueueResult result, long[] serials) {}
 
   /**
    * How some of 65,536 consecutive leases ended.

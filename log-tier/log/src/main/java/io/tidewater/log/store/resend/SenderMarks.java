@@ -1,10 +1,14 @@
 package io.tidewater.log.store.resend;
 
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.protocol.EnqueueResult;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises a sender's resend even after its job has finished. Each sender's mark holds only the
@@ -19,6 +23,39 @@ public final class SenderMarks {
     long floor;
     long fence;
     long seenMillis;
+    @Nullable Map<EnqueueResult, SortedLongs> answers;
+
+    void raiseFloor(long to) {
+      if (to > floor) {
+        floor = to;
+        removeThrough(to - 1);
+        if (answers != null) {
+          answers.values().forEach(serials -> serials.removeThrough(to - 1));
+          answers.values().removeIf(SortedLongs::isEmpty);
+        }
+      }
+    }
+
+    void addOpen(SortedLongs to, long[] serials) {
+      for (long serial : serials) {
+        if (serial >= floor) {
+          to.add(serial);
+        }
+      }
+    }
+
+    SortedLongs answered(EnqueueResult result) {
+      answers = answers != null ? answers : new LinkedHashMap<>();
+      return answers.computeIfAbsent(result, _ -> new SortedLongs());
+    }
+
+    @Nullable List<Changes.Answer> listAnswers() {
+      return answers == null || answers.isEmpty()
+          ? null
+          : answers.entrySet().stream()
+              .map(each -> new Changes.Answer(each.getKey(), each.getValue().toArray()))
+              .toList();
+    }
   }
 
   private final Long2ObjectHashMap<Sender> senders = new Long2ObjectHashMap<>();
@@ -35,19 +72,33 @@ public final class SenderMarks {
 
     Sender sender = senders.computeIfAbsent(mark.sender(), (long _) -> new Sender());
     sender.seenMillis = nowMillis;
-    sender.floor = Math.max(sender.floor, mark.floor());
     sender.fence = Math.max(sender.fence, mark.fence());
-    sender.removeThrough(sender.floor - 1);
-    for (long serial : mark.serials()) {
-      if (serial >= sender.floor) {
-        sender.add(serial);
-      }
+    sender.raiseFloor(mark.floor());
+    sender.addOpen(sender, mark.serials());
+    if (mark.answers() != null) {
+      mark.answers()
+          .forEach(each -> sender.addOpen(sender.answered(each.result()), each.serials()));
     }
   }
 
   public boolean isSaved(long senderId, long serial) {
+    return EnqueueResult.SAVED.equals(answerTo(senderId, serial));
+  }
+
+  /** What a copy of this job was told, if that is recorded. */
+  public @Nullable EnqueueResult answerTo(long senderId, long serial) {
     Sender sender = senders.get(senderId);
-    return sender != null && sender.contains(serial);
+    if (sender == null || !sender.contains(serial)) {
+      return null;
+    }
+    if (sender.answers != null) {
+      for (Map.Entry<EnqueueResult, SortedLongs> answer : sender.answers.entrySet()) {
+        if (answer.getValue().contains(serial)) {
+          return answer.getKey();
+        }
+      }
+    }
+    return EnqueueResult.SAVED;
   }
 
   /** The sender may have its answer from a later request, which this one must not contradict. */
@@ -70,7 +121,9 @@ public final class SenderMarks {
   public List<Changes.Mark> all() {
     List<Changes.Mark> marks = new ArrayList<>(senders.size());
     senders.forEachLong((id, sender) ->
-        marks.add(new Changes.Mark(id, sender.floor, sender.fence, sender.toArray())));
+        marks.add(
+            new Changes.Mark(
+                id, sender.floor, sender.fence, sender.toArray(), sender.listAnswers())));
 
     return marks;
   }
