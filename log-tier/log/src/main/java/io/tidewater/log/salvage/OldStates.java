@@ -216,6 +216,9 @@ final class OldStates {
       return stored;
     }
 
+    if (job.version() != null) {
+      return Status.PAYLOAD;
+    }
     if (file != null && file.remembered().contains(bit)) {
       return null;
     }
