@@ -179,6 +179,11 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
+  public void afterDrops(Runnable action) {
+    sessions.afterDrops(action);
+  }
+
+  @Override
   public void forEachOldestDue(ObjLongConsumer<TypeName> visitor) {
     long now = platform.clock().wallMillis();
     lanes.forEach(lane -> {

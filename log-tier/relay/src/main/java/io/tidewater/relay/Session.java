@@ -40,6 +40,7 @@ final class Session {
   private final Referrals referrals = new Referrals();
   private final Reports reports;
   private final Credit credit;
+  private final Drops drops;
   private Phase phase = Phase.CONFIRMING;
   private boolean hasUnknownJobs;
   private boolean busy;
@@ -61,6 +62,7 @@ final class Session {
     inFlight = relay.inFlight();
     reports = new Reports(this, leader, inFlight);
     credit = new Credit(this, platform.clock(), inFlight, outbox);
+    drops = new Drops(inherited);
     hasUnknownJobs = inherited;
     markBusy();
     confirmRound();
@@ -69,6 +71,7 @@ final class Session {
   private void startRound() {
     credit.revoke();
     outbox.clear();
+    drops.moveTo(drops.areOwed() ? Drops.NEXT_ROUND : 0, now());
     confirmRound();
     relay.sessions().changed();
   }
@@ -127,6 +130,7 @@ final class Session {
       }
     }
     holdsOnly(kept);
+    drops.moveTo(kept.size() < opened.held().size() ? sent + 1 : 0, now());
     relay.sessions().changed();
     referrals.forEach(this::sendReferral);
     reportReplaced(kept.stream().mapToLong(Long::longValue).sorted().toArray());
@@ -178,6 +182,9 @@ final class Session {
     received++;
     heard();
     credit.grant(demand.creditBytes());
+    if (demand.feedsTaken() != null) {
+      drops.taken(demand.feedsTaken());
+    }
     demand.pulls().forEach(pull -> setHeld(pull.name(), false));
     demand.holds().forEach(name -> setHeld(name, true));
     for (long sequence : demand.returned()) {
@@ -247,6 +254,9 @@ final class Session {
   void jobRemoved(long sequence, boolean tellDispatcher) {
     jobs--;
     busy = true;
+    if (tellDispatcher) {
+      drops.sentIn(phase == Phase.OPEN ? sent + 1 : Drops.NEXT_ROUND);
+    }
     if (tellDispatcher && phase == Phase.OPEN) {
       credit.refund(outbox.drop(sequence));
     }
@@ -287,6 +297,7 @@ final class Session {
   /** Returns false if the dispatcher has been silent for too long. */
   boolean tick() {
     referrals.giveUpOverdue(now());
+    drops.tick(now());
     if (busy || jobs > 0) {
       markBusy();
     }
@@ -347,6 +358,10 @@ final class Session {
 
   boolean mayHoldJobs() {
     return jobs > 0 || hasUnknownJobs;
+  }
+
+  Drops drops() {
+    return drops;
   }
 
   long firstOpenedAtMillis() {

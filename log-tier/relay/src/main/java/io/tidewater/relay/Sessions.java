@@ -65,6 +65,11 @@ final class Sessions {
   private final Set<Integer> needed = new HashSet<>();
 
   private final ArrayDeque<String> oldLists = new ArrayDeque<>();
+
+  /** Until then a dispatcher that was written off may start jobs, if it still heard this shard. */
+  private long lapsesAtMillis = Long.MIN_VALUE;
+
+  private final ArrayDeque<Runnable> awaitingLapse = new ArrayDeque<>();
   private int rounds;
   private boolean changed;
   private boolean hasUnknownJobs;
@@ -115,7 +120,24 @@ final class Sessions {
         return false;
       }
     }
-    return oldLists.isEmpty();
+    return oldLists.isEmpty() && awaitingLapse.isEmpty();
+  }
+
+  /** Runs the action once no dispatcher can start a job that has left the shard by now. */
+  void afterDrops(Runnable action) {
+    long[] awaited = {byNode.size() + 1};
+    Runnable countDown =
+        () -> {
+          if (--awaited[0] == 0) {
+            action.run();
+          }
+        };
+    all().forEach(session -> session.drops().await(countDown, now()));
+    if (now() < lapsesAtMillis) {
+      awaitingLapse.add(countDown);
+    } else {
+      countDown.run();
+    }
   }
 
   boolean hasUnknownJobs() {
@@ -219,6 +241,9 @@ final class Sessions {
         changed = true;
       }
     }
+    while (now >= lapsesAtMillis && !awaitingLapse.isEmpty()) {
+      awaitingLapse.remove().run();
+    }
     if (!writtenOffAtMillis.isEmpty()) {
       writtenOffAtMillis.values().removeIf(atMillis -> now - atMillis > IDLE_MILLIS);
       writtenOffAtMillis.keySet().stream().filter(needed::contains).forEach(this::reach);
@@ -248,6 +273,10 @@ final class Sessions {
   private void end(Session session) {
     byNode.remove(session.node());
     standings.remove(session.node());
+    if (session.mayHoldJobs() || session.drops().areOwed()) {
+      lapsesAtMillis = now() + Drops.LAPSE_MILLIS;
+      awaitingLapse.addAll(session.drops().takeWaiters());
+    }
     session.close();
     recordHolders();
     changed();

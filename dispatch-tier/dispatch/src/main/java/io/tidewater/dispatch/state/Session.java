@@ -64,6 +64,7 @@ public final class Session {
   private final List<ListTypes> unsentLists = new ArrayList<>();
   private long demandNumber;
   private boolean speaking;
+  private boolean confirmsFeeds;
 
   /** The session adds itself to {@code speakers} when it has something to send. */
   Session(int shard, int index, List<Session> speakers) {
@@ -160,6 +161,7 @@ public final class Session {
     heardAt = now;
     feedNumber = 0;
     demandNumber = 0;
+    confirmsFeeds = true;
     inRound = true;
     closed = false;
     recalled = false;
@@ -188,6 +190,12 @@ public final class Session {
   public boolean takeFeed(long number, long now) {
     heardAt = now;
     return number == ++feedNumber;
+  }
+
+  /** Has the next demand say how many feeds have been taken. */
+  public void confirmFeeds() {
+    confirmsFeeds = true;
+    speak();
   }
 
   public void recall() {
@@ -291,7 +299,9 @@ public final class Session {
             returned.isEmpty() ? NO_SEQUENCES : returned.toLongArray(),
             toReport,
             unsentPulls.isEmpty() ? List.of() : List.copyOf(unsentPulls),
-            unsentLists.isEmpty() ? List.of() : List.copyOf(unsentLists));
+            unsentLists.isEmpty() ? List.of() : List.copyOf(unsentLists),
+            confirmsFeeds ? feedNumber : null);
+    confirmsFeeds = false;
     holds.clear();
     returned.clear();
     unsentReports.clear();

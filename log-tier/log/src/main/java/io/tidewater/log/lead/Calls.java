@@ -1,9 +1,11 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 
@@ -15,6 +17,7 @@ final class Calls {
   final class Call {
     private final Link client;
     private final long requestId;
+    private Executor beforeAnswer = Runnable::run;
     private boolean isOver;
 
     private Call(Link client, long requestId) {
@@ -26,7 +29,21 @@ final class Calls {
       return requestId;
     }
 
+    /** Has any reply but a refusal wait until the executor runs it. */
+    Call answeredThrough(Executor wait) {
+      beforeAnswer = wait;
+      return this;
+    }
+
     void reply(Reply reply) {
+      if (reply instanceof Refusal) {
+        send(reply);
+      } else {
+        beforeAnswer.execute(() -> send(reply));
+      }
+    }
+
+    private void send(Reply reply) {
       if (!isOver) {
         isOver = true;
         client.send(reply);

@@ -190,7 +190,22 @@ public final class Settlement {
         : leader.relay().dispatched(next.outcome().lease().key().sequence());
   }
 
-  private void decide(Waiting next, @Nullable JobRef job) {
+  /** A job whose lease is over may wait at a dispatcher, which must drop it if it completes. */
+  private Waiting answeredAfterDropsIfLate(Waiting next, @Nullable JobRef job) {
+    Outcome outcome = next.outcome();
+    if (job == null
+        || outcome.action() != Outcome.Action.COMPLETE
+        || !next.source().refers()
+        || mayBeOpen(outcome.lease(), job.statusOrInitial())) {
+      return next;
+    }
+    Consumer<Outcome.Status> done =
+        status -> leader.relay().afterDrops(() -> next.done().accept(status));
+    return new Waiting(outcome, next.source(), done, next.sinceMillis());
+  }
+
+  private void decide(Waiting asked, @Nullable JobRef job) {
+    Waiting next = answeredAfterDropsIfLate(asked, job);
     JobKey key = next.outcome().lease().key();
     boolean completes = next.outcome().action() == Outcome.Action.COMPLETE;
     Outcome.Action ending = completes ? null : endings.of(next.outcome().lease());

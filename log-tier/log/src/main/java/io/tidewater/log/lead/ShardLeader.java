@@ -19,6 +19,7 @@ import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
@@ -64,6 +65,11 @@ public final class ShardLeader implements Issuer.Host {
      * Visits each type with the time when its oldest job that waits in the log fell due, if known.
      */
     void forEachOldestDue(ObjLongConsumer<TypeName> visitor);
+
+    /** Runs the action once no dispatcher can start a job that has left the shard by now. */
+    default void afterDrops(Runnable action) {
+      action.run();
+    }
 
     /** Asks dispatchers to return the jobs that they have not started. */
     void recallBuffered();
@@ -189,9 +195,12 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Enqueue enqueue -> admission.receive(call, enqueue);
       case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
       case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup);
-      case ShardRequest.Cancel cancel -> lookups.cancel(call, cancel);
+      case ShardRequest.Cancel cancel ->
+          lookups.cancel(call.answeredThrough(relay::afterDrops), cancel);
       case ShardRequest.Restore restore ->
           new Restores(this, client instanceof SalvagerLink).receive(call, restore);
+      case ShardRequest.Sweep sweep when sweep.operation() == Operation.PURGE ->
+          sweeps.step(call.answeredThrough(relay::afterDrops), sweep);
       case ShardRequest.Sweep sweep -> sweeps.step(call, sweep);
     }
   }
