@@ -237,9 +237,9 @@ public final class Connection implements Link {
     moveIfMisplaced();
   }
 
-  void incomplete(int frameBytes, long tag) {
+  void incomplete(int frameBytes, int arrivedBytes, long tag) {
     if (open && frameBytes > 0) {
-      Objects.requireNonNull(receiver).incomplete(this, frameBytes, tag);
+      Objects.requireNonNull(receiver).incomplete(this, frameBytes, arrivedBytes, tag);
     }
   }
 

@@ -47,7 +47,9 @@ final class Inbound extends ChannelInboundHandlerAdapter {
       if (unfinished.exists()) {
         keepalive.frameIncomplete();
         connection.incomplete(
-            Frames.pendingBytes(unfinished.bytes()), Frames.pendingTag(unfinished.bytes()));
+            Frames.pendingBytes(unfinished.bytes()),
+            unfinished.bytes().readableBytes(),
+            Frames.pendingTag(unfinished.bytes()));
       }
     } catch (TransportException | RuntimeException e) {
       deliver();

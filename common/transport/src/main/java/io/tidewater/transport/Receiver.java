@@ -21,7 +21,7 @@ public interface Receiver {
    *
    * @param tag of the message in it, or -1 if too little has come to tell
    */
-  default void incomplete(Connection connection, int frameBytes, long tag) {}
+  default void incomplete(Connection connection, int frameBytes, int arrivedBytes, long tag) {}
 
   /** The other side has nothing to say yet, but the way to it and back is open. */
   default void beat(Connection connection) {}

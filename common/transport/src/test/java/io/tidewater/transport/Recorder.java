@@ -24,7 +24,7 @@ final class Recorder implements Receiver {
   }
 
   @Override
-  public void incomplete(Connection connection, int frameBytes, long tag) {
+  public void incomplete(Connection connection, int frameBytes, int arrivedBytes, long tag) {
     incomplete.add(frameBytes);
   }
 

@@ -113,9 +113,9 @@ final class ClientSession implements Receiver {
   }
 
   @Override
-  public void incomplete(Connection connection, int frameBytes, long tag) {
+  public void incomplete(Connection connection, int frameBytes, int arrivedBytes, long tag) {
     if (tag >= 0) {
-      gate.incomplete(frameBytes, tag == ENQUEUE_TAG);
+      gate.incomplete(frameBytes, arrivedBytes, tag == ENQUEUE_TAG);
     }
   }
 

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 final class ReadGate {
   private static final int UNHANDLED_BYTES_MAX = 4 << 20;
 
+  /** Less than one such part is no progress, or a sender could keep its turn by trickling. */
+  private static final int STEPS_OF_A_FRAME = 16;
+
   private final Consumer<Boolean> reading;
   private final int readBytes;
   private final ByteBudget enqueues;
@@ -20,6 +23,7 @@ final class ReadGate {
   private long unhandledBytes;
   private int frameBytes;
   private int reservedBytes;
+  private int progressBytes;
   private int silentTicks;
 
   /** {@code readBytes} is the most that one read takes, and so how far it can overrun a budget. */
@@ -47,9 +51,12 @@ final class ReadGate {
    * A read has ended inside a frame of this size. Even a connection's first enqueue may have to
    * wait.
    */
-  synchronized void incomplete(int bytes, boolean isEnqueue) {
+  synchronized void incomplete(int bytes, int arrivedBytes, boolean isEnqueue) {
     carriesEnqueues |= isEnqueue;
-    silentTicks = 0;
+    if (arrivedBytes - progressBytes >= bytes / STEPS_OF_A_FRAME) {
+      progressBytes = arrivedBytes;
+      silentTicks = 0;
+    }
     if (bytes > readBytes && frameBytes == 0) {
       frameBytes = bytes;
       decide();
@@ -89,6 +96,7 @@ final class ReadGate {
       freed = reservedBytes;
       frameBytes = 0;
       reservedBytes = 0;
+      progressBytes = 0;
       silentTicks = 0;
       decide();
     }

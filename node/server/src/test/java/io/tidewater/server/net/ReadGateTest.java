@@ -32,7 +32,7 @@ class ReadGateTest {
   void aNewProducersFirstLargeFrameWaitsToo() {
     new Client().gate.arrived(MIB, MIB);
     Client newcomer = new Client();
-    newcomer.gate.incomplete(MIB, true);
+    newcomer.gate.incomplete(MIB, 100, true);
     assertThat(newcomer.reading).isFalse();
     enqueues.release(1);
     assertThat(newcomer.reading).isTrue();
@@ -43,8 +43,8 @@ class ReadGateTest {
     Client producer = new Client();
     Client worker = new Client();
     producer.gate.arrived(MIB, MIB);
-    producer.gate.incomplete(2 * MIB, true);
-    worker.gate.incomplete(MIB, false);
+    producer.gate.incomplete(2 * MIB, 100, true);
+    worker.gate.incomplete(MIB, 100, false);
     assertThat(producer.reading).isFalse();
     assertThat(worker.reading).isTrue();
   }
@@ -52,7 +52,7 @@ class ReadGateTest {
   @Test
   void largeFramesTakeTurnsAndAClosedConnectionGivesUpItsTurn() {
     List<Client> clients = List.of(new Client(), new Client(), new Client());
-    clients.forEach(client -> client.gate.incomplete(MIB, false));
+    clients.forEach(client -> client.gate.incomplete(MIB, 100, false));
     assertThat(clients).extracting(client -> client.reading).containsExactly(true, false, false);
     clients.get(0).gate.arrived(MIB, 0);
     assertThat(clients).extracting(client -> client.reading).containsExactly(true, true, false);
@@ -64,10 +64,22 @@ class ReadGateTest {
   void aFrameThatHasRoomIsFinishedWhateverHappensMeanwhile() {
     Client producer = new Client();
     producer.gate.arrived(10, 10);
-    producer.gate.incomplete(MIB, true);
+    producer.gate.incomplete(MIB, 100, true);
     enqueues.take(MIB);
     producer.gate.setBackedUp(true);
     assertThat(producer.reading).isTrue();
+  }
+
+  @Test
+  void aSenderThatTricklesWastesItsTurnAndOneThatGetsOnDoesNot() {
+    Client trickler = new Client();
+    Client slow = new Client();
+    for (int tick = 1; tick <= 30; tick++) {
+      trickler.gate.incomplete(MIB / 2, 100 * tick, true);
+      slow.gate.incomplete(MIB / 2, 16_384 * tick, true);
+      assertThat(trickler.gate.countWastedTick()).isEqualTo(tick);
+      assertThat(slow.gate.countWastedTick()).isLessThanOrEqualTo(2);
+    }
   }
 
   @Test
