@@ -42,6 +42,7 @@ public final class Cluster {
   private final Map<Reign, Integer> leaders = new HashMap<>();
   private final Map<Integer, NodeSettings> settings = new HashMap<>();
   private final Map<Integer, Throwable> lastStops = new HashMap<>();
+  private final Set<Integer> flippedLogs = new HashSet<>();
   private final Map<Integer, WatchedNode> lastLives = new HashMap<>();
   private ClusterMap latestOfPastLives = ClusterMap.NONE;
   private boolean electionsForbidden;
@@ -257,6 +258,11 @@ public final class Cluster {
             && host.drive().list("wal").size() < WAL_RESERVE_FILES;
   }
 
+  /** A node that has no room to copy a damaged log sets its replicas aside. */
+  public void flippedBitsOfLog(int node) {
+    flippedLogs.add(node);
+  }
+
   private void stopped(Host<WatchedNode> host, Throwable reason) {
     world.trace("n" + host.id() + " stopped: " + reason);
     lastStops.put(host.id(), reason);
@@ -267,8 +273,11 @@ public final class Cluster {
     }
     DamagedIndexException damage = DamagedIndexException.behind(reason);
     if (damage != null) {
+      boolean forFlippedLog =
+          String.valueOf(damage.getMessage()).startsWith("the write-ahead log is damaged")
+              && flippedLogs.contains(host.id());
       Check.POWER_CUT_DAMAGES_NOTHING.require(
-          host.drive().index().isDamaged() || !damage.diverged().isEmpty(),
+          host.drive().index().isDamaged() || forFlippedLog || !damage.diverged().isEmpty(),
           () -> "n" + host.id() + " stopped: " + reason);
       host.drive().setAside(damage, scenario.quotaBytes());
     }

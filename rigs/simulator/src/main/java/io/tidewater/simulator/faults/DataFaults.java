@@ -167,6 +167,9 @@ final class DataFaults {
       Map.Entry<String, Integer> file = stage.anyOf(files);
       int position = world.random().nextInt(file.getValue());
       world.trace("n" + host.id() + " flips bits of " + file.getKey() + " at " + position);
+      if (file.getKey().startsWith("wal/")) {
+        stage.cluster.flippedBitsOfLog(host.id());
+      }
       if (world.chance(0.3)) {
         host.drive().flipBit(file.getKey(), position);
       } else {
