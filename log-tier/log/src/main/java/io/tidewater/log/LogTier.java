@@ -5,6 +5,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.copy.PageDetours;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.Departures;
@@ -56,6 +57,7 @@ public final class LogTier implements Component {
   private final Storage storage;
   private final Salvage salvage;
   private final Departures departures;
+  private final PageDetours detours;
   private final Replica.Context context;
   private final Map<Integer, ShardStore> unopened;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -93,6 +95,7 @@ public final class LogTier implements Component {
     this.consensus = consensus;
     sizes = Sizes.of(quotaBytes, memoryBytes);
     salvage = new Salvage(platform, consensus, () -> policies.topology(), sizes.pageBytes() / 2);
+    detours = new PageDetours(platform);
     departures = new Departures(platform);
     quota = new Quota(platform, sizes, this::usage, consensus, ballast, salvage);
     kept = new KeptSegments(platform, consensus.walSegments(), quota, sizes.fileBytes());
@@ -210,13 +213,27 @@ public final class LogTier implements Component {
   }
 
   public void receive(int from, LogMessage message) {
+    if (message instanceof LogMessage.Page page && detours.passOn(page)) {
+      return;
+    }
+    Group group = groups.get(message.shard());
+    if (group != null && message instanceof LogMessage.PageRequest request) {
+      detours.heard(from, request, group.leader());
+    }
     Replica replica = replicas.get(message.shard());
     if (message instanceof LogMessage.ToSalvage answer) {
       salvage.receive(answer);
       departures.receive(answer);
-    } else if (replica != null) {
+    } else if (replica != null && !wouldSplitTooSoon(message)) {
       replica.receive(from, message);
     }
+  }
+
+  /** The child would answer for jobs that are still in this node's set-aside files. */
+  private boolean wouldSplitTooSoon(LogMessage message) {
+    return message instanceof LogMessage.PageRequest request
+        && request.asker() != request.shard()
+        && salvage.holdsUp(request.shard());
   }
 
   public void receive(int from, LimitMessage.ToLeader message) {
@@ -286,6 +303,14 @@ public final class LogTier implements Component {
   /** Whether a shard takes no requests until the jobs of its only copy have been salvaged. */
   public boolean awaitsSalvage() {
     return salvage.holdsUpAny();
+  }
+
+  public boolean awaitsSalvage(int shard) {
+    return salvage.holdsUp(shard);
+  }
+
+  public Set<Integer> shardsSetAside() {
+    return salvage.shards();
   }
 
   public Histogram.Counts enqueueTimes() {

@@ -26,6 +26,7 @@ public sealed interface ControlMessage extends Message {
    * @param boot a random number for this life of the node
    * @param dispatching false once the node knows that it takes no work, and its dispatcher is empty
    * @param roomBytes for more jobs, by its quota or its file system, whichever has less
+   * @param shardsKept of how many it has a replica or set-aside files; null from earlier releases
    */
   @Tag(75)
   record Heartbeat(
@@ -42,8 +43,13 @@ public sealed interface ControlMessage extends Message {
       long roomBytes,
       List<Led> led,
       List<Integer> finishedSplits,
-      Load load)
-      implements Beat {}
+      Load load,
+      @Extension(value = 146, advisory = true) @Nullable Integer shardsKept)
+      implements Beat {
+    int shardsKeptOrNone() {
+      return shardsKept == null ? 0 : shardsKept;
+    }
+  }
 
   /**
    * How much the sender has to do, and how it copes.

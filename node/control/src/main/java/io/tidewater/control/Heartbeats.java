@@ -165,7 +165,8 @@ final class Heartbeats {
             tiers.roomBytes(),
             replicas.led(),
             tiers.finishedSplits(),
-            load.read(sentAtMillis));
+            load.read(sentAtMillis),
+            replicas.shardsKept());
     deputies.send(node, last);
   }
 

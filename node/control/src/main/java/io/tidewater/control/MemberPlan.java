@@ -36,7 +36,7 @@ final class MemberPlan {
     draft.groups().forEach(group -> holders.addAll(group.replicas()));
     for (Member member : List.copyOf(draft.members())) {
       int id = member.id();
-      if (member.duty() == Duty.REMOVING && !holders.contains(id) && hasSeenLeasesOut(id, survey)) {
+      if (member.duty() == Duty.REMOVING && !holders.contains(id) && isEmpty(id, survey)) {
         draft.removeMember(id);
       } else if (trusted && survey.isLost(id)) {
         draft.put(member.with(member.duty(), true), "node " + id + " is down");
@@ -44,10 +44,14 @@ final class MemberPlan {
     }
   }
 
-  /** A lease that outlasts the wait is long since recorded in its shard, and so survives. */
-  private static boolean hasSeenLeasesOut(int node, Survey survey) {
-    return (survey.isResponsive(node) && !survey.node(node).dispatching())
-        || survey.isLost(node)
-        || survey.calmMillis() >= survey.pacing().downMillis();
+  /** A removed node never starts again, so whatever it has yet to salvage would be lost. */
+  private static boolean isEmpty(int id, Survey survey) {
+    if (!survey.isResponsive(id)) {
+      return survey.isLost(id);
+    }
+    Survey.Node node = survey.node(id);
+    // A lease that outlasts the wait is long since recorded in its shard, and so survives.
+    return !node.keepsJobs()
+        && (!node.dispatching() || survey.calmMillis() >= survey.pacing().downMillis());
   }
 }

@@ -231,7 +231,7 @@ final class Operations {
                 responsive,
                 responsive && last.ready(),
                 control,
-                held,
+                Math.max(held, responsive ? last.shardsKeptOrNone() : 0),
                 (int) led,
                 last.diskBytes(),
                 last.diskQuotaBytes(),

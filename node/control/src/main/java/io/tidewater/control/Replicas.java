@@ -74,6 +74,15 @@ final class Replicas {
     return open.isEmpty() && unopened.isEmpty();
   }
 
+  /** Of how many shards this node may have the last copy of a job. */
+  int shardsKept() {
+    Set<Integer> shards = new TreeSet<>(tiers.shardsSetAside());
+    shards.addAll(open.keySet());
+    shards.addAll(unopened);
+    shards.remove(CONTROL_GROUP);
+    return shards.size();
+  }
+
   void foundControl() {
     open.put(
         CONTROL_GROUP,
@@ -118,7 +127,12 @@ final class Replicas {
     if (confirmed) {
       confirmed = false;
       // A leader on an old map would undo a move, and make a voter of a node that has left.
-      open.values().forEach(group -> group.trustAimThrough(group.term()));
+      open.forEach((id, group) -> {
+        // Only this node knows to hold the shard's requests, so it must not move meanwhile.
+        if (!tiers.awaitsSalvage(id)) {
+          group.trustAimThrough(group.term());
+        }
+      });
     }
   }
 

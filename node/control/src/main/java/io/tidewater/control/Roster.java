@@ -96,6 +96,7 @@ final class Roster {
             || before.boot() != heartbeat.boot()
             || before.mapVersion() != heartbeat.mapVersion()
             || !before.led().equals(heartbeat.led())
+            || before.shardsKeptOrNone() != heartbeat.shardsKeptOrNone()
             || before.dispatching() != heartbeat.dispatching();
     urgent |= heartbeat.stopping() || !heartbeat.finishedSplits().isEmpty();
     urgent |= !heartbeat.load().arriving().isEmpty();
@@ -171,7 +172,8 @@ final class Roster {
               last.diskQuotaBytes(),
               last.roomBytes(),
               last.stopping(),
-              last.dispatching()));
+              last.dispatching(),
+              last.shardsKeptOrNone() > 0));
       finishedSplits.addAll(last.finishedSplits());
       loads.put(node, last.load());
       for (Led led : last.led()) {

@@ -40,7 +40,8 @@ record Survey(
       long diskQuotaBytes,
       long roomBytes,
       boolean stopping,
-      boolean dispatching) {}
+      boolean dispatching,
+      boolean keepsJobs) {}
 
   /** {@code widthMin} is what its dispatchers' lag has shown it to need. */
   record Queue(QueueLoad load, int widthMin) {}

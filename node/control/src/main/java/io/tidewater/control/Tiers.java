@@ -17,6 +17,12 @@ public interface Tiers {
 
   Set<Integer> shardsOnDisk();
 
+  /** The shards with set-aside files here, whose jobs may have yet to be salvaged. */
+  Set<Integer> shardsSetAside();
+
+  /** Whether the shard's only copy is here, and still lacks jobs that are on their way back. */
+  boolean awaitsSalvage(int shard);
+
   Group openShard(int shard);
 
   Group foundShard(int shard);

@@ -118,6 +118,7 @@ final class PlannedCluster {
                 QUOTA_BYTES,
                 roomBytes,
                 false,
+                false,
                 false)));
     Set<Integer> settled = new TreeSet<>();
     Set<Integer> finished = new TreeSet<>();

@@ -167,6 +167,16 @@ final class TestNode implements Program, Tiers {
   }
 
   @Override
+  public Set<Integer> shardsSetAside() {
+    return Set.of();
+  }
+
+  @Override
+  public boolean awaitsSalvage(int shard) {
+    return false;
+  }
+
+  @Override
   public Group openShard(int shard) {
     shards.put(shard, consensus.open(shard, group -> new EmptyShard(shard, group)));
     return shard(shard);

@@ -207,6 +207,7 @@ public final class Salvage implements Refill {
       if (group != null
           && each.awaitsEmptyShard()
           && isOnlyCopy(each.shard())
+          && !isMoving(each.shard())
           && group.voters().isEmpty()) {
         // There is no peer to wait for, and no job is at risk.
         consensus.acceptRisk(each.shard());
@@ -245,6 +246,10 @@ public final class Salvage implements Refill {
         && pending.stream().anyMatch(each -> each.shard() == shard && isOnlyCopy(shard));
   }
 
+  public Set<Integer> shards() {
+    return pending.stream().map(ShardSalvage::shard).collect(Collectors.toSet());
+  }
+
   public boolean holdsUpAny() {
     return pending.stream().anyMatch(each -> isOnlyCopy(each.shard()));
   }
@@ -260,8 +265,14 @@ public final class Salvage implements Refill {
   private boolean isOnlyCopy(int shard) {
     ClusterMap.Shard listed = topology.get().shard(shard);
     return listed != null
-        && listed.replicas().equals(List.of(platform.self()))
+        && listed.replicas().contains(platform.self())
         && topology.get().map().copies() == 1;
+  }
+
+  /** Another node may then have the shard already. */
+  private boolean isMoving(int shard) {
+    ClusterMap.Shard listed = topology.get().shard(shard);
+    return listed != null && listed.replicas().size() > 1;
   }
 
   /** The replicas share an index, so all go at once. That waits until no other is needed. */

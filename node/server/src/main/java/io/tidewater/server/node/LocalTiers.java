@@ -31,6 +31,16 @@ record LocalTiers(
   }
 
   @Override
+  public Set<Integer> shardsSetAside() {
+    return log.shardsSetAside();
+  }
+
+  @Override
+  public boolean awaitsSalvage(int shard) {
+    return log.awaitsSalvage(shard);
+  }
+
+  @Override
   public Group openShard(int shard) {
     return log.open(shard);
   }

@@ -2,9 +2,11 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.control.CannotServeException;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
@@ -158,6 +160,46 @@ class ReturningDiskTest {
     story.save(60);
     List.of(1, 2, 4, 5).forEach(node -> story.putBack(node, 0));
     story.assertNothingIsLost();
+  }
+
+  @Test
+  void itsNodeIsRemovedOnlyOnceItsJobsAreBack() {
+    Story story = new Story(1);
+    SmallCluster cluster = story.cluster;
+    story.stopSurvivor();
+    story.save(40);
+    story.loseDisks(1, 2);
+    story.addNode();
+    cluster.ask(SURVIVOR, new ControlRequest.SetDuty(1, 1, ClusterMap.Duty.DRAINING));
+    cluster.world.runFor(10_000);
+    cluster.host(1).drive().setMaintenanceQueueMillis(30_000);
+    cluster.host(1).mayStopOn(CannotServeException.class::isInstance);
+    story.putBack(1, 0);
+    cluster.ask(SURVIVOR, new ControlRequest.SetDuty(1, 1, ClusterMap.Duty.REMOVING));
+    cluster.world.await("it is removed", () -> story.map().members().size() == 3, 600_000);
+    assertThat(story.jobs).allSatisfy(id -> assertThat(cluster.lookUp(id)).as(id).hasSize(1));
+  }
+
+  @Test
+  void aNodeThatWasMerelyBehindBringsBackNoFinishedJob() {
+    Story story = new Story(1);
+    SmallCluster cluster = story.cluster;
+    story.save(20);
+    story.stopSurvivor();
+    for (int finished = 0; finished < story.jobs.size(); finished++) {
+      cluster.tellDispatcher(Outcome.of(cluster.lease(60_000).getFirst(), Outcome.Action.COMPLETE));
+    }
+    cluster.host(2).crash();
+    cluster.host(2).start();
+    cluster.world.runFor(3_000);
+    for (ClusterMap.Shard group : cluster.node(1).topology().map().groups()) {
+      cluster.ask(1, new ControlRequest.AcceptRisk(1, group.id()));
+    }
+    story.addNode();
+    cluster.world.runFor(45_000);
+    cluster.host(SURVIVOR).start();
+    cluster.world.runFor(20_000);
+    assertThat(story.jobs).allSatisfy(id -> assertThat(cluster.lookUp(id)).as(id).isEmpty());
   }
 
   static LongStream seeds() {
