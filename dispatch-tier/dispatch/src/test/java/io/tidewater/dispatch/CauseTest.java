@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What the statistics say that the controller is doing to a type. */
@@ -112,6 +113,26 @@ class CauseTest {
       consumer.report(consumer.leases.getLast(), Action.FAIL);
     }
     assertThat(consumer.leases).hasSize(50);
+  }
+
+  @Test
+  void messagesThatTimeOutPutNoLimitOnThoseInFlight() {
+    var consumer = new Probe(rig);
+    FakeShard shard = rig.shards.getFirst();
+    shard.retryNanos = 0;
+    IntStream.range(0, 100).forEach(_ -> shard.enqueue("bad", 100, 0));
+    long request = 1_000;
+    for (int visit = 0; visit < 8; visit++) {
+      consumer.leases.clear();
+      for (int before = -1; consumer.leases.size() > before; ) {
+        before = consumer.leases.size();
+        consumer.link.request(
+            new WorkerRequest.Poll(++request, Rig.QUEUE, List.of(), 10, 100, 4_000, true));
+        rig.runMillis(110);
+      }
+      assertThat(consumer.leases).as("visit %d", visit).hasSize(100);
+      rig.runMillis(5_000);
+    }
   }
 
   /** Each type gets 50 jobs a second. They take 5 ms unless a handler is given. */

@@ -391,6 +391,9 @@ public final class Leases {
     lease.type().leaseStopped(now);
     Pool pool = lease.claim().pool();
     lease.claim().leaseStopped(lease, now);
+    if (!completed && lease.taker().visibilityTimeouts()) {
+      lease.run().wasLeft();
+    }
     pool.controller().finish(lease.run(), completed, now);
     agenda.wake(pool);
   }

@@ -94,7 +94,7 @@ final class Classifier {
     if (allSlowed || (!onTime && telling)) {
       setSluggish(flow, true, now);
     }
-    if (flow.isSluggishSince(run.startedAt())) {
+    if (flow.isSluggishSince(run.startedAt()) && run.tellsOfLoad()) {
       boolean answered = completed || run.took(now) <= sluggishRun;
       search.finished(run.startedAt(), run.heldTimeAtStart(), answered, now);
     }

@@ -9,6 +9,7 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
   private final double heldTimeAtStart;
 
   private long heldBackNanos;
+  private boolean left;
 
   Run(Flow<D> flow, Tier tier, long startedAt, boolean wasBehind, double heldTimeAtStart) {
     this.heldTimeAtStart = heldTimeAtStart;
@@ -41,6 +42,15 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
   /** Its worker kept the outcome for this long, which says nothing about the job. */
   public void wasHeldBack(long nanos) {
     heldBackNanos = nanos;
+  }
+
+  /** Its worker let it go, which is how an SQS consumer fails and so no sign of an overload. */
+  public void wasLeft() {
+    left = true;
+  }
+
+  boolean tellsOfLoad() {
+    return !left;
   }
 
   long took(long now) {
