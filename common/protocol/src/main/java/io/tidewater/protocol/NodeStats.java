@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,7 @@ public record NodeStats(
    * A type as the log sees it. The last four count from when the present leader took over.
    *
    * @param oldestDueAtMillis of the jobs that are due and not yet dispatched; 0 if there is none
+   * @param leased the jobs whose leases are on record, and so outlive their dispatchers
    */
   public record LogType(
       TypeName name,
@@ -87,7 +89,54 @@ public record NodeStats(
       long enqueued,
       long completed,
       long failed,
-      long removed) {
+      long removed,
+      @Extension(value = 160, advisory = true) @Nullable Long leased) {
+    public LogType(
+        TypeName name,
+        long unfinished,
+        long delayed,
+        long dead,
+        long bytes,
+        long oldestDueAtMillis,
+        long enqueued,
+        long completed,
+        long failed,
+        long removed) {
+      this(
+          name,
+          unfinished,
+          delayed,
+          dead,
+          bytes,
+          oldestDueAtMillis,
+          enqueued,
+          completed,
+          failed,
+          removed,
+          null);
+    }
+
+    public long recordedLeases() {
+      return leased == null ? 0 : leased;
+    }
+
+    public LogType withRecordedLeases(long count) {
+      return count == recordedLeases()
+          ? this
+          : new LogType(
+              name,
+              unfinished,
+              delayed,
+              dead,
+              bytes,
+              oldestDueAtMillis,
+              enqueued,
+              completed,
+              failed,
+              removed,
+              count);
+    }
+
     /** A list of types must fit a message, and a small node. This is some 50,000 short names. */
     public static final long LIST_BYTES_MAX = 5 << 20;
 

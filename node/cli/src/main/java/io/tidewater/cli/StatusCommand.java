@@ -154,7 +154,7 @@ final class StatusCommand extends ClientCommand {
                 type.name().type(),
                 type.waiting(),
                 type.oldestAgeMillis(now) == 0 ? "" : Units.showMillis(type.oldestAgeMillis(now)),
-                (long) type.dispatch().running(),
+                type.running(),
                 type.log().delayed(),
                 type.log().dead(),
                 type.cause() == NodeStats.Cause.NONE

@@ -87,12 +87,18 @@ public record Figures(
           .forEach(
               replica -> best.merge(replica.shard(), replica, BinaryOperator.maxBy(byAuthority)));
     }
+    Map<Integer, Long> leaders =
+        nodes.stream()
+            .flatMap(node -> node.replicas().stream())
+            .filter(NodeStats.Replica::leading)
+            .collect(Collectors.groupingBy(NodeStats.Replica::shard, Collectors.counting()));
     List<Integer> missing = new ArrayList<>();
     long unfinished = 0;
     long dead = 0;
     for (ClusterMap.Shard shard : topology.shards()) {
       NodeStats.Replica replica = best.get(shard.id());
-      if (replica == null || !replica.leading()) {
+      // A leader that has not yet heard of its successor has counted the shard's types again.
+      if (leaders.getOrDefault(shard.id(), 0L) != 1) {
         missing.add(shard.id());
       }
       if (replica != null) {
@@ -148,16 +154,17 @@ public record Figures(
 
   private static LogType add(LogType a, LogType b) {
     return new LogType(
-        a.name(),
-        a.unfinished() + b.unfinished(),
-        a.delayed() + b.delayed(),
-        a.dead() + b.dead(),
-        a.bytes() + b.bytes(),
-        oldest(a.oldestDueAtMillis(), b.oldestDueAtMillis()),
-        a.enqueued() + b.enqueued(),
-        a.completed() + b.completed(),
-        a.failed() + b.failed(),
-        a.removed() + b.removed());
+            a.name(),
+            a.unfinished() + b.unfinished(),
+            a.delayed() + b.delayed(),
+            a.dead() + b.dead(),
+            a.bytes() + b.bytes(),
+            oldest(a.oldestDueAtMillis(), b.oldestDueAtMillis()),
+            a.enqueued() + b.enqueued(),
+            a.completed() + b.completed(),
+            a.failed() + b.failed(),
+            a.removed() + b.removed())
+        .withRecordedLeases(a.recordedLeases() + b.recordedLeases());
   }
 
   private static DispatchType add(DispatchType a, DispatchType b) {

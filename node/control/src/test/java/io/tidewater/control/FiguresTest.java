@@ -2,7 +2,9 @@ package io.tidewater.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +30,36 @@ class FiguresTest {
     assertThat(sum).hasSizeLessThan(40_000).contains(row("zebra", 9));
     assertThat(sum.getFirst().name()).isEqualTo(TypeName.OTHERS);
     assertThat(sum.stream().mapToLong(LogType::unfinished).sum()).isEqualTo(100_009);
+  }
+
+  @Test
+  void aShardThatTwoNodesClaimToLeadIsNotCountedAsWhole() {
+    Topology topology = new Topology(TestCluster.founded(1, 3).map());
+    int shard = topology.shards().iterator().next().id();
+    Figures successor = leading(2, shard);
+    assertThat(successor.toReply(1, topology, List.of()).stats().shardsMissing())
+        .doesNotContain(shard);
+    Figures both = Figures.sum(List.of(leading(1, shard), successor));
+    assertThat(both.toReply(1, topology, List.of()).stats().shardsMissing()).contains(shard);
+  }
+
+  private static Figures leading(int node, int shard) {
+    var replicas = List.of(new NodeStats.Replica(shard, true, node, node, 5, 0, ""));
+    return Figures.of(
+        new NodeStats(
+            node,
+            true,
+            0,
+            0,
+            0,
+            0,
+            NodeStats.Space.NONE,
+            0,
+            0,
+            null,
+            replicas,
+            List.of(row("t", 5)),
+            List.of()));
   }
 
   private static Figures withOneJobEach(int types, String prefix) {

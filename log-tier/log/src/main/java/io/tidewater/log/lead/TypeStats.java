@@ -37,7 +37,8 @@ final class TypeStats {
 
   private static LogType stored(TypeName name, Tally tally) {
     return new LogType(
-        name, tally.unfinished(), tally.timed(), tally.dead(), tally.bytes(), 0, 0, 0, 0, 0);
+            name, tally.unfinished(), tally.timed(), tally.dead(), tally.bytes(), 0, 0, 0, 0, 0)
+        .withRecordedLeases(tally.leased());
   }
 
   private static LogType noLongerDelayed(TypeName name, long jobs) {

@@ -46,7 +46,7 @@ public final class StatsForms {
           out.writeNumberProperty("unfinished", type.log().unfinished());
           out.writeNumberProperty("waiting", type.waiting());
           out.writeNumberProperty("delayed", type.log().delayed());
-          out.writeNumberProperty("running", type.dispatch().running());
+          out.writeNumberProperty("running", type.running());
           out.writeNumberProperty("dead", type.log().dead());
           out.writeNumberProperty("bytes", type.log().bytes());
           out.writeNumberProperty("oldest_age_ms", type.oldestAgeMillis(nowMillis));

@@ -19,9 +19,12 @@ import java.util.stream.Collectors;
 
 /** One type as both tiers see it. A tier that does not know the type contributes zeros. */
 public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
-  /** In order of name, and with no regard to policies. */
+  /** Longer than a failover, so no dispatcher that works would have left a job in the log. */
+  private static final long UNCLAIMED_MILLIS = 5_000;
+
+  /** In order of name, with no cause inferred, as a node's own figures could not bear that out. */
   public static List<TypeSummary> of(ClusterStats stats) {
-    return of(stats, List.of(), _ -> false);
+    return of(stats, List.of(), _ -> false, false);
   }
 
   /** In order of name. A type that its own policy pauses is there even with no job. */
@@ -40,13 +43,15 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
             .filter(name -> !name.type().equals(TypeName.ANY))
             .filter(paused)
             .toList(),
-        paused);
+        paused,
+        true);
   }
 
   private static List<TypeSummary> of(
-      ClusterStats stats, List<TypeName> more, Predicate<TypeName> paused) {
+      ClusterStats stats, List<TypeName> more, Predicate<TypeName> paused, boolean ofCluster) {
     Set<String> known =
         stats.dispatchTypes().stream().map(type -> type.name().queue()).collect(Collectors.toSet());
+    long nowMillis = stats.timeMillis();
     var logs = inOrder(stats.logTypes(), LogType::name);
     var dispatches = inOrder(stats.dispatchTypes(), DispatchType::name);
     List<TypeName> names = new ArrayList<>(more);
@@ -64,8 +69,10 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
               : new LogType(name, 0, 0, 0, 0, 0, 0, 0, 0, 0);
       // A dispatcher keeps no record of most queues that have no worker.
       boolean unserved =
-          log.unfinished() > log.delayed()
-              && stats.silent().isEmpty()
+          ofCluster
+              && log.unfinished() > log.delayed() + log.recordedLeases()
+              && (stats.silent().isEmpty()
+                  || age(log.oldestDueAtMillis(), nowMillis) > UNCLAIMED_MILLIS)
               && !known.contains(name.queue())
               && name.compareTo(TypeName.OTHERS) != 0;
       DispatchType dispatch =
@@ -91,9 +98,14 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
     return log.name();
   }
 
+  /** A dispatcher lacks the leases that outlived another, and the log those of the last second. */
+  public long running() {
+    return Math.max(dispatch.running(), log.recordedLeases());
+  }
+
   /** Jobs that are due and not running. */
   public long waiting() {
-    return Math.max(0, log.unfinished() - log.delayed() - dispatch.running());
+    return Math.max(0, log.unfinished() - log.delayed() - running());
   }
 
   /** How long the oldest waiting job has been due; 0 if there is none. */

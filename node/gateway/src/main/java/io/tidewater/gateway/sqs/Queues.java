@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
@@ -134,17 +135,11 @@ final class Queues {
   }
 
   private static Map<String, String> countsOf(String queue, ClusterStats stats) {
-    long running =
-        stats.dispatchTypes().stream()
-            .filter(type -> type.name().queue().equals(queue))
-            .mapToLong(NodeStats.DispatchType::running)
-            .sum();
-    List<NodeStats.LogType> types =
-        stats.logTypes().stream().filter(type -> type.name().queue().equals(queue)).toList();
-    long delayed = types.stream().mapToLong(NodeStats.LogType::delayed).sum();
-    long waiting =
-        Math.max(
-            0, types.stream().mapToLong(NodeStats.LogType::unfinished).sum() - delayed - running);
+    List<TypeSummary> types =
+        TypeSummary.of(stats).stream().filter(type -> type.name().queue().equals(queue)).toList();
+    long running = types.stream().mapToLong(TypeSummary::running).sum();
+    long delayed = types.stream().mapToLong(type -> type.log().delayed()).sum();
+    long waiting = types.stream().mapToLong(TypeSummary::waiting).sum();
     return Map.of(
         VISIBLE,
         Long.toString(waiting),

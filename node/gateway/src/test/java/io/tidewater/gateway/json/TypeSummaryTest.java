@@ -1,0 +1,56 @@
+package io.tidewater.gateway.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.NodeStats.Cause;
+import io.tidewater.protocol.NodeStats.LogType;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The cause of a type that no dispatcher in the statistics knows. */
+class TypeSummaryTest {
+  private static final long NOW = 1_000_000;
+  private static final Topology NO_POLICIES = new Topology(ClusterMap.NONE);
+
+  @Test
+  void oneNodesFiguresDoNotShowThatWorkersAreMissing() {
+    ClusterStats stats = waitingFor(100, List.of());
+    assertThat(TypeSummary.of(stats).getFirst().cause()).isEqualTo(Cause.NONE);
+    assertThat(causeIn(stats)).isEqualTo(Cause.NO_WORKERS);
+  }
+
+  @Test
+  void aSilentNodeExplainsOnlyAShortWait() {
+    assertThat(causeIn(waitingFor(100, List.of(2)))).isEqualTo(Cause.NONE);
+    assertThat(causeIn(waitingFor(60_000, List.of(2)))).isEqualTo(Cause.NO_WORKERS);
+  }
+
+  private static Cause causeIn(ClusterStats stats) {
+    return TypeSummary.of(stats, NO_POLICIES).getFirst().cause();
+  }
+
+  private static ClusterStats waitingFor(long millis, List<Integer> silent) {
+    var node =
+        new NodeStats(
+            1,
+            true,
+            0,
+            0,
+            0,
+            0,
+            NodeStats.Space.NONE,
+            NOW,
+            0,
+            null,
+            List.of(),
+            List.of(),
+            List.of());
+    var type = new LogType(new TypeName("q", "t"), 3, 0, 0, 0, NOW - millis, 0, 0, 0, 0);
+    return new ClusterStats(List.of(node), silent, List.of(), 3, 0, List.of(type), List.of());
+  }
+}
