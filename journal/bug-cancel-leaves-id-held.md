@@ -11,3 +11,4 @@
 **Cost.** Deleting dead letters that still hold their IDs reads their records. An older leader takes the new stand-in as holding the ID, just as it did the dead letter. If `remember_ms` is raised after the cancel, the dead letter holds the ID again once the stand-in has gone.
 
 **Test.** `HeldIdTest`.
+The mark that a cancel leaves is new to the store, so it is written only from cluster format 4.

@@ -62,7 +62,7 @@ final class IdHolders {
             .mapToLong(this::rememberedUntilMillis)
             .max()
             .orElse(0);
-    if (untilMillis > leader.clock.wallMillis()) {
+    if (untilMillis > leader.clock.wallMillis() && leader.topology().map().hasFormat(4)) {
       leader.proposals.finishLeaving(job, id, Status.freeing(untilMillis));
     } else {
       leader.proposals.finish(job);
