@@ -4,8 +4,9 @@
 
 **Cause.** The limit of 3 MiB counted encoded bytes. A label of five such bytes takes over a hundred on the heap, in each of several copies of the map.
 
-**Fix.** A policy counts for its encoded size or a quarter of its estimated size on the heap, whichever is more, and [the gateway's copies are one](bug-tokens-copy-the-map.md).
-Policies that are already stored still load, and may shrink. The refusal was a 503, which asks for a retry, and is now a 409.
+**Fix.** Policies may also take at most an estimated 12 MiB of heap, and [the gateway's copies are one](bug-tokens-copy-the-map.md).
+Policies that are already stored still load, and may shrink. The first version of this limit could refuse an earlier backup, so a restore is exempt.
+The refusal was a 503, which asks for a retry, and is now a 409.
 
 **Cost.** A cluster takes about 40,000 of the smallest policies, where it took over 100,000.
 

@@ -28,6 +28,9 @@ final class Operations {
   /** Every node and client holds every policy, and gets them all in one frame. */
   private static final long POLICY_BYTES_MAX = 3 << 20;
 
+  /** A node holds a few copies of them. */
+  private static final long POLICY_HEAP_BYTES_MAX = 12 << 20;
+
   private static final Codec<NamedPolicy> POLICIES = Codec.of(NamedPolicy.class);
 
   private record NamedPolicy(TypeName name, Policy policy) {}
@@ -36,13 +39,16 @@ final class Operations {
   private final Clock clock;
   private final Roster roster;
   private long policyBytes;
+  private long policyHeapBytes;
 
   Operations(int self, Clock clock, Roster roster, ClusterMap map) {
     this.self = self;
     this.clock = clock;
     this.roster = roster;
     for (Map.Entry<TypeName, Policy> entry : map.policies().entrySet()) {
-      policyBytes += bytesOf(entry.getKey(), entry.getValue());
+      long bytes = bytesOf(entry.getKey(), entry.getValue());
+      policyBytes += bytes;
+      policyHeapBytes += heapBytesOf(entry.getValue(), bytes);
     }
   }
 
@@ -130,16 +136,24 @@ final class Operations {
       return objection;
     }
     long bytes = bytesOf(request.name(), after);
-    long growth = bytes - bytesOf(request.name(), before);
-    if (growth > 0 && policyBytes + growth > POLICY_BYTES_MAX) {
+    long bytesBefore = bytesOf(request.name(), before);
+    long growth = bytes - bytesBefore;
+    long heapGrowth = heapBytesOf(after, bytes) - heapBytesOf(before, bytesBefore);
+    // Whatever a backup holds must come back, and earlier versions had no limit on the heap.
+    boolean restored = Boolean.TRUE.equals(request.change().restored());
+    if ((growth > 0 && policyBytes + growth > POLICY_BYTES_MAX)
+        || (heapGrowth > 0 && !restored && policyHeapBytes + heapGrowth > POLICY_HEAP_BYTES_MAX)) {
       return new Refusal.Rejected(
           request.requestId(),
           "too_many_policies",
           "all policies together may take "
               + POLICY_BYTES_MAX
-              + " bytes; delete some, or set a queue's default");
+              + " bytes, and "
+              + POLICY_HEAP_BYTES_MAX
+              + " in memory; delete some, or set a queue's default");
     }
     policyBytes += growth;
+    policyHeapBytes += heapGrowth;
     draft.putPolicy(request.name(), after, bytes);
     return null;
   }
@@ -241,14 +255,14 @@ final class Operations {
     return new ControlReply.Nodes(requestId, new NodeList(map.formatVersion(), self, views));
   }
 
-  /** Its size when sent, or a quarter of its size on the heap, where small things cost far more. */
   private static long bytesOf(TypeName name, Policy policy) {
-    if (policy.equals(Policy.EMPTY)) {
-      return 0;
-    }
-    long sent = POLICIES.encode(new NamedPolicy(name, policy)).length;
+    return policy.equals(Policy.EMPTY) ? 0 : POLICIES.encode(new NamedPolicy(name, policy)).length;
+  }
+
+  /** An estimate. Small things cost far more there than when they are sent. */
+  private static long heapBytesOf(Policy policy, long sent) {
     long labels = policy.labels() == null ? 0 : policy.labels().size();
     long waits = policy.retryMillis() == null ? 0 : policy.retryMillis().size();
-    return Math.max(sent, (sent + 256 + 136 * labels + 24 * waits) / 4);
+    return sent == 0 ? 0 : sent + 256 + 136 * labels + 24 * waits;
   }
 }

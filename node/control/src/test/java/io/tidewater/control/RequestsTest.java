@@ -65,6 +65,8 @@ class RequestsTest {
       cluster.ask(1, id -> new ChangePolicy(id, name, change));
     }
     assertThat(cluster.map().policies()).hasSizeBetween(20, 25);
+    cluster.ask(1, id -> new ChangePolicy(id, MAIL, PolicyChange.restoring(change.set())));
+    assertThat(cluster.map().policies()).as("a backup's are taken all the same").containsKey(MAIL);
   }
 
   @Test

@@ -50,14 +50,21 @@ final class Rules {
               ? null
               : token + " has no right on queue " + get.name().queue();
       case ControlRequest.ChangePolicy change ->
-          need(token, Right.ADMIN, setsQuota(change) ? Token.EVERY_QUEUE : change.name().queue());
+          need(
+              token,
+              Right.ADMIN,
+              isBeyondAQueue(change) ? Token.EVERY_QUEUE : change.name().queue());
       default -> need(token, Right.ADMIN, Token.EVERY_QUEUE);
     };
   }
 
-  /** A queue's quota protects the other queues, so it is not for its own admin to lift. */
-  private static boolean setsQuota(ControlRequest.ChangePolicy request) {
-    return request.name().type().equals(TypeName.ANY) && request.change().changesQuota();
+  /**
+   * A queue's quota protects the other queues, so it is not for its own admin to lift. Nor is a
+   * restore, which passes some limits.
+   */
+  private static boolean isBeyondAQueue(ControlRequest.ChangePolicy request) {
+    return Boolean.TRUE.equals(request.change().restored())
+        || (request.name().type().equals(TypeName.ANY) && request.change().changesQuota());
   }
 
   static @Nullable String need(Token token, Right right, String queue) {
