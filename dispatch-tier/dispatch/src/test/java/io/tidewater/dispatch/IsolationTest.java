@@ -1,25 +1,24 @@
 package io.tidewater.dispatch;
 
-import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.tidewater.bench.check.Verdict;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@link PassRates} runs the same scenarios on many more seeds. */
 @Execution(ExecutionMode.CONCURRENT)
 class IsolationTest {
   private static final long SEEDS = Long.getLong("isolation.seeds", 3);
+  private static final String CROWDED = "brownout-x0.02";
 
   static Stream<Arguments> runs() {
     return Scenario.small().stream()
@@ -34,18 +33,29 @@ class IsolationTest {
     Verdict verdict = new Model(scenario, seed).run();
 
     assertThat(verdict.rules()).allMatch(Verdict.Rule::ok);
-    Map<Boolean, List<Verdict.Measured>> byKnown =
-        verdict.conditions().stream()
-            .collect(partitioningBy(measured -> isKnownMiss(scenario, measured)));
-    assertThat(byKnown.get(false)).isNotEmpty().allMatch(Verdict.Measured::ok);
-    assumeThat(byKnown.get(true)).as("a known miss").allMatch(Verdict.Measured::ok);
+    assertThat(verdict.conditions())
+        .filteredOn(measured -> !isKnownMiss(scenario, measured))
+        .isNotEmpty()
+        .allMatch(Verdict.Measured::ok);
   }
 
-  /**
-   * On 240 slots, the first tries of 700 slow types leave no slot for a healthy type's second. A
-   * seed that misses this limit is reported as skipped. docs/scheduling.md says how many do.
-   */
+  /** On 240 slots, the first tries of 700 slow types leave no slot for a healthy type's second. */
+  @Test
+  @ExpectedToFail(value = "slow-types-outnumber-slots", withExceptions = AssertionError.class)
+  void eachHealthyTypeKeepsUpWhereSlowTypesOutnumberTheSlots() {
+    Scenario scenario =
+        Scenario.small().stream()
+            .filter(each -> each.name().equals(CROWDED))
+            .findAny()
+            .orElseThrow();
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      assertThat(new Model(scenario, seed).run().conditions())
+          .filteredOn(measured -> isKnownMiss(scenario, measured))
+          .allMatch(Verdict.Measured::ok);
+    }
+  }
+
   private static boolean isKnownMiss(Scenario scenario, Verdict.Measured measured) {
-    return scenario.name().equals("brownout-x0.02") && measured.condition().eachType();
+    return scenario.name().equals(CROWDED) && measured.condition().eachType();
   }
 }
