@@ -27,6 +27,11 @@ public record Policy(
   public static final Policy EMPTY =
       new Policy(null, null, null, null, null, null, null, null, null, null, null, null);
 
+  /** The label of a queue's policy that holds its SQS retention period, in seconds. */
+  public static final String RETENTION_LABEL = "sqs:MessageRetentionPeriod";
+
+  public static final long RETENTION_SECONDS_DEFAULT = 1_209_600;
+
   public Policy withRetries(@Nullable List<Long> waitsMillis) {
     return Records.with(Policy.class, this, "retryMillis", waitsMillis);
   }

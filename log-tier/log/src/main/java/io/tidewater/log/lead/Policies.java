@@ -42,6 +42,21 @@ public final class Policies {
     return topology.policyOf(name.queue(), name.type()).retryMillis();
   }
 
+  /** The label is stored unchecked, so one that is no period counts as absent. */
+  long retentionMillis(String queue) {
+    Map<String, String> labels =
+        topology
+            .map()
+            .policies()
+            .getOrDefault(new TypeName(queue, TypeName.ANY), Policy.EMPTY)
+            .labels();
+    String seconds = labels == null ? "" : labels.getOrDefault(Policy.RETENTION_LABEL, "");
+    return 1_000
+        * (seconds.matches("\\d{1,12}")
+            ? Long.parseLong(seconds)
+            : Policy.RETENTION_SECONDS_DEFAULT);
+  }
+
   long leaseMillis(TypeName name) {
     return topology.policyOf(name.queue(), name.type()).leaseMillis();
   }

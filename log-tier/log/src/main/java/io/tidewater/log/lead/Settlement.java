@@ -122,7 +122,7 @@ public final class Settlement {
     if (status.awaitsRerun()) {
       requeue(job, 0);
     } else if (LeaseToken.isVisibilityTimeout(status.leaseId())) {
-      handBack(job, status.attempts(), 0, EXPIRED, 0);
+      timeOut(job, status.attempts(), 0, EXPIRED, 0);
     } else if (status.losses() < Relayed.LOSSES_OF_A_SUSPECT && hasFormat3()) {
       boolean isLast = status.attempts() > leader.policies().retryMillis(job.name()).size();
       spare(job, status.attempts(), isLast ? Relayed.LOSSES_OF_A_SUSPECT : status.losses() + 1);
@@ -425,7 +425,7 @@ public final class Settlement {
         }
         int losses = source.lossesOf(status);
         if (LeaseToken.isVisibilityTimeout(lease.leaseId())) {
-          handBack(job, attempt, 0, EXPIRED, 0);
+          timeOut(job, attempt, 0, EXPIRED, 0);
         } else if (source.sharedLoss() && losses < Relayed.SHARED_LOSSES_MAX && hasFormat3()) {
           spare(job, attempt, losses + 1);
         } else {
@@ -456,23 +456,37 @@ public final class Settlement {
   private void fail(
       JobRef job, int attempt, long leaseId, String error, long waitMillis, boolean permanent) {
     List<Long> retryMillis = leader.policies().retryMillis(job.name());
-    long wait = waitMillis;
     if (!permanent && LeaseToken.isVisibilityTimeout(leaseId)) {
-      wait = Math.max(0, wait);
+      timeOut(job, attempt, leaseId, error, Math.max(0, waitMillis));
     } else if (permanent || attempt > retryMillis.size()) {
-      leader.counters.of(job.name()).countFailed();
-      proposals.setStatus(
-          job.with(
-              job.statusOrInitial()
-                  .next(State.DEAD, attempt, leader.clock.wallMillis(), leaseId)
-                  .withError(kept(error))
-                  .withLosses(0)));
-      return;
-    } else if (wait < 0) {
-      wait = retryMillis.get(attempt - 1);
-      wait += leader.random.nextLong(wait / 4 + 1);
+      bury(job, attempt, leaseId, error);
+    } else if (waitMillis < 0) {
+      long wait = retryMillis.get(attempt - 1);
+      handBack(job, attempt, leaseId, error, wait + leader.random.nextLong(wait / 4 + 1));
+    } else {
+      handBack(job, attempt, leaseId, error, waitMillis);
     }
-    handBack(job, attempt, leaseId, error, wait);
+  }
+
+  /** An SQS message returns until it has used its attempts, and SQS would have deleted it. */
+  private void timeOut(JobRef job, int attempt, long leaseId, String error, long wait) {
+    long age = leader.clock.wallMillis() - job.enqueuedAtMillis();
+    if (attempt > leader.policies().retryMillis(job.name()).size()
+        && age > leader.policies().retentionMillis(job.name().queue())) {
+      bury(job, attempt, leaseId, error);
+    } else {
+      handBack(job, attempt, leaseId, error, wait);
+    }
+  }
+
+  private void bury(JobRef job, int attempt, long leaseId, String error) {
+    leader.counters.of(job.name()).countFailed();
+    proposals.setStatus(
+        job.with(
+            job.statusOrInitial()
+                .next(State.DEAD, attempt, leader.clock.wallMillis(), leaseId)
+                .withError(kept(error))
+                .withLosses(0)));
   }
 
   /** The quota keeps room for every job's status, but not for its error. */

@@ -37,7 +37,7 @@ record QueueSettings(Policy policy) {
   private static final String DELETED = "DeletedAt";
   private static final long DELETED_FOR_MILLIS = 600_000;
 
-  /** Kept and read back, so that set-up tools run, but with no effect. */
+  /** Kept and read back, so that set-up tools run, but with no effect here. */
   private static final List<String> INERT =
       List.of(
           "MessageRetentionPeriod",
@@ -120,7 +120,7 @@ record QueueSettings(Policy policy) {
     attributes.put(DELAY, Long.toString(delaySeconds()));
     attributes.put(WAIT, Long.toString(waitSeconds()));
     attributes.put("MaximumMessageSize", Integer.toString(Limits.PAYLOAD_BYTES_MAX));
-    attributes.put("MessageRetentionPeriod", "1209600");
+    attributes.put("MessageRetentionPeriod", Long.toString(Policy.RETENTION_SECONDS_DEFAULT));
     attributes.put("SqsManagedSseEnabled", "false");
     for (String name : Stream.concat(INERT.stream(), Stream.of(REDRIVE)).toList()) {
       String value = label(name);
