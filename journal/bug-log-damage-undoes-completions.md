@@ -13,4 +13,7 @@ The node now recalls the term from the old log, and the shard [starts at new num
 
 **Cost.** The salvage copies the node's whole backlog, and takes no requests meanwhile. Each of the node's shards needs `accept-risk`.
 
-**Test.** `DamagedLogTest.whatHappenedToJobsAfterTheDamageStands`.
+**Still open** where most of several copies are lost. The shard then goes on from the best copy, and finishes that only set-aside files record are undone. A salvage could send them for the numbers that the survivor
+[is known to share](bug-salvage-reruns-completed-jobs.md), but the survivor hands those jobs out first. Holding them would need to know that a salvage is coming. That was thought through, and not built.
+
+**Tests.** `DamagedLogTest.whatHappenedToJobsAfterTheDamageStands`; for the open part `SalvageTest.withEveryLogDamagedWhatHappenedAfterTheDamageStands`, which is expected to fail.

@@ -46,4 +46,4 @@ The list comes from a search for every such call outside the rigs and the comman
 | `Salvage`, by `Consensus.remove` | Empties a diverged replica's log | Its copy is in `damaged/` |
 | `DataDirectory.openIndex` | Deletes an index | The old one has been moved, so this is an unfinished new one |
 
-`SalvageTest`, `DamagedIndexTest`, `DamagedLogTest`, `DamagedJobTest` and `FailingReadsTest` cover salvage and a single copy, which the simulator lacks.
+`SalvageTest`, `DamagedIndexTest`, `DamagedLogTest`, `DamagedJobTest`, `FailingReadsTest` and `RandomDamageTest` cover salvage and a single copy, which the simulator lacks.

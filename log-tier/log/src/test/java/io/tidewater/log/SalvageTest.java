@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvageTest {
   private static final long QUOTA_BYTES = 16_000_000;
@@ -610,5 +611,25 @@ class SalvageTest {
     assertThat(cluster.lookUp("a8"))
         .singleElement()
         .returns(readable ? JobView.State.WAITING : JobView.State.DEAD, JobView::state);
+  }
+
+  @Test
+  @ExpectedToFail(value = "log-damage-undoes-completions", withExceptions = AssertionError.class)
+  void withEveryLogDamagedWhatHappenedAfterTheDamageStands() throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    cluster.setFormat(4);
+    cluster.enqueueAtOnce("a", 20);
+    cluster.enqueueAtOnce("b", 20);
+    cluster.cancel("a0");
+    cluster.world.runFor(1_000);
+    cluster.hosts.forEach(Host::crash);
+    for (Host<LogNode> host : cluster.hosts) {
+      garbleInLog(host, "|b7|b7|");
+    }
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    cluster.world.runFor(5_000);
+    assertThat(cluster.lookUp("a0")).as("a job that was cancelled").isEmpty();
   }
 }

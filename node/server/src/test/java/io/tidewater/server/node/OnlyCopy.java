@@ -120,7 +120,10 @@ final class OnlyCopy {
 
   void acceptRisk() {
     world.runFor(3_000);
-    List.of(0, 1).forEach(group -> cluster.ask(1, new ControlRequest.AcceptRisk(1, group)));
+    for (int group : List.of(0, 1)) {
+      host.connect(_ -> {}).send(new ControlRequest.AcceptRisk(1, group));
+    }
+    world.runFor(100);
   }
 
   void growUntilSplit() {
