@@ -9,4 +9,4 @@ A job that was never sent now stays unsent once its time left is under twice the
 It costs a few round trips in a client's first burst, which starts with 1,024 jobs a shard. A sudden stall can still outlast the timeout of jobs that are already out.
 The Node.js and Python clients wait for each try's answer, and their gateway has this rule.
 
-`EnqueuesTest.underLastingOverloadNoJobIsSavedAfterItsCallerGaveUp` shows it.
+`EnqueuesTest.underLastingOverloadNoJobIsSavedAfterItsCallerGaveUp` shows it. `scripts/past-capacity` has not been run again.
