@@ -145,7 +145,7 @@ public final class Lease extends HeldJob {
   }
 
   boolean hadCompany() {
-    return hadCompany;
+    return hadCompany || (isSuspect() && taker.worker().hasOtherSources());
   }
 
   public void markRecorded() {

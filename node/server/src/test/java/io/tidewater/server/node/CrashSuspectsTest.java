@@ -191,6 +191,22 @@ class CrashSuspectsTest {
   }
 
   @Test
+  void norIsASuspectOfSuchAProcessWhoseDispatcherIsLostToo() {
+    cluster.enqueue("good");
+    cluster.enqueue("other");
+    loseAll(2, 2);
+    new Subscriber(true, _ -> 60_000).step();
+    cluster.world.runFor(1_500);
+    cluster
+        .host(cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst())
+        .crash();
+    cluster.world.runFor(2 * LEASE_MILLIS);
+    cluster.lease(60_000);
+
+    assertThat(List.of(stateOf("good"), stateOf("other"))).doesNotContain(JobView.State.DEAD);
+  }
+
+  @Test
   void aSuspectThatGainedCompanyIsNotChargedThoughItsDispatcherIsLostToo() {
     cluster.enqueue("good");
     cluster.enqueue("other");
@@ -249,6 +265,26 @@ class CrashSuspectsTest {
     cluster.world.runFor(2 * LEASE_MILLIS);
 
     assertThat(stateOf("good")).isNotEqualTo(JobView.State.DEAD);
+  }
+
+  @Test
+  @ExpectedToFail(value = "late-jobs-drain-singly", withExceptions = AssertionError.class)
+  void jobsThatAreLateEveryTimeDoNotQueueUpAtTheirAddress() {
+    IntStream.range(0, 8).forEach(i -> cluster.enqueue("late-" + i));
+    List<Delivery> arrived = new ArrayList<>();
+    Connection link = connect(arrived);
+    for (int round = 0; round < 5; round++) {
+      arrived.clear();
+      for (int polls = 0; polls < 16; polls++) {
+        link.send(poll(1, List.of(), LEASE_MILLIS));
+        cluster.world.runFor(STEP_MILLIS);
+      }
+      cluster.world.runFor(LEASE_MILLIS + 500);
+      arrived.forEach(job -> report(link, job, Outcome.Action.RELEASE));
+      cluster.world.runFor(STEP_MILLIS);
+
+      assertThat(arrived).as("round " + round).hasSize(8);
+    }
   }
 
   /** Polls take the jobs, in as few batches as they can get, and drop them. */
