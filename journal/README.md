@@ -44,6 +44,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Who may call a lease stale? | [stale](stale.md) |
 | What becomes of jobs that go down with a connection? | [lost-deliveries](lost-deliveries.md) |
 | Which job is charged when a worker crashes? | [crash-suspects](crash-suspects.md) |
+| How are crash suspects kept from holding up other jobs? | [suspects-apart](suspects-apart.md) |
 | What if a handler is cut short, hangs or computes? | [handlers](handlers.md) |
 | How does a limit hold through a failover? | [limits](limits.md) |
 | How do jobs expire without scans? | [expiry](expiry.md) |
@@ -133,6 +134,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | One client for a gateway, or one for each event loop? | [gateway-clients](gateway-clients.md) |
 | Why were the Node.js and Python workers slow? | [slow-pollers](slow-pollers.md) |
 | How does a bulk operation keep no state on a node? | [bulk-operations-over-http](bulk-operations-over-http.md) |
+| How are the resends of HTTP clients recognised? | [http-resends](http-resends.md) |
 | Where do SQS and Tidewater disagree? | [sqs-mapping](sqs-mapping.md) |
 | How does an SQS message return for ever? | [sqs-hand-back](sqs-hand-back.md) |
 
@@ -140,6 +142,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 | Question | Entry |
 |---|---|
+| What may delete, cut or overwrite stored data? | [deletions](deletions.md) |
 | What has the simulator found? | [simulator](simulator.md) |
 | What have checks from outside found? | [outside-check](outside-check.md) |
 | Can the load generator be believed? | [load-generator](load-generator.md) |
@@ -147,3 +150,134 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How are other queues measured fairly? | [peers](peers.md) |
 | What was measured up to ff5f4c3? | [figures-at-ff5f4c3](figures-at-ff5f4c3.md) |
 | What did the runs for 0.2.0 show? | [closing-runs](closing-runs.md) |
+
+## Bugs
+
+Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
+
+- [A backup missed messages that moved to their dead-letter queue](bug-backup-misses-moved-messages.md)
+- [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
+- [Most mistakes in a node's settings exited 1, which systemd retries for ever](bug-bad-settings-restart-for-ever.md)
+- [One sender's enqueues of an ID swapped at a split](bug-batch-out-of-order-after-split.md)
+- [A cancel left an ID held by a dead letter](bug-cancel-leaves-id-held.md)
+- [Open: a job that is cancelled while it runs frees its slot at once](bug-cancelled-job-frees-its-slot.md)
+- [Concurrent listings ran the node out of heap](bug-concurrent-listings.md)
+- [A copy of a data directory could take its node's place](bug-copy-takes-its-nodes-place.md)
+- [A job was charged, and died, for another job's crash](bug-crash-kills-innocent-job.md)
+- [A step beside a weekday ticks on days that Vixie cron would not](bug-cron-unlike-unix.md)
+- [A range of days could not start with `SUN`](bug-cron-week-from-sunday.md)
+- [A crowd at the HTTP port used up the descriptors, and the node exited](bug-crowd-uses-up-descriptors.md)
+- [One cut link in a split's last pass stopped the child's range](bug-cut-link-in-split-stops-range.md)
+- [A cut-off dispatcher handed out cancelled jobs](bug-cut-off-dispatcher-runs-finished-job.md)
+- [A worker that could reach no node never told its handler that the lease was lost](bug-cut-off-worker-not-told.md)
+- [Damage in the last batch, with a power cut, was dropped in silence](bug-damage-taken-for-torn-write.md)
+- [An index that had gone back made the node delete its backlog](bug-damaged-index-deletes-backlog.md)
+- [One damaged job stopped every job of its type](bug-damaged-job-stops-its-type.md)
+- [One damaged job kept its node from being drained](bug-damaged-job-stops-moves.md)
+- [A damaged log on a full disk was cut with no copy](bug-damaged-log-on-full-disk.md)
+- [The dashboard's actions hit what the page had not shown](bug-dashboard-hits-other-jobs.md)
+- [The dashboard's forecasts were wrong, and parts of it could not be used](bug-dashboard-misleads.md)
+- [After `node remove`, `dev` could not open its directory again](bug-dev-cannot-reopen-after-remove.md)
+- [One stopped shard ended a worker's leases on the others](bug-down-shard-ends-other-leases.md)
+- [A clock that went wrong in small steps was followed for good](bug-drifting-clock.md)
+- [An old payload ran long after it was replaced](bug-edit-between-rounds.md)
+- [A job that was edited often never started](bug-edited-job-starves.md)
+- [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](bug-enqueue-misreads-lines.md)
+- [An extension cut a long lease short once its dispatcher had died](bug-extend-shortens-after-failover.md)
+- [One failed read destroyed intact jobs](bug-failed-read-erases-jobs.md)
+- [After an accepted loss, a replica that was merely far behind is set aside](bug-far-behind-replica-diverges.md)
+- [Requests that were answered 403 had taken effect](bug-forbidden-yet-done.md)
+- [A handler that was a generator completed its job without running](bug-generator-handler-completes-job.md)
+- [A handler that gave up on a lost lease completed its job](bug-giving-up-completes-job.md)
+- [A drain of grown payloads killed every node](bug-grown-payloads-drain.md)
+- [Grown payloads ran a listing or a backup out of memory](bug-grown-payloads.md)
+- [Open: a job that hangs at an unnamed poller may be spared its attempt](bug-hang-beside-long-lease.md)
+- [Open: a long lease that has ended still holds up limited jobs](bug-horizon-outlasts-its-lease.md)
+- [A Java handler that answered an interrupt by returning completed its job](bug-java-cut-short-completes.md)
+- [An interrupted Java enqueue did not name its job](bug-java-interrupted-enqueue-has-no-id.md)
+- [A Java job was saved with another job's bytes](bug-java-unknown-keeps-buffer.md)
+- [A killed node waits for a peer that is down](bug-killed-node-waits-for-peer.md)
+- [A late cancel removed a newer job](bug-late-cancel-deletes-new-job.md)
+- [A late completion let an edit make a second job with one ID](bug-late-complete-doubles-id.md)
+- [Jobs that were only late drained one to a poll](bug-late-jobs-drain-singly.md)
+- [A concurrency that was set later missed running jobs](bug-late-limit-misses-leases.md)
+- [A late edit undid a pause, and brought back a schedule](bug-late-policy-undoes-newer.md)
+- [A late purge removed jobs that were saved after it had returned](bug-late-purge-deletes-new-jobs.md)
+- [Listings that ran at the same time ran the node out of heap](bug-listings-kill-node.md)
+- [Damage in the only log undid every later completion](bug-log-damage-undoes-completions.md)
+- [A look-up missed a job that was being redriven](bug-lookup-during-redrive.md)
+- [A merge or a salvage dropped the earlier of two jobs with one ID](bug-merge-drops-earlier-job.md)
+- [A merge deleted a waiting job for a remembered ID](bug-merge-remembered-id-drops-job.md)
+- [Finishing a restore that was cut short ran finished jobs again](bug-merge-reruns-finished-jobs.md)
+- [`/metrics` said `no_workers` for every healthy queue that had a job](bug-metrics-false-no-workers.md)
+- [`tidewater_jobs_running` lacks the leases that outlived their dispatcher](bug-metrics-forget-running-jobs.md)
+- [Two nodes that moved at one restart never found each other](bug-moved-together.md)
+- [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](bug-node-batch-starves-renewals.md)
+- [A Node.js enqueue was `NotDone`, and saved](bug-node-not-done-yet-saved.md)
+- [A Node.js job with `id: null` was made anew by each try](bug-node-null-id.md)
+- [A tokens file that held `null` stopped every node](bug-null-tokens-file-kills-nodes.md)
+- [`ok-to-stop` counted on a peer whose disk was hung or full](bug-ok-to-stop-hung-disk.md)
+- [In a lasting overload, workers dialled their witnesses again and again](bug-overload-redials-witnesses.md)
+- [Under lasting overload, jobs were saved after their callers gave up](bug-overload-saves-given-up-jobs.md)
+- [Policies within their limit ran small nodes out of heap](bug-policies-fill-the-heap.md)
+- [Open: a poller's job can be charged for a crash that another dispatcher's job caused](bug-poller-of-two-dispatchers.md)
+- [A purge by time removed a payload that came after the cutoff](bug-purge-by-time-takes-newer.md)
+- [A Python callback that enqueued stopped the client](bug-python-callback-stops-client.md)
+- [A Python handler's forked children survived SIGTERM, and the worker hung](bug-python-children-ignore-sigterm.md)
+- [A proxy's JSON error ended the Python client's threads](bug-python-dies-of-proxy-error.md)
+- [A Python enqueue after `fork()` hung](bug-python-enqueue-after-fork.md)
+- [An SQS redrive policy dropped a newer payload](bug-redrive-policy-drops-newer-payload.md)
+- [An enqueue was refused for its token, and saved](bug-refused-after-token-change.md)
+- [A plain restore deleted a waiting job for a remembered ID](bug-remembered-id-drops-job-in-restore.md)
+- [`node remove` let a node go in the middle of its salvage](bug-remove-abandons-salvage.md)
+- [A removed replica's log was reused under its last checkpoint](bug-removed-replica-frees-log.md)
+- [A late first try brought back a cancelled job](bug-resend-revives-cancelled-job.md)
+- [A Node.js or Python resend put an old payload back](bug-resend-undoes-newer-payload.md)
+- [An expiry that was sent again took effect again](bug-resent-expiry.md)
+- [A resent replacement was answered `saved`](bug-resent-run-again.md)
+- [A restore buried a replaced job under an old dead letter](bug-restore-buries-replaced-job.md)
+- [A restore stored expiries in a cluster of format 2](bug-restore-ignores-format.md)
+- [The backup of an upgraded cluster could not be restored](bug-restore-refuses-upgraded-policy.md)
+- [A restored rerun started an hour early](bug-restore-runs-rerun-early.md)
+- [A purge that started from a dry run's cursor left no audit line](bug-resumed-purge-not-audited.md)
+- [A lost disk that turned up was erased if its replicas had moved](bug-returning-disk-is-erased.md)
+- [A node on a lost disk kept a forked map](bug-returning-disk-keeps-forked-map.md)
+- [A lost disk that turned up replaced the cluster's map](bug-returning-disk-rolls-back-map.md)
+- [A new payload could not shorten a delay](bug-run-again-keeps-old-delay.md)
+- [A shard that moved during its salvage answered without its jobs](bug-salvage-answers-after-move.md)
+- [Salvage dropped a later payload whose status it could not read](bug-salvage-drops-later-payload.md)
+- [Salvage could make a job out of a payload's bytes](bug-salvage-invents-jobs.md)
+- [Salvage ran jobs again whose completion had been confirmed](bug-salvage-reruns-completed-jobs.md)
+- [One failed read in a salvage destroyed intact jobs](bug-salvage-skips-failed-read.md)
+- [The locale changed the IDs and payloads that `enqueue` saved](bug-shell-changes-non-ascii.md)
+- [One slow HTTP producer stopped every other enqueue at its node](bug-slow-producer-stops-http.md)
+- [Slow types delay healthy ones where they outnumber the slots](bug-slow-types-outnumber-slots.md)
+- [Two new nodes that die during a split cannot be removed](bug-split-child-lost-blocks-removal.md)
+- [A split that ended without a control majority stopped its range](bug-split-without-control.md)
+- [SQS `ListQueues` listed no queues at a node that was cut off](bug-sqs-list-omits-queues.md)
+- [Waiting `ReceiveMessage` calls kept their whole bodies](bug-sqs-long-polls-kill-node.md)
+- [Moving a backlog to an SQS dead-letter queue ran the node out of heap](bug-sqs-mass-move-kills-node.md)
+- [An SQS message that always failed never ended](bug-sqs-message-never-ends.md)
+- [An SQS SDK's retry can make a second message](bug-sqs-retry-makes-second-message.md)
+- [A token's first SQS call used queue attributes of any age](bug-sqs-stale-queue-delay.md)
+- [SQS messages that timed out halved their queue's limit on messages in flight](bug-sqs-timeouts-cap-in-flight.md)
+- [Expiry: late starts of limited jobs, and a begun job that expires (open)](bug-started-job-expires.md)
+- [A node that woke from a pause counted its shards' jobs twice](bug-stats-count-a-shard-twice.md)
+- [After a restart, running jobs counted as waiting](bug-stats-forget-running-jobs.md)
+- [Enqueues that were not awaited swapped order](bug-submit-swaps-order.md)
+- [A crash suspect stopped its worker's other queues](bug-suspect-stops-other-queues.md)
+- [After a salvage, every past tick made its job again](bug-ticks-after-salvage.md)
+- [An enqueue that timed out unsent was a refusal](bug-timeout-is-a-refusal.md)
+- [Clients with TLS settings sent their token in clear](bug-tls-option-ignored.md)
+- [Each token kept its own copies of the cluster map](bug-tokens-copy-the-map.md)
+- [A sender that trickled held up every other large frame on the native port](bug-trickler-holds-large-frames.md)
+- [Two nodes that start cold may take the wrong one of their clocks](bug-two-clocks-at-a-cold-start.md)
+- [Two old disks, or one old and one lost, go unnoticed](bug-two-old-disks.md)
+- [One unreadable sector kept a node from starting](bug-unreadable-sector-keeps-node-down.md)
+- [A job that no worker saw was charged after a link cut](bug-unseen-job-dies-after-link-cut.md)
+- [A caller with no token stopped every enqueue, poll and outcome at a secure node](bug-unsigned-request-stops-http.md)
+- [Valid items were refused for what came with them](bug-valid-items-refused.md)
+- [Wide damage to the index could be "mended" as one flipped bit](bug-wide-damage-mended-as-one-bit.md)
+- [`work` could not kill a command's children while its payload was unread](bug-work-cannot-kill-large-payload.md)
+- [`work --json` failed good jobs once it could not write its report](bug-work-json-fails-good-jobs.md)
+- [Losing a zone stopped a shard that was moving within it](bug-zone-lost-in-a-move.md)
