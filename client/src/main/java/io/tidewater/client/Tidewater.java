@@ -135,6 +135,11 @@ public final class Tidewater implements AutoCloseable {
     return producer.submitAll(jobs, List.copyOf(origins));
   }
 
+  /** For Tidewater's own gateway: ends the calls that wait for shards or jobs, as timeouts do. */
+  public void giveUp(String reason) {
+    engine.run(() -> engine.core().giveUp(reason));
+  }
+
   private CompletableFuture<Receipt> hooked(
       NewJob job, Function<NewJob, CompletableFuture<Receipt>> send) {
     return enqueueHook == null

@@ -200,6 +200,12 @@ public final class ClientCore {
     mapWatch.keepFresh();
   }
 
+  /** Fails the open polls, enqueues, reports and calls to shards as if their time were up. */
+  public void giveUp(String reason) {
+    List.of(polls, enqueues, timedOutcomes, shardCalls)
+        .forEach(part -> part.abandon(Failure.UNAVAILABLE, reason));
+  }
+
   /** Drops every connection and fails every call, now and later. Follow it with a flush. */
   public void close() {
     cluster.close();
@@ -247,9 +253,9 @@ public final class ClientCore {
     if (reply instanceof WorkerReply.Deliveries deliveries) {
       polls.giveBack(deliveries.jobs());
     } else if (reply instanceof WorkerReply.Recheck recheck) {
-      Peer restarted = cluster.peer(recheck.node());
-      if (restarted != null && restarted.isConnected()) {
-        restarted.probeIfQuiet();
+      Peer changed = cluster.peer(recheck.node());
+      if (changed != null && changed.isConnected()) {
+        changed.probe();
       }
     }
   }

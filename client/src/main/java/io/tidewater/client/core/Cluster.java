@@ -27,6 +27,9 @@ final class Cluster {
   private static final int SEED_PATIENCE_DOUBLINGS_MAX = 3;
   private static final int RANKINGS_MAX = 4_096;
 
+  /** Where all are cut off, workers must not connect to the whole cluster. */
+  private static final int DISPATCHERS_ASKED_MAX = 5;
+
   private record Place(String queue, int spread) {}
 
   final Scheduler scheduler;
@@ -158,20 +161,25 @@ final class Cluster {
   /**
    * Where to ask for jobs: the first two of {@link #dispatchersOf} that are up, so that a failover
    * needs nothing of the asker. All of a wide queue's dispatchers have jobs, so there it is one.
+   * One that is cut off does not count, but is still asked, so that its return is heard of.
    *
    * @param referral a dispatcher to which another has sent the asker, or 0
    */
   List<Peer> liveDispatchersOf(String queue, int spread, int referral) {
     Peer referred = peer(referral);
-    if (referred != null && referred.isUsable()) {
+    if (referred != null && referred.isUsable() && !referred.isCutOff()) {
       return List.of(referred);
     }
     int wanted = topology.widthOf(queue) > 1 ? 1 : 2;
     List<Peer> live = new ArrayList<>(2);
     for (int node : dispatchersOf(queue, spread)) {
       Peer peer = peer(node);
-      if (peer != null && peer.isUsable() && live.add(peer) && live.size() == wanted) {
-        break;
+      if (peer != null && peer.isUsable()) {
+        live.add(peer);
+        wanted += peer.isCutOff() ? 1 : 0;
+        if (live.size() == Math.min(wanted, DISPATCHERS_ASKED_MAX)) {
+          break;
+        }
       }
     }
     if (live.isEmpty()) {
@@ -208,6 +216,10 @@ final class Cluster {
         }
       }
       changed();
+    }
+    Peer sender = peers.get(update.node());
+    if (sender != null) {
+      sender.setCutOff(update.cutOff() != null);
     }
     leaders.learn(update.node(), update.leaders());
     seeds.forEach(Peer::closeIdleChannels);

@@ -135,6 +135,10 @@ final class MapWatch implements Part {
       fetch = null;
       pause.ringWithin(reply instanceof ControlReply ? PAUSE_MILLIS : PAUSE_AFTER_REFUSAL_MILLIS);
       cluster.learn(reply);
+      if (!(reply instanceof ControlReply)) {
+        // A node that is cut off hears of no change, not even that its queues have moved.
+        cluster.seekMap();
+      }
     }
 
     @Override

@@ -76,6 +76,7 @@ final class Peer {
   private boolean everHeard;
   private boolean subscribed;
   private boolean full;
+  private boolean cutOff;
 
   Peer(int id, String address, Cluster cluster) {
     this.id = id;
@@ -108,6 +109,18 @@ final class Peer {
   /** Whether it is up, not even suspected, and reached directly. */
   boolean isSound() {
     return health == Health.UP && !isSuspected() && proxy == null;
+  }
+
+  /** Whether it last said that it reaches no shard. */
+  boolean isCutOff() {
+    return cutOff;
+  }
+
+  void setCutOff(boolean isNow) {
+    if (cutOff != isNow) {
+      cutOff = isNow;
+      cluster.changed();
+    }
   }
 
   boolean isProxied() {

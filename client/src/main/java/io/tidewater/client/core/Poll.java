@@ -98,6 +98,10 @@ public final class Poll {
     }
   }
 
+  void probeQuietDispatchers() {
+    legs.forEach(leg -> leg.peer.probeIfQuiet());
+  }
+
   void fail(Failure failure) {
     if (close()) {
       cluster.scheduler.fail(result, failure);
@@ -106,6 +110,8 @@ public final class Poll {
 
   private void ring() {
     widened = true;
+    // Jobs may come to the usual dispatchers again, which would not call the poll back.
+    referral = 0;
     long now = cluster.scheduler.now();
     if (now >= endMillis + GRACE_MILLIS && answered) {
       finish(List.of());
@@ -114,7 +120,7 @@ public final class Poll {
     } else {
       // One that turned the poll away is asked again for the rest of the wait.
       legs.removeIf(leg -> !leg.open && (remainingMillis() > 0 || !answered));
-      legs.forEach(leg -> leg.peer.probeIfQuiet());
+      probeQuietDispatchers();
       alarm.ringBy(Math.max(endMillis + GRACE_MILLIS, now + HEAD_START_MILLIS));
       advance();
     }

@@ -14,6 +14,9 @@ final class Polls implements Part {
   /** Shards may be feeding both dispatchers, so now and then a poll gives neither a head start. */
   private static final long ASK_BOTH_MILLIS = 1_000;
 
+  /** A cut link closes nothing, so only a probe tells it from an empty queue. */
+  private static final long PROBE_MILLIS = 1_000;
+
   private static final int QUEUES_MAX = 4_096;
 
   private static final class Habit {
@@ -25,12 +28,21 @@ final class Polls implements Part {
 
   private final Cluster cluster;
   private final Settlements settlements;
+  private final Scheduler.Alarm nextProbes;
   private final Set<Poll> open = new LinkedHashSet<>();
   private final Map<String, Habit> habits = new HashMap<>();
 
   Polls(Cluster cluster, Settlements settlements) {
     this.cluster = cluster;
     this.settlements = settlements;
+    nextProbes = cluster.scheduler.alarm(this::probe);
+  }
+
+  private void probe() {
+    if (!open.isEmpty()) {
+      List.copyOf(open).forEach(Poll::probeQuietDispatchers);
+      nextProbes.ringWithin(PROBE_MILLIS);
+    }
   }
 
   Poll start(Demand demand, long waitMillis) {
@@ -40,6 +52,7 @@ final class Polls implements Part {
       poll.fail(new Failure(Failure.INVALID, problem, false));
     } else {
       open.add(poll);
+      nextProbes.ringWithin(PROBE_MILLIS);
       poll.advance();
     }
     return poll;

@@ -162,6 +162,8 @@ final class Suspicion {
         vouchedFor = true;
       } else {
         vouchedFor = false;
+        // This witness may be on the client's own side of a cut.
+        witnessTurn++;
         suspect.fallSilent();
       }
     }

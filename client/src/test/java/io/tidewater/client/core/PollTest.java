@@ -109,6 +109,16 @@ final class PollTest {
   }
 
   @Test
+  void aPollThatWasReferredToTheStandbyAsksTheFirstAgain() {
+    Poll poll = cluster.core.poll(DEMAND, 20_000);
+    Arrival<WorkerRequest.Poll> leg = expectPollAt(first, 10);
+    leg.answer(new Refusal.Redirect(leg.message().requestId(), standby, 0));
+    expectPollAt(standby, 3);
+    deliver(expectPollAt(first, 110), 1);
+    assertThat(poll.jobs().join()).hasSize(1);
+  }
+
+  @Test
   void anInvalidOutcomeFailsAloneAndSpoilsNoBatch() {
     LeaseToken lease = FakeCluster.delivery(first, 1).lease();
     Outcome good = Outcome.of(lease, Outcome.Action.COMPLETE);

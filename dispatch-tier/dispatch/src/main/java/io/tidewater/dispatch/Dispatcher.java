@@ -90,7 +90,7 @@ public final class Dispatcher implements Component {
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher, expiries);
     sessions = new Sessions(platform.network(), memory, table, prefetcher, intake, leases);
-    takers = new Takers(platform.random(), memory, catalog, agenda, strays, prefetcher);
+    takers = new Takers(self, platform.random(), memory, catalog, agenda, strays, prefetcher);
     workers = new Workers(takers, catalog, agenda, leases, strays);
     balancer = new Balancer(platform.self(), platform.network(), catalog, takers);
   }
@@ -120,6 +120,11 @@ public final class Dispatcher implements Component {
 
   public void receive(Link worker, WorkerRequest request) {
     workers.receive(worker, request, now());
+  }
+
+  /** While its node reaches no shard, it cannot know that a queue is empty. */
+  public void setCutOff(boolean cutOff) {
+    takers.setCutOff(cutOff);
   }
 
   /** Ends the connection's subscriptions and polls. Its leases run on. */

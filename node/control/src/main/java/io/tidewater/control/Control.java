@@ -88,6 +88,16 @@ public final class Control implements Component {
         && replicas.areCaughtUp(heartbeats.leader() != 0);
   }
 
+  /** Whether a shard here has a leader or, on a node without shards, the control group has. */
+  public boolean hearsLeader() {
+    return replicas.hasShards() ? !replicas.leaders().isEmpty() : heartbeats.leader() != 0;
+  }
+
+  /** Clients that ask for the map are told of it. */
+  public void setCutOff(boolean cutOff) {
+    watchers.setCutOff(cutOff);
+  }
+
   /** This node's replica of the control group, if it has one. */
   public List<NodeStats.Replica> replicaStats() {
     ControlMachine control = replicas.control();

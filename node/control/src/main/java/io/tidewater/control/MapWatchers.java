@@ -4,6 +4,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Refusal;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -21,6 +22,7 @@ final class MapWatchers {
   private final MapCache cache;
   private final Replicas replicas;
   private final Map<Link, Watcher> watchers = new LinkedHashMap<>();
+  private boolean cutOff;
   private long scannedVersion;
   private long scanAtMillis = Long.MAX_VALUE;
 
@@ -47,7 +49,21 @@ final class MapWatchers {
     watchers.remove(client);
   }
 
+  void setCutOff(boolean cutOff) {
+    this.cutOff = cutOff;
+  }
+
+  /** No change would come, so they had better ask elsewhere. */
+  private void turnAway() {
+    watchers.forEach((client, watcher) ->
+        client.send(new Refusal.Redirect(watcher.request().requestId(), 0, 0)));
+    watchers.clear();
+  }
+
   void tick() {
+    if (cutOff) {
+      turnAway();
+    }
     long nowMillis = platform.clock().monotonicMillis();
     if (scannedVersion == cache.version() && nowMillis < scanAtMillis) {
       return;
@@ -85,6 +101,7 @@ final class MapWatchers {
             changes.whole(),
             changes.deltas(),
             replicas.leaders(),
-            cache.finishedSplits()));
+            cache.finishedSplits(),
+            cutOff ? true : null));
   }
 }

@@ -74,6 +74,10 @@ final class Replicas {
     return open.isEmpty() && unopened.isEmpty();
   }
 
+  boolean hasShards() {
+    return open.size() > (open.containsKey(CONTROL_GROUP) ? 1 : 0);
+  }
+
   /** Of how many shards this node may have the last copy of a job. */
   int shardsKept() {
     Set<Integer> shards = new TreeSet<>(tiers.shardsSetAside());

@@ -14,11 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** A node's HTTP port. It starts without a cluster, and connects when first asked to. */
 public final class Gateway implements AutoCloseable {
   /** Long enough for any failover; short enough that callers hear "unknown" before they give up. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final long CUT_OFF_CHECK_MILLIS = 100;
 
   private final Transport transport;
   private final ExecutorService heavyWork;
@@ -54,6 +57,21 @@ public final class Gateway implements AutoCloseable {
     } catch (IOException e) {
       close();
       throw e;
+    }
+    var _ =
+        transport
+            .group()
+            .scheduleWithFixedDelay(
+                () -> turnAwayIf(settings.cutOff().getAsBoolean()),
+                0,
+                CUT_OFF_CHECK_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  /** Callers stay with a node until it fails them, and another may be able to serve them now. */
+  private void turnAwayIf(boolean cutOff) {
+    if (cutOff) {
+      clusters.giveUp("this node is cut off from a majority of every shard; try another node");
     }
   }
 

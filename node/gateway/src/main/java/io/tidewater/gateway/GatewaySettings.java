@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param tokens those in force now, or {@link Tokens#OPEN}
  * @param clients begins a client of the cluster; the gateway adds its token, threads and timeout
  * @param ready whether the node has caught up and is serving
+ * @param cutOff whether the node reaches a majority of no shard
  * @param localStats this node's own statistics, with types
  */
 public record GatewaySettings(
@@ -32,4 +33,5 @@ public record GatewaySettings(
     Supplier<Tokens> tokens,
     Supplier<Tidewater.Builder> clients,
     BooleanSupplier ready,
+    BooleanSupplier cutOff,
     Supplier<CompletableFuture<ClusterStats>> localStats) {}

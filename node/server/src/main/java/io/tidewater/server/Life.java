@@ -54,6 +54,7 @@ final class Life implements AutoCloseable {
   private final Chores chores;
   private final LagProbe lagProbe;
   private volatile boolean ready;
+  private volatile boolean cutOff;
 
   /** Binds the ports and recovers from the disk. */
   Life(ServerConfig config, DataDirectory disk, Security security, Clock clock) throws IOException {
@@ -139,6 +140,7 @@ final class Life implements AutoCloseable {
         security::tokens,
         () -> Tidewater.builder(config.advertise()).tls(tls == null ? null : tls.dialling()),
         () -> ready,
+        () -> cutOff,
         this::ownStats);
   }
 
@@ -178,6 +180,7 @@ final class Life implements AutoCloseable {
       clients.tickLogSide();
       node.logSide().tick();
       ready = node.ready();
+      cutOff = node.isCutOff();
       if (node.mayStop()) {
         loop.stop();
       }

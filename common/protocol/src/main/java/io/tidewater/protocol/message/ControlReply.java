@@ -21,6 +21,7 @@ public sealed interface ControlReply extends Reply {
    * @param node the one that answers
    * @param leaders by shard, as far as that node knows; for any other, try the preferred leader
    * @param finishedSplits children that serve their ranges, though the map has yet to say so
+   * @param cutOff present if the node reaches a majority of no shard, and so is fed no jobs
    */
   @Tag(65)
   record MapUpdate(
@@ -29,7 +30,8 @@ public sealed interface ControlReply extends Reply {
       @Nullable ClusterMap whole,
       List<MapDelta> deltas,
       Map<Integer, Integer> leaders,
-      @Extension(value = 145, advisory = true) @Nullable List<Integer> finishedSplits)
+      @Extension(value = 145, advisory = true) @Nullable List<Integer> finishedSplits,
+      @Extension(value = 190, advisory = true) @Nullable Boolean cutOff)
       implements ControlReply {
     public MapUpdate(
         long requestId,
@@ -37,7 +39,7 @@ public sealed interface ControlReply extends Reply {
         @Nullable ClusterMap whole,
         List<MapDelta> deltas,
         Map<Integer, Integer> leaders) {
-      this(requestId, node, whole, deltas, leaders, null);
+      this(requestId, node, whole, deltas, leaders, null, null);
     }
 
     /** The same object if nothing is new. */

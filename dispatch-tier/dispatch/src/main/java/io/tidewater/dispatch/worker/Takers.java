@@ -34,6 +34,7 @@ public final class Takers {
   /** The Java client asks again this long after it was refused. */
   private static final long RETRY = 5 * Nanos.SECOND;
 
+  private final int self;
   private final RandomGenerator random;
   private final Memory memory;
 
@@ -57,14 +58,17 @@ public final class Takers {
   private long drawEndsAt;
   private int rivals;
   private int rivalsBefore;
+  private boolean cutOff;
 
   public Takers(
+      int self,
       RandomGenerator random,
       Memory memory,
       Catalog catalog,
       Agenda agenda,
       Strays strays,
       Prefetcher prefetcher) {
+    this.self = self;
     this.random = random;
     this.memory = memory;
 
@@ -111,6 +115,9 @@ public final class Takers {
     worker.takers().put(id, taker);
     pool.takers().add(taker);
     all.add(taker);
+    if (cutOff) {
+      askToRecheck(link);
+    }
     return taker;
   }
 
@@ -175,8 +182,22 @@ public final class Takers {
     taker.worker().link().send(lastWord);
   }
 
+  public void setCutOff(boolean cutOff) {
+    this.cutOff = cutOff;
+    byLink.keySet().forEach(this::askToRecheck);
+  }
+
+  /** The answer to the worker's probe says whether it needs another dispatcher. */
+  private void askToRecheck(Link worker) {
+    worker.send(new WorkerReply.Recheck(0, self));
+  }
+
   void endEmpty(Taker taker, long now) {
-    dismiss(taker, new WorkerReply.Deliveries(taker.id(), List.of()), now);
+    long id = taker.id();
+    dismiss(
+        taker,
+        cutOff ? new Refusal.Redirect(id, 0, 0) : new WorkerReply.Deliveries(id, List.of()),
+        now);
   }
 
   private @Nullable Pool poolOf(String queueName, Pool.Key key, long now) {

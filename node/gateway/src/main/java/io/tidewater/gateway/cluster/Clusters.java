@@ -49,6 +49,11 @@ public final class Clusters implements AutoCloseable {
     return new Cluster(known != null ? known : open(key), token, typeLists, moveBytes);
   }
 
+  /** Fails the requests that wait for shards or jobs. */
+  public void giveUp(String reason) {
+    clients.values().forEach(client -> client.giveUp(reason));
+  }
+
   @Override
   public void close() {
     clients.values().forEach(Tidewater::abort);

@@ -98,6 +98,10 @@ public final class DispatchSide implements Side {
     dispatcher.topologyChanged(topology);
   }
 
+  synchronized void setCutOff(boolean cutOff) {
+    dispatcher.setCutOff(cutOff);
+  }
+
   long lagNanosBorne() {
     return lagTolerance.nanos();
   }

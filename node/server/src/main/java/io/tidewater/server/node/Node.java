@@ -67,6 +67,7 @@ public final class Node implements Side {
   private final Control control;
   private final Network network;
   private final Witness witness;
+  private final Reach reach;
   private final Router router;
   private final RoutedCalls routedCalls;
   private final CpuShortage shortage;
@@ -102,6 +103,7 @@ public final class Node implements Side {
     control = new Control(platform, consensus, book, member, settings.pacing(), tiers);
     network = platform.network();
     witness = new Witness(platform, control::topology);
+    reach = new Reach(platform, control::topology, control::hearsLeader, this::setCutOff);
     router = new Router(platform, control::topology, witness);
     routedCalls = new RoutedCalls(platform, log::receive, settings.logMemoryBytes() / 4);
     shortage = new CpuShortage(platform, control::topology, dispatcher::lagNanosBorne);
@@ -189,6 +191,11 @@ public final class Node implements Side {
     return !stop.hasBegun() && control.ready() && !log.awaitsSalvage();
   }
 
+  /** Whether it has for a while reached a majority of no shard, and so can serve no job. */
+  public boolean isCutOff() {
+    return reach.isCutOff();
+  }
+
   /** Has {@link ClusterMap#NONE} until the node has joined a cluster. */
   public Topology topology() {
     return control.topology();
@@ -242,6 +249,11 @@ public final class Node implements Side {
     return stop.isDone();
   }
 
+  private void setCutOff(boolean cutOff) {
+    control.setCutOff(cutOff);
+    dispatcher.setCutOff(cutOff);
+  }
+
   /** One that the map shows as down may be back already. */
   private boolean hasOtherDispatcher() {
     return topology().map().members().stream()
@@ -260,6 +272,7 @@ public final class Node implements Side {
           && consensus.isAtRest()
           && relays.isAtRest()
           && witness.isAtRest()
+          && reach.isAtRest()
           && shortage.isAtRest();
     }
 
@@ -281,7 +294,10 @@ public final class Node implements Side {
         case RouteMessage.WrongEpoch each -> router.receive(each);
         case RouteMessage.Holding each -> router.receive(each);
         case RouteMessage.Ping _ -> network.send(from, new RouteMessage.Pong());
-        case RouteMessage.Pong _ -> witness.answered(from);
+        case RouteMessage.Pong _ -> {
+          witness.answered(from);
+          reach.answered(from);
+        }
         case RouteMessage.ShortOfCpu _ -> shortage.peerIsShort();
         default -> LOG.warn("Node {} sent a {}, which nodes do not send", from, nameOf(message));
       }
@@ -331,6 +347,7 @@ public final class Node implements Side {
       control.tick();
       relays.tick();
       witness.tick();
+      reach.tick();
       router.tick();
       shortage.tick();
     }

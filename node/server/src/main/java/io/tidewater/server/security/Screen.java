@@ -81,7 +81,9 @@ final class Screen {
         update.node(),
         whole == null ? null : whole.with(whole.defined().withoutSchedules()),
         update.deltas().stream().map(Screen::withoutSchedules).toList(),
-        update.leaders());
+        update.leaders(),
+        update.finishedSplits(),
+        update.cutOff());
   }
 
   private static MapDelta withoutSchedules(MapDelta delta) {

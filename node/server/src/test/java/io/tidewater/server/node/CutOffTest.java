@@ -1,0 +1,186 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Demand;
+import io.tidewater.client.core.Dialer;
+import io.tidewater.platform.Platform;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.rehearsal.HostedNode;
+import io.tidewater.world.Host;
+import io.tidewater.world.Program;
+import io.tidewater.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that lose some or all of their peers, while clients still reach them. */
+class CutOffTest {
+  private static final String QUEUE = "default";
+
+  @Test
+  void aCutOffNodeTellsNoPollThatTheQueueIsEmptyUntilItIsBack() {
+    SmallCluster cluster = new SmallCluster(1);
+    cluster.world.network().partition(List.of(1), List.of(2, 3));
+    cluster.world.runFor(2_500);
+    assertThat(pollAt(cluster, 1)).isInstanceOf(Refusal.Redirect.class);
+    assertThat(pollAt(cluster, 2)).isInstanceOf(WorkerReply.Deliveries.class);
+
+    cluster.world.network().heal();
+    cluster.world.runFor(500);
+    assertThat(pollAt(cluster, 1)).isInstanceOf(WorkerReply.Deliveries.class);
+  }
+
+  @Test
+  void aNodeIsNotCutOffWhileAnyShardHasAMajorityInReach() {
+    World world = new World(1);
+    List<Host<HostedNode>> hosts = LargeCluster.form(world, 7, 400 << 20);
+    world.runFor(10_000);
+    var map = hosts.getFirst().program().node().topology().map();
+    map.controlNodes().stream().limit(3).forEach(id -> hosts.get(id - 1).crash());
+
+    for (int step = 0; step < 100; step++) {
+      world.runFor(100);
+      assertThat(hosts).filteredOn(Host::isUp).noneMatch(host -> host.program().node().isCutOff());
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void workersLeaveAQueuesTwoDispatchersWhenBothAreCutOff(long seed) {
+    World world = new World(seed);
+    List<Host<HostedNode>> hosts = LargeCluster.form(world, 7, 400 << 20);
+    world.runFor(10_000);
+    List<Integer> ranked = hosts.getFirst().program().node().topology().dispatchersOf(QUEUE, 0);
+    var traffic = new Traffic(world, 100, List.of("1", "2", "3"));
+    traffic.setRate(50);
+    world.runFor(1_000);
+
+    for (int node : ranked.subList(0, 2)) {
+      var others = IntStream.rangeClosed(1, 7).filter(id -> id != node).boxed().toList();
+      world.network().partition(List.of(node), others);
+    }
+    traffic.resendsAfterTimeouts = true;
+    world.runFor(4_000);
+    traffic.waitMillis.clear();
+    world.runFor(2_000);
+    assertThat(traffic.waitMillis).hasSizeGreaterThan(50).allMatch(millis -> millis < 1_000);
+  }
+
+  @Test
+  void aClientThatWatchesTheMapAtACutOffNodeStillLearnsOfChanges() {
+    SmallCluster cluster = new SmallCluster(1);
+    Host<Poller> client = cluster.world.addHost(100, at -> new Poller(cluster.world, at, 1));
+    client.start();
+    client.execute(poller -> poller.core.watchTopology());
+    client.execute(Poller::map);
+    cluster.world.runFor(1_000);
+    int watched =
+        IntStream.rangeClosed(1, 3)
+            .filter(id ->
+                client.connections().stream().anyMatch(cluster.host(id).connections()::contains))
+            .findFirst()
+            .orElseThrow();
+    var others = IntStream.rangeClosed(1, 3).filter(id -> id != watched).boxed().toList();
+
+    cluster.world.network().partition(List.of(watched), others);
+    cluster.world.runFor(3_000);
+    var change = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
+    cluster.ask(
+        others.getFirst(), new ControlRequest.ChangePolicy(1, new TypeName(QUEUE, "a"), change));
+    cluster.world.runFor(5_000);
+
+    long stale = cluster.node(watched).topology().map().version();
+    client.execute(Poller::map);
+    cluster.world.runFor(10);
+    assertThat(client.program().mapVersion).isGreaterThan(stale);
+  }
+
+  /** As a gateway's client does, it shares its own node's side of the cut. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void anOpenPollAtOneEndOfACutLinkGetsJobsFromTheOther(long seed) {
+    SmallCluster cluster = new SmallCluster(seed);
+    List<Integer> ranked = cluster.node(1).topology().dispatchersOf(QUEUE, 0);
+    int far = ranked.get(0);
+    int own = ranked.get(1);
+    Host<Poller> gateway = cluster.world.addHost(100, at -> new Poller(cluster.world, at, own));
+    gateway.start();
+    gateway.execute(Poller::poll);
+    cluster.world.runFor(1_000);
+
+    cluster.world.network().partition(List.of(far), List.of(own, gateway.id()));
+    cluster.world.runFor(6_000);
+    for (int job = 0; job < 10; job++) {
+      cluster.enqueue(new NewJob("job" + job, QUEUE, "a", 0, 0, Map.of(), new byte[1]));
+    }
+    cluster.world.runFor(1_000);
+    assertThat(gateway.program().jobs).hasSize(10);
+  }
+
+  private static Message pollAt(SmallCluster cluster, int node) {
+    List<Message> replies = new ArrayList<>();
+    var poll = new WorkerRequest.Poll(1, QUEUE, List.of(), 1, 100, 0);
+    cluster.host(node).connect(replies::add).send(poll);
+    cluster.world.runFor(700);
+    return replies.getLast();
+  }
+
+  private static final class Poller implements Program {
+    private final List<Delivery> jobs = new ArrayList<>();
+    private final World world;
+    private final Host<?> host;
+    private final ClientCore core;
+    private long mapVersion;
+
+    Poller(World world, Platform platform, int seed) {
+      this.world = world;
+      host = Objects.requireNonNull(world.host(platform.self()));
+      core =
+          new ClientCore(
+              platform.clock(), platform.random(), this::dial, List.of("" + seed), 15_000);
+    }
+
+    void map() {
+      var _ = core.topology().thenAccept(known -> mapVersion = known.map().version());
+    }
+
+    void poll() {
+      CompletableFuture<List<Delivery>> more =
+          core.poll(new Demand(QUEUE, List.of(), 10, 0), 20_000).jobs();
+      var _ = more.thenAccept(jobs::addAll).thenRun(this::poll);
+    }
+
+    @Override
+    public void tick() {
+      core.tick();
+    }
+
+    @Override
+    public void flush() {
+      core.flush();
+    }
+
+    private Link dial(String address, long clusterId, int node, Dialer.Listener listener) {
+      Host<?> server = Objects.requireNonNull(world.host(Integer.parseInt(address)));
+      return host.dial(server, listener::opened, listener::received, listener::closed);
+    }
+  }
+}
