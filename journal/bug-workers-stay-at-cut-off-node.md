@@ -1,0 +1,23 @@
+# Workers stayed with a cut-off node
+
+**Found by** an independent, model-run test of the Python and Node.js clients.
+
+**How it showed.** A node that had lost its peers answered every poll with an empty list, so its workers never turned to another. A test written for the fix showed Java workers stalling too, when both of a queue's dispatchers were cut off.
+
+**Cause.** No part of a node knew that it was cut off.
+
+**Fix.** `Reach` finds that out. A node that hears no leader pings replicas, and is cut off after a second without a majority of any shard. Then:
+
+- The gateway fails open and new requests for jobs with 503, so clients of any version turn to the next node.
+- The dispatcher ends polls with a redirect, never an empty list.
+- Native clients are told, ask the queue's next dispatcher too, and look for a later map elsewhere.
+
+Readiness and the control group's majority would both be the wrong test: the first fails at both ends of one cut link, and jobs flow without the second.
+
+**Wrong guess.** That a fresh map would be enough for Java workers. A node is marked down only after 30 s.
+
+**Cost.** Where every shard loses its majority, HTTP requests fail after about 2 s instead of waiting 15 s for one.
+
+**Not covered.** A minority that holds one shard's majority is not cut off. Its HTTP workers stay, and get only that shard's jobs.
+
+**Tests.** `CutOffTest` and `CutOffGatewayTest`.
