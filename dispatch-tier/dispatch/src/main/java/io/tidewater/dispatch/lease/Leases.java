@@ -60,6 +60,9 @@ public final class Leases {
           Comparator.<Lease>comparingLong(lease -> lease.deadline())
               .thenComparingLong(lease -> lease.token().leaseId()));
 
+  /** Pollers' leases that their shards could judge alone, oldest first. */
+  private final SequencedSet<Lease> onRecord = new LinkedHashSet<>();
+
   private final Clock clock;
   private final Histogram waits = new Histogram();
   private final Histogram runs = new Histogram();
@@ -156,6 +159,20 @@ public final class Leases {
       losses.add(lease, now);
     }
     losses.judge(this::reportLoss, now);
+    leaveSurplusToShards(now);
+  }
+
+  /** No slots bound what pollers hold, and it must not take the room of all other jobs. */
+  private void leaveSurplusToShards(long now) {
+    for (int left = onRecord.size(); left > 0 && memory.hasTooManyLeases(); left--) {
+      Lease lease = onRecord.removeFirst();
+      if (lease.extension() == null && lease.session().inRound()) {
+        drop(lease, now);
+        lease.session().giveBack(lease.key().sequence());
+      } else {
+        onRecord.add(lease);
+      }
+    }
   }
 
   private void reportLoss(Lease lease, boolean shared) {
@@ -249,6 +266,9 @@ public final class Leases {
       remove(lease);
     } else if (verdict.status() == Status.OK) {
       lease.markRecorded();
+      if (lease.running() && epoch == null && lease.taker().pool().key().polled()) {
+        onRecord.add(lease);
+      }
     } else if (lease.running() && !lease.recorded() && epoch != null) {
       // Its epoch may be over, and then its worker will not start it. Only a count can be sure of
       // that, so the slot stays taken until the next.
@@ -386,6 +406,9 @@ public final class Leases {
 
   private void stop(Lease lease, boolean completed, long now) {
     (lease.timed() ? byDeadline : young).remove(lease);
+    if (lease.recorded()) {
+      onRecord.remove(lease);
+    }
     lease.stop();
     lease.taker().countLease(lease, -1);
     lease.type().leaseStopped(now);

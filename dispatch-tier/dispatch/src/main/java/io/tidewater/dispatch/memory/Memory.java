@@ -74,6 +74,10 @@ public final class Memory {
     return recordBytes() > limitBytes * 3 / 8;
   }
 
+  public boolean hasTooManyLeases() {
+    return bytesOf(Use.LEASES) > limitBytes / 4;
+  }
+
   public boolean tryRecord(Use use, long bytes) {
     return bytes <= recordRoomBytes(use) && tryTake(use, bytes);
   }
