@@ -209,7 +209,11 @@ public final class Catalog {
           ? eviction.makeRoom(bytes, Victims.IDLE, now)
           : !memory.isShortOfRecords();
     }
-    return eviction.makeRoom(bytes, victims, now);
+    return eviction.makeRoom(bytes, victims, now)
+        || (victims == Victims.ANY
+            && topology != null
+            && topology.limitsOf(queue.name(), type).isEmpty()
+            && eviction.displaceLimited(bytes, now));
   }
 
   /** Jobs of a type that has no record wait at this session's shard. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Chooses the types to forget when their records fill their budget. A hand goes round them as in
@@ -86,6 +87,11 @@ public final class TypeEviction {
     return false;
   }
 
+  /** For a type that could run at once. Those that wait for a limit take turns without end. */
+  boolean displaceLimited(long bytes, long now) {
+    return sweep(bytes, type -> !type.throttle().isOpen(now), FORCED_STEPS, now);
+  }
+
   /** Evicts the types that have run dry in order to leave. Leases can last for hours, though. */
   void tick(long now) {
     for (JobType type : leaving.isEmpty() ? List.<JobType>of() : List.copyOf(leaving.keySet())) {
@@ -108,13 +114,17 @@ public final class TypeEviction {
   }
 
   private boolean sweep(long bytes, Victims victims, long steps, long now) {
+    return sweep(bytes, type -> isAmong(victims, type, now), steps, now);
+  }
+
+  private boolean sweep(long bytes, Predicate<JobType> isVictim, long steps, long now) {
     for (long left = Math.min(steps, 2L * ring.size());
         left > 0 && !ring.isEmpty() && !fits(bytes);
         left--) {
       JobType type = ring.getFirst();
       ring.addLast(type);
 
-      if (!type.takeNamedAgain() && !type.isPinned(now) && isAmong(victims, type, now)) {
+      if (!type.takeNamedAgain() && !type.isPinned(now) && isVictim.test(type)) {
         evict.accept(type, now);
       }
     }

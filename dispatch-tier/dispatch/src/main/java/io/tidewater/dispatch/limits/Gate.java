@@ -89,6 +89,11 @@ final class Gate {
     return now - lastStartAt < interval;
   }
 
+  /** Whether it would forget a start with its last type, sooner after it than {@code within}. */
+  boolean needsItsMember(long within, long now) {
+    return members.size() == 1 && now - lastStartAt < Math.min(interval, within);
+  }
+
   boolean isOpen(long now) {
     return !isFull() && freeStarts() > 0 && !isTooSoon(now);
   }

@@ -22,6 +22,8 @@ public final class Throttle {
   /** A type that a limit has held back this lately is still said to be held by it. */
   private static final long HELD_FOR = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long SPACED_HERE = TimeUnit.SECONDS.toNanos(1);
+
   private final Owner owner;
   private @Nullable QueuePermits permits;
   private List<Gate> gates = List.of();
@@ -64,9 +66,18 @@ public final class Throttle {
     return !gates.isEmpty() && (now - heldAt < HELD_FOR || !isOpen(now)) ? heldBy : Cause.NONE;
   }
 
-  /** Whether forgetting the type now might let it pass its rate. */
-  public boolean isTooSoon(long now) {
-    return !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.isTooSoon(now));
+  /** Whether forgetting the type now would leave its next start to the issuer's memory alone. */
+  public boolean remembersAStart(long now) {
+    return remembersAStart(Long.MAX_VALUE, now);
+  }
+
+  /** Whether that start is too recent for the issuer to space the next one evenly. */
+  public boolean hasJustStarted(long now) {
+    return remembersAStart(SPACED_HERE, now);
+  }
+
+  private boolean remembersAStart(long within, long now) {
+    return !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.needsItsMember(within, now));
   }
 
   /** Returns the epoch in which the lease must be recorded, if its concurrency is limited. */

@@ -273,12 +273,16 @@ public final class JobType implements Throttle.Owner {
   }
 
   public boolean isIdle(long now) {
-    return buffered == 0 && suspects == null && backlog.isEmpty() && !isPinned(now);
+    return buffered == 0
+        && suspects == null
+        && backlog.isEmpty()
+        && !isPinned(now)
+        && !throttle.remembersAStart(now);
   }
 
   /** Whether forgetting it would lose track of a lease or a pull, or let it pass its rate. */
   public boolean isPinned(long now) {
-    return leases > 0 || backlog.hasOpenPulls() || throttle.isTooSoon(now);
+    return leases > 0 || backlog.hasOpenPulls() || throttle.hasJustStarted(now);
   }
 
   public @Nullable BufferedJob oldest() {

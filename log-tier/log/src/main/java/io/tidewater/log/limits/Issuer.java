@@ -27,6 +27,9 @@ public final class Issuer {
   /** Long enough for dispatchers to find the other issuer. */
   private static final long YIELD_MILLIS = 2 * IssuerSearch.STAND_IN_MILLIS;
 
+  /** About 16 MB. Past it, a slow rate's first start waits until another's interval has ended. */
+  private static final int BUCKETS_MAX = 100_000;
+
   /** The shard's leader. */
   public interface Host {
     int shard();
@@ -52,6 +55,7 @@ public final class Issuer {
   /** Queues that another issuer has taken over, with when this one may stand in again. */
   private final Map<String, Long> yieldedUntil = new HashMap<>();
 
+  private int buckets;
   private long epochs;
   private long tidiedAtMillis;
 
@@ -119,7 +123,17 @@ public final class Issuer {
       }
     }
     return accounts.computeIfAbsent(
-        queue, _ -> new QueueAccount(queue, host, platform, latest -> epochAfter(queue, latest)));
+        queue,
+        _ ->
+            new QueueAccount(
+                queue, host, platform, latest -> epochAfter(queue, latest), this::admitsBucket));
+  }
+
+  /** Dispatchers keep the types of faster rates, and so bound their number. */
+  private boolean admitsBucket(double ratePerSecond) {
+    boolean admits = ratePerSecond >= 1 || buckets < BUCKETS_MAX;
+    buckets += admits ? 1 : 0;
+    return admits;
   }
 
   private boolean isHomeOf(String queue) {
@@ -130,6 +144,7 @@ public final class Issuer {
     if (now() - tidiedAtMillis >= TIDY_EVERY_MILLIS) {
       tidiedAtMillis = now();
       accounts.values().removeIf(account -> account.tidy(tidiedAtMillis));
+      buckets = accounts.values().stream().mapToInt(QueueAccount::bucketCount).sum();
       stoodInFor.retainAll(accounts.keySet());
       yieldedUntil.values().removeIf(until -> until <= tidiedAtMillis);
     }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ final class QueueAccount {
   private final Issuer.Host host;
   private final Platform platform;
   private final Function<@Nullable Epoch, Epoch> epochAfter;
+  private final DoublePredicate admitsBucket;
   private final Map<Long, Holder> holders = new LinkedHashMap<>();
   private final Map<Limit.Name, StartBucket> buckets = new HashMap<>();
 
@@ -73,16 +75,21 @@ final class QueueAccount {
   private long horizonMillis;
   private long usedAtMillis;
 
-  /** {@code epochAfter} makes a new epoch that is later than the given one. */
+  /**
+   * @param epochAfter makes a new epoch that is later than the given one
+   * @param admitsBucket takes room for one more bucket of that rate, if there is any
+   */
   QueueAccount(
       String queue,
       Issuer.Host host,
       Platform platform,
-      Function<@Nullable Epoch, Epoch> epochAfter) {
+      Function<@Nullable Epoch, Epoch> epochAfter,
+      DoublePredicate admitsBucket) {
     this.queue = queue;
     this.host = host;
     this.platform = platform;
     this.epochAfter = epochAfter;
+    this.admitsBucket = admitsBucket;
     census = new Census(queue, epochAfter.apply(host.epochOf(queue)), host, platform);
   }
 
@@ -207,6 +214,10 @@ final class QueueAccount {
     }
   }
 
+  int bucketCount() {
+    return buckets.size();
+  }
+
   /** Returns true once there is nothing worth keeping. */
   boolean tidy(long now) {
     buckets.values().removeIf(bucket -> bucket.mayBeForgotten(now));
@@ -269,6 +280,9 @@ final class QueueAccount {
   }
 
   private int startsFor(Holder holder, Want want, Limit limit, List<Holder> turns, long now) {
+    if (!buckets.containsKey(want.limit()) && !admitsBucket.test(limit.ratePerSecond())) {
+      return 0;
+    }
     boolean waits = want.demand() == Want.ALL;
     int takers = 1;
     int ahead = 0;
