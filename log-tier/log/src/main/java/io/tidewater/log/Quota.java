@@ -52,6 +52,9 @@ final class Quota implements Space, SpaceAdmission {
   /** Set-aside files have made the node full, so its log stays at its least until they are gone. */
   private boolean cramped;
 
+  /** The node holds what a larger quota allowed, and has not yet drained to fit this one. */
+  private boolean overdrawn;
+
   private long ballastWantedBytes;
   private boolean measuring;
   private boolean levelling;
@@ -213,6 +216,7 @@ final class Quota implements Space, SpaceAdmission {
     }
     freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
     full = freeBytes <= 0;
+    overdrawn = full && salvage.diskBytes() == 0 && (overdrawn || holdsMoreThanAllowed(used));
     hasMemory =
         used.hotMemoryBytes() <= sizes.memoryBytes() && used.looseBytes() <= 2L * sizes.fileBytes();
     // Copying a whole file to free a sliver of it would stall enqueues for nothing.
@@ -228,6 +232,10 @@ final class Quota implements Space, SpaceAdmission {
     } else {
       room = hasMemory ? Room.AVAILABLE : Room.RECLAIMING;
     }
+  }
+
+  private boolean holdsMoreThanAllowed(Usage used) {
+    return consensus.walBytes() > sizes.walBytes() || leftOfQuota(used) < -sizes.indexRoomBytes();
   }
 
   /** Set-aside files that are gone or going, but whose room has not been measured yet. */
@@ -299,11 +307,18 @@ final class Quota implements Space, SpaceAdmission {
 
   @Override
   public boolean canSpill(long bytes, boolean freesLog) {
+    if (overdrawn && freesLog) {
+      // Only outcomes can bring the node within its quota, and they need the log.
+      Usage used = usage.get();
+      return bytes <= writableOnFileSystem(used) - used.writingBytes();
+    }
     if (pinched) {
       return canWrite(bytes + (freesLog ? 0 : consensus.walSegmentBytes()));
     }
     // Compaction has the first claim on the last room, since only it gives room back.
-    return canWrite(bytes + (needsCompaction() ? sizes.fileBytes() : 0));
+    // Where that room is too little for it, the claim would stop the log for good.
+    boolean yields = needsCompaction() && (!freesLog || canWrite(sizes.fileBytes()));
+    return canWrite(bytes + (yields ? sizes.fileBytes() : 0));
   }
 
   @Override
@@ -357,8 +372,11 @@ final class Quota implements Space, SpaceAdmission {
   }
 
   private long writableBytes(Usage used) {
-    long keptBytes = pinched ? sizes.indexRoomBytes() / 2 : ballastBytes();
-    return Math.min(usableBytes(used) - keptBytes, leftOfQuota(used));
+    return Math.min(writableOnFileSystem(used), leftOfQuota(used));
+  }
+
+  private long writableOnFileSystem(Usage used) {
+    return usableBytes(used) - (pinched ? sizes.indexRoomBytes() / 2 : ballastBytes());
   }
 
   @Override

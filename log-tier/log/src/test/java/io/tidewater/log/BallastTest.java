@@ -27,6 +27,15 @@ class BallastTest {
   }
 
   @Test
+  void itHoldsAFileForEachMebibyte() throws IOException {
+    Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
+    host.program().ballast.want(3 << 20);
+    host.program().ballast.level();
+    assertThat(host.drive().fileSizes().subMap("ballast", "ballasu").values())
+        .containsExactly(1 << 20, 1 << 20, 1 << 20);
+  }
+
+  @Test
   void itGivesWayToTheCopyOfADamagedLogInAFullQuota() throws IOException {
     Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
     Disk disk = host.program().ballast.platform().disk();

@@ -159,6 +159,49 @@ class DiskSpaceTest {
     assertThat(cluster.enqueue("again")).isEqualTo(EnqueueResult.Status.SAVED);
   }
 
+  @ParameterizedTest(name = "to {0} bytes")
+  @ValueSource(longs = {1_200_000, 1_600_000, 2_000_000})
+  void aBacklogDrainsAfterTheQuotaIsLowered(long quotaBytes) {
+    cluster.enqueueAtOnce("a", 2_500);
+    restartWith(quotaBytes);
+    assertThat(cluster.enqueue("early")).isEqualTo(EnqueueResult.Status.QUOTA_EXHAUSTED);
+    idsOf("a", 2_500).forEach(cluster::cancel);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.unfinishedOn(2)).isZero();
+    assertThat(cluster.enqueue("again")).isEqualTo(EnqueueResult.Status.SAVED);
+    cluster.enqueueAtOnce("later", 300);
+    assertThat(cluster.host(2).drive().usedBytes()).isLessThanOrEqualTo(quotaBytes);
+  }
+
+  @ParameterizedTest(name = "to {0} bytes")
+  @ValueSource(longs = {3_000_000, 6_000_000, 16_000_000})
+  void aBacklogDrainsAfterTheQuotaIsChangedOnAFullFileSystem(long quotaBytes) {
+    cluster.hosts.forEach(host -> host.drive().setCapacityBytes(2_200_000));
+    List<String> ids = fill();
+    cluster.hosts.forEach(host -> host.drive().setCapacityBytes(host.drive().usedBytes()));
+    restartWith(quotaBytes);
+    ids.forEach(cluster::cancel);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.unfinishedOn(2)).isZero();
+  }
+
+  /** Returns the jobs that were saved. */
+  private List<String> fill() {
+    List<String> ids = new ArrayList<>();
+    for (int part = 0; cluster.enqueue("probe" + part) == EnqueueResult.Status.SAVED; part++) {
+      ids.add("probe" + part);
+      cluster.enqueueAtOnce(part + "-", 50);
+      idsOf(part + "-", 50).stream().filter(id -> !cluster.lookUp(id).isEmpty()).forEach(ids::add);
+    }
+    return ids;
+  }
+
+  private void restartWith(long quotaBytes) {
+    cluster.quotaBytes = quotaBytes;
+    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.forEach(Host::start);
+  }
+
   private static List<String> idsOf(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
   }

@@ -117,7 +117,11 @@ final class LogCluster {
   }
 
   void setRarePolicy(Policy policy) {
-    policies = Map.of(new TypeName("q", "rare"), policy);
+    setPolicies(Map.of(new TypeName("q", "rare"), policy));
+  }
+
+  void setPolicies(Map<TypeName, Policy> policies) {
+    this.policies = policies;
     publish(topology.map().shards(), List.of());
   }
 

@@ -18,6 +18,25 @@ class QuotaTest {
 
   @Test
   void jobsThatCameSinceTheIndexWasMeasuredCountAgainstAWrite() {
+    Quota quota = start();
+    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 1_000, 0, 0);
+    assertThat(quota.canWrite(50_000)).isTrue();
+    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 20_000, 0, 0);
+    assertThat(quota.canWrite(50_000)).isFalse();
+  }
+
+  @Test
+  void aCompactionThatHasNoRoomDoesNotKeepTheLogFromBeingFreed() {
+    Quota quota = start();
+    used = new Usage(0, 0, 0, quota.writableBytes() - 30_000, 0, 1_000_000, 0, 0, 0);
+    quota.update();
+    assertThat(quota.needsCompaction()).isTrue();
+    assertThat(quota.canSpill(100, /* freesLog= */ true)).isTrue();
+    assertThat(quota.canSpill(100, /* freesLog= */ false)).isFalse();
+    assertThat(quota.canSpill(40_000, /* freesLog= */ true)).isFalse();
+  }
+
+  private Quota start() {
     List<Quota> quotas = new ArrayList<>();
     new World(1)
         .addHost(
@@ -36,9 +55,6 @@ class QuotaTest {
               return node;
             })
         .start();
-    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 1_000, 0, 0);
-    assertThat(quotas.getFirst().canWrite(50_000)).isTrue();
-    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 20_000, 0, 0);
-    assertThat(quotas.getFirst().canWrite(50_000)).isFalse();
+    return quotas.getFirst();
   }
 }

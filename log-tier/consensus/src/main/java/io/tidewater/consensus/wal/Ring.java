@@ -1,5 +1,8 @@
 package io.tidewater.consensus.wal;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.tidewater.consensus.WalReader;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFullException;
@@ -7,11 +10,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +42,18 @@ public final class Ring implements WalReader, WalSegments {
    */
   record Retired(SegmentFile file, boolean spare) {}
 
-  private final int segmentBytes;
-  private final int filesMax;
+  private final long bytesMax;
   private final Disk disk;
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final ArrayDeque<SegmentFile> spares = new ArrayDeque<>();
   private final List<Retired> retired = new ArrayList<>();
   private final LongAdder readBytes = new LongAdder();
+  private int segmentBytes;
+  private int filesWanted;
+
+  /** More than is wanted only while a log that was written under another bound empties. */
+  private int filesMax;
+
   private int lastFileNumber;
   private long pinnedFrom;
   private long durableEnd;
@@ -59,10 +70,15 @@ public final class Ring implements WalReader, WalSegments {
           "the write-ahead log needs at least " + BYTES_MIN + " bytes, got " + bytesMax);
     }
     this.disk = disk;
+    this.bytesMax = bytesMax;
     long smallest = Math.min(USUAL_SEGMENT_BYTES_MIN, bytesMax / FILES_MIN);
     long bytes = Math.clamp(bytesMax / 32, smallest, SEGMENT_BYTES_MAX);
-    segmentBytes = (int) (bytes / BatchHeader.BLOCK_BYTES * BatchHeader.BLOCK_BYTES);
-    filesMax = Math.toIntExact(bytesMax / segmentBytes);
+    useSegmentsOf(bytes / BatchHeader.BLOCK_BYTES * BatchHeader.BLOCK_BYTES);
+  }
+
+  private void useSegmentsOf(long bytes) {
+    segmentBytes = (int) bytes;
+    filesWanted = Math.max(FILES_MIN, Math.toIntExact(bytesMax / bytes));
   }
 
   @Override
@@ -70,8 +86,20 @@ public final class Ring implements WalReader, WalSegments {
     return segmentBytes;
   }
 
-  /** Takes over what recovery found, and makes up the reserve. Blocking. */
+  /**
+   * Takes over what recovery found, and makes up the reserve. This settles the size of a segment.
+   * Blocking.
+   */
   void adopt(List<Segment> found, List<SegmentFile> unused) throws IOException {
+    List<SegmentFile> all =
+        Stream.concat(found.stream().map(Segment::file), unused.stream()).toList();
+    long formerBytes = formerSegmentBytes(all);
+    if (formerBytes != segmentBytes && disk.usableBytes() < 2L * bytesMin()) {
+      // A new reserve would take the room that draining needs, and the old one takes none.
+      useSegmentsOf(formerBytes);
+    }
+    int formerFiles = formerBytes == segmentBytes ? all.size() : found.size() + RESERVE_FILES;
+    filesMax = Math.max(filesWanted, formerFiles);
     for (Segment segment : found) {
       segments.put(segment.sequence(), segment);
       lastFileNumber = Math.max(lastFileNumber, segment.file().number());
@@ -100,6 +128,20 @@ public final class Ring implements WalReader, WalSegments {
     }
     disk.syncFolder(SegmentFile.FOLDER);
     recount();
+  }
+
+  /**
+   * The size of the files that make up a reserve, which is today's unless the bound has changed.
+   */
+  private long formerSegmentBytes(List<SegmentFile> files) {
+    Map<Long, Long> filesBySize =
+        files.stream()
+            .filter(file -> file.size() >= BYTES_MIN / FILES_MIN && !file.isGivenAway())
+            .collect(groupingBy(SegmentFile::size, counting()));
+    filesBySize.values().removeIf(count -> count < RESERVE_FILES);
+    return filesBySize.isEmpty() || filesBySize.containsKey((long) segmentBytes)
+        ? segmentBytes
+        : Collections.max(filesBySize.keySet());
   }
 
   @Override
@@ -320,6 +362,8 @@ public final class Ring implements WalReader, WalSegments {
   private void recount() {
     idleFiles = spares.size() + count(s -> s.sequence() < pinnedFrom && isWhole(s.file()));
     pinnedFiles = count(s -> s.sequence() >= pinnedFrom && (!diskFull || isWhole(s.file())));
+    int neededFiles = count(s -> s.sequence() >= pinnedFrom) + RESERVE_FILES;
+    filesMax = Math.clamp(neededFiles, filesWanted, filesMax);
     usableFiles = diskFull ? Math.min(filesMax, idleFiles + pinnedFiles) : filesMax;
     fillingUp = pinnedFiles > usableFiles * 2 / 3;
   }

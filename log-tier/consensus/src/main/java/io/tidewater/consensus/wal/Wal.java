@@ -152,7 +152,7 @@ public final class Wal {
 
   /** How many times over its usual bound the data that waits for the disk is. */
   public long backlogFactor() {
-    return backlogBytes / Math.min(BACKLOG_BYTES_MAX, ring.capacityBytes() / 16);
+    return backlogBytes / Math.clamp(ring.capacityBytes() / 16, 1, BACKLOG_BYTES_MAX);
   }
 
   /** It is writing, or has something to write and no room for it. */

@@ -20,7 +20,9 @@ import java.util.TreeMap;
  */
 public final class Ballast {
   private static final String NAME = "ballast";
-  private static final int WRITE_BYTES = 1 << 20;
+
+  /** In many files, it also holds room on a file system that runs out of inodes. */
+  private static final int PIECE_BYTES = 1 << 20;
 
   interface Write {
     void run() throws IOException;
@@ -165,16 +167,20 @@ public final class Ballast {
   }
 
   private boolean grow() throws IOException {
-    int bytes = Math.clamp(Math.min(wantedBytes - heldBytes, disk.usableBytes()), 0, WRITE_BYTES);
+    long last = bytesByPiece.isEmpty() ? 0 : bytesByPiece.lastKey();
+    long piece = bytesByPiece.getOrDefault(last, 0L) < PIECE_BYTES ? last : last + 1;
+    int pieceBytes = bytesByPiece.getOrDefault(piece, 0L).intValue();
+    int bytes =
+        Math.clamp(
+            Math.min(wantedBytes - heldBytes, disk.usableBytes()), 0, PIECE_BYTES - pieceBytes);
     if (bytes == 0) {
       return false;
     }
     // Some file systems store zeros in no space, and equal blocks only once.
     byte[] noise = new byte[bytes];
     new SplittableRandom(heldBytes).nextBytes(noise);
-    long piece = bytesByPiece.isEmpty() ? 0 : bytesByPiece.lastKey();
     try (DiskFile file = disk.open(nameOf(piece))) {
-      if (bytesByPiece.isEmpty()) {
+      if (pieceBytes == 0) {
         // A power cut could otherwise drop it, and leave its room to whatever is filling the disk.
         disk.syncFolder("");
       }

@@ -51,6 +51,7 @@ public final class DataDirectory implements Disk, Closeable {
   private final Path root;
   private final FileChannel lock;
   private final FileStore store;
+  private final FreeSpace space;
   private final Set<ChannelFile> files = ConcurrentHashMap.newKeySet();
 
   private final Map<String, OldRocksIndex> oldIndexes = new ConcurrentHashMap<>();
@@ -60,6 +61,7 @@ public final class DataDirectory implements Disk, Closeable {
     this.root = root;
     this.lock = lock;
     this.store = Files.getFileStore(root);
+    this.space = new FreeSpace(root);
   }
 
   /** Creates the directory if need be. Refuses one that is in use or holds someone else's files. */
@@ -346,7 +348,7 @@ public final class DataDirectory implements Disk, Closeable {
 
   @Override
   public long usableBytes() throws IOException {
-    return store.getUsableSpace();
+    return space.usableBytes();
   }
 
   /** The size of the whole file system. */

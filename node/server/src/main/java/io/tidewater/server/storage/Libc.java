@@ -11,6 +11,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Linux's calls on files that Java has no form of. A negative result is a failure. */
 final class Libc {
@@ -35,10 +37,43 @@ final class Libc {
         link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     static final MethodHandle FALLOCATE =
         link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+    static final MethodHandle STATFS = link("statfs", JAVA_INT, ADDRESS, ADDRESS);
+    static final MethodHandle GETEUID = link("geteuid", JAVA_INT);
     static final MethodHandle LSEEK = link("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
   }
 
+  /** What {@code statfs} says of a file system. */
+  record FileSystem(
+      long type,
+      long blockBytes,
+      long blocks,
+      long freeBlocks,
+      long availableBlocks,
+      long inodes,
+      long freeInodes) {}
+
   private Libc() {}
+
+  /** Null where the call fails, or its structure may have another layout. */
+  static @Nullable FileSystem statfs(Path path) {
+    if (!Linux.IS_HERE || !Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))) {
+      return null;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment into = arena.allocate(JAVA_LONG, 15);
+      if (call(() -> (int) Calls.STATFS.invokeExact(arena.allocateFrom(path.toString()), into))
+          < 0) {
+        return null;
+      }
+      long[] fields = into.toArray(JAVA_LONG);
+      return new FileSystem(
+          fields[0], fields[9], fields[2], fields[3], fields[4], fields[5], fields[6]);
+    }
+  }
+
+  static boolean isRoot() {
+    return Linux.IS_HERE && call(() -> (int) Calls.GETEUID.invokeExact()) == 0;
+  }
 
   /** It fails on any other system, so that no call there has a descriptor to use. */
   static int open(Path path, int mode) {

@@ -63,7 +63,7 @@ public final class RocksIndex implements Index, Closeable {
   private int tidiesSinceFailure;
 
   RocksIndex(Path folder, long memoryBytes, long quotaBytes) throws IOException {
-    this(folder, memoryBytes, quotaBytes, folder.toFile()::getUsableSpace);
+    this(folder, memoryBytes, quotaBytes, new FreeSpace(folder)::usableBytes);
   }
 
   RocksIndex(Path folder, long memoryBytes, long quotaBytes, LongSupplier usableBytes)

@@ -1,0 +1,48 @@
+package io.tidewater.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.TypeName;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The ways in which a lack of room still stops a cluster. */
+class OutOfRoomTest {
+  private final LogCluster cluster = new LogCluster(1, 4_000_000);
+
+  @Test
+  @ExpectedToFail(value = "reserved-blocks-stop-draining", withExceptions = AssertionError.class)
+  void aBacklogDrainsThoughAllThatIsFreedGoesToRootsReserve() {
+    cluster.enqueueAtOnce("a", 1_500);
+    cluster.hosts.forEach(host -> host.drive().setCapacityBytes(0));
+    IntStream.range(0, 1_500).forEach(i -> cluster.cancel("a" + i));
+    assertThat(cluster.unfinishedOn(1)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "full-majority-lacks-jobs", withExceptions = AssertionError.class)
+  void aShardDrainsThoughItNeedsAFullReplicaThatIsBehind() {
+    cluster.host(3).drive().setCapacityBytes(cluster.host(3).drive().usedBytes());
+    cluster.enqueueAtOnce("a", 1_500);
+    cluster.host(2).crash();
+    IntStream.range(0, 1_500).forEach(i -> cluster.cancel("a" + i));
+    assertThat(cluster.unfinishedOn(1)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "empty-queue-at-quota", withExceptions = AssertionError.class)
+  void rememberedIdsDoNotFillAQueuesQuota() {
+    cluster.setPolicies(
+        Map.of(
+            new TypeName("q", "*"), Policy.EMPTY.withQueueQuota(5_000L).withRemember(86_400_000L)));
+    for (int i = 0; i < 200; i++) {
+      assertThat(cluster.enqueue("rare" + i)).as("job %d", i).isEqualTo(EnqueueResult.Status.SAVED);
+      cluster.complete("rare" + i);
+      cluster.world.runFor(250);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.tidewater.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FreeSpaceTest {
+  private static final long OTHER_TYPE = 0x9123683EL;
+
+  @Test
+  void onlyRootOnExtHasTheBlocksThatAreKeptForIt() {
+    assertThat(FreeSpace.usableBytes(fullButForReserve(FreeSpace.EXT_TYPE), true))
+        .isEqualTo(1_000 * 4_096);
+    assertThat(FreeSpace.usableBytes(fullButForReserve(FreeSpace.EXT_TYPE), false)).isZero();
+    assertThat(FreeSpace.usableBytes(fullButForReserve(OTHER_TYPE), true)).isZero();
+  }
+
+  private static Libc.FileSystem fullButForReserve(long type) {
+    return new Libc.FileSystem(type, 4_096, 2_000_000, 5_096, 0, 500_000, 400_000);
+  }
+
+  @ParameterizedTest(name = "{1} of {0} inodes")
+  @CsvSource({"9000, 0, 0", "9000, 14, 10", "9000, 2000, 4096", "0, 0, 4096", "-1, -1, 4096"})
+  void bytesCountOnlyAsFarAsThereAreInodesForThem(long inodes, long freeInodes, long mebibytes) {
+    var system =
+        new Libc.FileSystem(OTHER_TYPE, 4_096, 1 << 21, 1 << 20, 1 << 20, inodes, freeInodes);
+    assertThat(FreeSpace.usableBytes(system, false)).isEqualTo(mebibytes << 20);
+  }
+
+  @Test
+  @EnabledOnOs(
+      value = OS.LINUX,
+      architectures = {"amd64", "aarch64"})
+  void theKernelsFiguresAreReadAsJavaReadsThem(@TempDir Path folder) throws IOException {
+    Libc.FileSystem system = Objects.requireNonNull(Libc.statfs(folder));
+    assertThat(system.blocks() * system.blockBytes())
+        .isEqualTo(Files.getFileStore(folder).getTotalSpace());
+  }
+}
