@@ -126,7 +126,7 @@ final class Life implements AutoCloseable {
   }
 
   static long quotaBytesOf(ServerConfig config, DataDirectory disk) throws IOException {
-    return config.diskQuotaBytes() > 0 ? config.diskQuotaBytes() : disk.totalBytes() / 5 * 4;
+    return config.quotaBytesOn(disk.totalBytes());
   }
 
   private GatewaySettings gatewayOf(ServerConfig config, MemoryPlan memory) {

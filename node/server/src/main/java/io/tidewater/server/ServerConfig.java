@@ -102,6 +102,11 @@ public record ServerConfig(
     }
   }
 
+  /** Under the least quota, the log's segments would be too small for the largest job. */
+  long quotaBytesOn(long fileSystemBytes) {
+    return diskQuotaBytes > 0 ? diskQuotaBytes : Math.max(QUOTA_BYTES_MIN, fileSystemBytes / 5 * 4);
+  }
+
   /** The base URL at which others reach the HTTP port. */
   public String httpUrl() {
     return (tlsFolder == null ? "http://" : "https://")
