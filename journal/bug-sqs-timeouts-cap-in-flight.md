@@ -4,8 +4,9 @@
 
 **Cause.** The search for a downstream's best concurrency halves its limit when most jobs time out. But letting a message time out is how an SQS consumer fails it.
 
-**Fix.** A visibility timeout that ends without a completion is left out of that search, as it already was out of the breaker.
+**Fix.** SQS receives are left out of that search, as their failures already were out of the breaker. Leaving out only those that timed out was tried first, and the reproduction still failed:
+the search then tried a limit on the strength of the deleted ones, and the failed ones filled it.
 
-**Cost.** A downstream that collapses behind SQS consumers is backed off from only by the run times of the messages that are deleted.
+**Cost.** Nothing backs off from a downstream that collapses behind SQS consumers alone. A `concurrency` does that.
 
 **Test.** `CauseTest.messagesThatTimeOutPutNoLimitOnThoseInFlight`.

@@ -120,17 +120,24 @@ class CauseTest {
     var consumer = new Probe(rig);
     FakeShard shard = rig.shards.getFirst();
     shard.retryNanos = 0;
-    IntStream.range(0, 100).forEach(_ -> shard.enqueue("bad", 100, 0));
+    IntStream.range(0, 100).forEach(_ -> shard.enqueue("t", 100, 0));
     long request = 1_000;
-    for (int visit = 0; visit < 8; visit++) {
+    for (int visit = 0; visit < 16; visit++) {
+      IntStream.range(0, 10).forEach(_ -> shard.enqueue("t", 100, 0));
+      rig.runMillis(500);
       consumer.leases.clear();
       for (int before = -1; consumer.leases.size() > before; ) {
         before = consumer.leases.size();
         consumer.link.request(
-            new WorkerRequest.Poll(++request, Rig.QUEUE, List.of(), 10, 100, 4_000, true));
-        rig.runMillis(110);
+            new WorkerRequest.Poll(++request, Rig.QUEUE, List.of(), 10, 10, 4_000, true));
+        rig.runMillis(20);
+        for (int i = before; i < consumer.leases.size(); i++) {
+          if (i % 11 == 0) {
+            consumer.report(consumer.leases.get(i), Action.COMPLETE);
+          }
+        }
       }
-      assertThat(consumer.leases).as("visit %d", visit).hasSize(100);
+      assertThat(consumer.leases).as("visit %d", visit).hasSize(110);
       rig.runMillis(5_000);
     }
   }

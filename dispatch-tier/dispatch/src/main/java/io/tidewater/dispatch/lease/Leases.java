@@ -414,8 +414,8 @@ public final class Leases {
     lease.type().leaseStopped(now);
     Pool pool = lease.claim().pool();
     lease.claim().leaseStopped(lease, now);
-    if (!completed && lease.taker().visibilityTimeouts()) {
-      lease.run().wasLeft();
+    if (lease.taker().visibilityTimeouts()) {
+      lease.run().ignoreAsLoad();
     }
     pool.controller().finish(lease.run(), completed, now);
     agenda.wake(pool);

@@ -9,7 +9,7 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
   private final double heldTimeAtStart;
 
   private long heldBackNanos;
-  private boolean left;
+  private boolean ignoredAsLoad;
 
   Run(Flow<D> flow, Tier tier, long startedAt, boolean wasBehind, double heldTimeAtStart) {
     this.heldTimeAtStart = heldTimeAtStart;
@@ -44,13 +44,15 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
     heldBackNanos = nanos;
   }
 
-  /** Its worker let it go, which is how an SQS consumer fails and so no sign of an overload. */
-  public void wasLeft() {
-    left = true;
+  /**
+   * SQS consumers keep the messages that they have failed, so their number in flight is no load.
+   */
+  public void ignoreAsLoad() {
+    ignoredAsLoad = true;
   }
 
   boolean tellsOfLoad() {
-    return !left;
+    return !ignoredAsLoad;
   }
 
   long took(long now) {
