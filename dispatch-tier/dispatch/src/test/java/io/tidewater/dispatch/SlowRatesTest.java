@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More rate-limited types than a dispatcher has room for. */
 class SlowRatesTest {
@@ -40,6 +42,23 @@ class SlowRatesTest {
     for (int i = 0; i < 5; i++) {
       assertAnUnlimitedTypeRunsAtOnce();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "rate-limit-pins-types", withExceptions = AssertionError.class)
+  void firstJobsRunAmongMoreTypesThanAnIssuerKeepsTrackOf() {
+    var large = new Rig(1, 256 << 20, 1, 1);
+    large.setPolicy("*", Policies.rate(1 / 600.0));
+    new FakeWorker(large, List.of(), 20_000, false, FakeWorker.sleeping(large, 1));
+    List<FakeJob> jobs = new ArrayList<>();
+    while (jobs.size() <= 100_000) {
+      for (int i = 0; i < 1_000; i++) {
+        jobs.add(large.shards.getFirst().enqueue("tenant" + jobs.size(), 10, 0));
+      }
+      large.runMillis(100);
+    }
+    large.runMillis(3_000);
+    assertThat(jobs.stream().filter(job -> job.finished).count()).isEqualTo(jobs.size());
   }
 
   private List<FakeJob> enqueueForEachTenant() {

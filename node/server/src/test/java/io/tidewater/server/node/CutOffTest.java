@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that lose some or all of their peers, while clients still reach them. */
 class CutOffTest {
@@ -46,6 +47,20 @@ class CutOffTest {
     cluster.world.network().heal();
     cluster.world.runFor(500);
     assertThat(pollAt(cluster, 1)).isInstanceOf(WorkerReply.Deliveries.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "workers-stay-at-cut-off-node", withExceptions = AssertionError.class)
+  void nodesThatAreCutOffWithOneShardTellNoPollThatTheQueueIsEmpty() {
+    SmallCluster cluster = new SmallCluster(1);
+    IntStream.rangeClosed(4, 5).forEach(cluster::start);
+    cluster.world.runFor(60_000);
+    List<Integer> minority =
+        cluster.node(1).topology().map().shards().getFirst().replicas().subList(0, 2);
+    var others = IntStream.rangeClosed(1, 5).boxed().filter(id -> !minority.contains(id)).toList();
+    cluster.world.network().partition(minority, others);
+    cluster.world.runFor(5_000);
+    assertThat(pollAt(cluster, minority.getFirst())).isInstanceOf(Refusal.Redirect.class);
   }
 
   @Test
