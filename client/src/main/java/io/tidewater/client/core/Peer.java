@@ -75,6 +75,7 @@ final class Peer {
   private boolean used;
   private boolean everHeard;
   private boolean subscribed;
+  private long keptUntilMillis = Long.MIN_VALUE;
   private boolean full;
   private boolean cutOff;
 
@@ -329,13 +330,17 @@ final class Peer {
   void channelIsIdle(Channel channel) {
     if (channel.equals(general) && (subscribed || !general.servesCallers())) {
       linger.cancel();
-      linger.ringWithin(LINGER_MILLIS);
+      // One that is needed again so soon stays, or a lasting overload would be dialled all along.
+      boolean neededAgain = !subscribed && scheduler.now() < keptUntilMillis;
+      linger.ringWithin(neededAgain ? UPKEEP_MILLIS : LINGER_MILLIS);
+      keptUntilMillis = neededAgain ? scheduler.now() + UPKEEP_MILLIS : keptUntilMillis;
     }
   }
 
   private void closeIfLeftOver() {
     if (general.isIdle() && (subscribed || !general.servesCallers())) {
       general.close();
+      keptUntilMillis = scheduler.now() + UPKEEP_MILLIS;
       subscribed = false;
     }
   }
