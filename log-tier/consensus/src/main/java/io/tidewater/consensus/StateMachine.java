@@ -18,6 +18,14 @@ public interface StateMachine {
   void apply(long index, byte[] data, long walPosition);
 
   /**
+   * Whether the next proposal must wait. It is asked again at every flush, and the wait must end
+   * without any further entry being applied.
+   */
+  default boolean waitsForMemory() {
+    return false;
+  }
+
+  /**
    * A shorter form of an applied proposal, for a follower that lacks it. It may leave out whatever
    * the entries applied since have undone: those are committed, so that follower applies them too
    * before it could lead.

@@ -373,7 +373,7 @@ public final class LogTier implements Component {
     return consensus.walBytes() + quota.diskBytes();
   }
 
-  private Usage usage() {
+  Usage usage() {
     Usage total =
         new Usage(
             0, 0, 0, kept.heldBytes(), kept.deletingBytes(), kept.reclaimableBytes(), 0, 0, 0);

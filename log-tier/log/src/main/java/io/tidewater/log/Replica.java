@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class Replica implements StateMachine {
   private static final long OUT_OF_SPACE_PATIENCE_MILLIS = 1_000;
 
+  /** A replica with less than this part of the node's memory does not wait for the others. */
+  private static final int SMALL_SHARE_PARTS = 64;
+
   /** What a node's replicas share. */
   record Context(
       Platform platform,
@@ -102,6 +105,20 @@ final class Replica implements StateMachine {
       leader.applied(index);
     }
     context.quota().update();
+  }
+
+  /**
+   * A leader waits before it proposes. Any other replica waits here, but only for memory that its
+   * own checkpoints can free: on a full disk, a spill may need the completions that come next.
+   */
+  @Override
+  public boolean waitsForMemory() {
+    if (leader != null || checkpointer.isFailing()) {
+      return false;
+    }
+    return store.isBehindOnErrors()
+        || (!context.quota().hasMemory()
+            && checkpointer.freeableBytes() > context.sizes().memoryBytes() / SMALL_SHARE_PARTS);
   }
 
   @Override

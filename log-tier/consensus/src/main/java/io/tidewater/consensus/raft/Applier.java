@@ -130,6 +130,9 @@ final class Applier {
         store.markApplied(index);
         continue;
       }
+      if (machine().waitsForMemory()) {
+        break;
+      }
       byte[] data = log.dataAt(index);
       if (data == null) {
         load(index);

@@ -378,7 +378,7 @@ public final class ShardStore {
     Tally unspilled = hot.lanes().total();
     long errorBytes = hot.errorBytes() + cold.unflushedErrorBytes();
     return new Usage(
-        hot.memoryBytes() + hot.lanes().memoryBytes() + errorBytes,
+        hot.memoryBytes() + cold.unflushedMemoryBytes(),
         loose.bytes(),
         unspilled.bytes(),
         cold.fileBytes(),

@@ -3,7 +3,7 @@ package io.tidewater.log.store;
 /**
  * What a store occupies.
  *
- * @param hotMemoryBytes the heap that describes hot jobs, and holds errors that the index lacks
+ * @param hotMemoryBytes the heap that describes hot jobs, and holds statuses that the index lacks
  * @param looseBytes records from peers that are only in memory
  * @param hotBytes records that may yet be spilled
  * @param writingBytes files that are being written or deleted

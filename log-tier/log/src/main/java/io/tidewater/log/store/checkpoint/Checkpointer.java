@@ -49,6 +49,8 @@ public final class Checkpointer {
   private @Nullable Checkpoint toInstall;
   private boolean running;
   private boolean outOfSpace;
+  private boolean failing;
+  private boolean statusesWanted;
   private long notBeforeMillis;
   private long routineAtMillis = Long.MIN_VALUE / 2;
   private boolean hurried;
@@ -72,9 +74,21 @@ public final class Checkpointer {
     chooser.wantThrough(logIndex);
   }
 
-  /** Frees the memory of the jobs that are hot now. */
+  /** Frees the memory of the jobs that are hot now, and of the statuses that the index lacks. */
   public void spillAll() {
     chooser.wantAll();
+    statusesWanted = !store.cold().unflushed().isEmpty();
+  }
+
+  /** The memory that {@link #spillAll} would free, given the room on the disk. */
+  public long freeableBytes() {
+    boolean spills = !outOfSpace && store.hot().lanes().total().jobs() > 0;
+    return store.cold().unflushedMemoryBytes() + (spills ? store.hot().memoryBytes() : 0);
+  }
+
+  /** The last attempt at a checkpoint could not be written. */
+  public boolean isFailing() {
+    return failing;
   }
 
   /** Makes a peer's state durable, then moves the log to its place. Null calls that off. */
@@ -114,7 +128,7 @@ public final class Checkpointer {
     if (store.hasHotPlaceholder()) {
       spillAll();
     }
-    if (!pace.isResting() || chooser.isPressed() || toInstall != null) {
+    if (!pace.isResting() || chooser.isPressed() || statusesWanted || toInstall != null) {
       startIfDue(now);
     }
   }
@@ -136,7 +150,10 @@ public final class Checkpointer {
             || store.cold().unflushedErrorBytes() >= store.errorBytesPerWrite()
             || trimmer.trailsDrain();
     boolean wanted =
-        !spill.isEmpty() || toInstall != null || chooser.throughIndex() > releasedIndex;
+        !spill.isEmpty()
+            || statusesWanted
+            || toInstall != null
+            || chooser.throughIndex() > releasedIndex;
     if (!wanted && !routine) {
       return;
     }
@@ -226,6 +243,7 @@ public final class Checkpointer {
             group.voters().size() == 1);
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
+    statusesWanted = false;
     platform
         .background()
         .run(
@@ -275,6 +293,7 @@ public final class Checkpointer {
   private void adopt(
       CheckpointAdoption adoption, CheckpointWriter written, @Nullable Checkpoint installing) {
     long startNanos = platform.clock().monotonicNanos();
+    failing = false;
     adoption.adopt(written);
     pace.workedSince(startNanos);
     store.storage().kept().endCheckpoint(store.shard());
@@ -343,6 +362,7 @@ public final class Checkpointer {
     if (!(failure instanceof DiskFullException)) {
       throw new UncheckedIOException(failure);
     }
+    failing = true;
     store.storage().space().ranOut();
   }
 }

@@ -24,6 +24,9 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** What memory holds of a shard's spilled jobs. */
 public final class ColdJobs {
+  /** The job, its status, its name and its entry in the map. */
+  private static final long BYTES_PER_UNFLUSHED = 300;
+
   private final NavigableMap<Long, SpillFile> filesByFirst = new TreeMap<>();
 
   /** Files that differ from their rows. */
@@ -215,6 +218,10 @@ public final class ColdJobs {
   private @Nullable JobRef uncount(@Nullable JobRef job) {
     unflushedErrorBytes -= job == null ? 0 : Status.errorBytesOf(job.status());
     return job;
+  }
+
+  public long unflushedMemoryBytes() {
+    return unflushed.size() * BYTES_PER_UNFLUSHED + unflushedErrorBytes;
   }
 
   public long unflushedErrorBytes() {

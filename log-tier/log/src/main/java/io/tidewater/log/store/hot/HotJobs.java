@@ -68,6 +68,7 @@ public final class HotJobs {
   private final Long2ObjectHashMap<Changed> statuses = new Long2ObjectHashMap<>();
   private @Nullable HashChains byHash;
   private long errorBytes;
+  private long extraIdBytes;
 
   public HotJobs(int rowsPerPage) {
     this.rowsPerPage = rowsPerPage;
@@ -83,7 +84,9 @@ public final class HotJobs {
       pages.add(new HotPage(sequence, rowsPerPage));
     }
     HotPage page = pages.getLast();
+    extraIdBytes -= page.extraIdBytes();
     int row = page.append(sequence, head.id());
+    extraIdBytes += page.extraIdBytes();
     int lane = lanes.numberOf(head.queue(), head.type());
 
     page.set(row, HASH, hash);
@@ -127,7 +130,7 @@ public final class HotJobs {
     }
     clear(page, row);
     if (page.live() == 0 && page.isFull()) {
-      pages.remove(at);
+      extraIdBytes -= pages.remove(at).extraIdBytes();
     }
     return true;
   }
@@ -170,6 +173,7 @@ public final class HotJobs {
     pages
         .subList(0, pageOf(throughSequence) + 1)
         .removeIf(page -> page.live() == 0 && page.isFull());
+    extraIdBytes = pages.stream().mapToLong(HotPage::extraIdBytes).sum();
     // Once spilling has caught up with a burst, a new index is quick to make and far smaller.
     if (byHash != null && byHash.peakSize() > 4 * FEW_JOBS && lanes.total().jobs() <= FEW_JOBS) {
       indexIds(true);
@@ -356,13 +360,15 @@ public final class HotJobs {
     return errorBytes;
   }
 
-  /** All but the errors. */
   public long memoryBytes() {
     long rows =
         pages.isEmpty() || (pages.size() == 1 && pages.getFirst().live() == 0)
             ? 0
             : (pages.size() - 1L) * rowsPerPage + pages.getLast().rows();
-    return rows * HotPage.BYTES_PER_ROW + (long) statuses.size() * BYTES_PER_STATUS;
+    return (rows == 0 ? 0 : rows * HotPage.BYTES_PER_ROW + extraIdBytes)
+        + (long) statuses.size() * BYTES_PER_STATUS
+        + errorBytes
+        + lanes.memoryBytes();
   }
 
   /** The last page that starts at or before the number, or -1. */

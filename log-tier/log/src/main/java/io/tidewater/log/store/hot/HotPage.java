@@ -17,6 +17,8 @@ final class HotPage {
   /** The row, a typical ID, and the leader's entries for the job. */
   static final int BYTES_PER_ROW = 160;
 
+  private static final int TYPICAL_ID_BYTES = 36;
+
   static final int SEQUENCE = 0;
   static final int HASH = 1;
   static final int WAL_POSITION = 2;
@@ -45,7 +47,7 @@ final class HotPage {
   HotPage(long first, int capacity) {
     this.first = first;
     cells = new long[capacity * COLUMNS];
-    ids = new byte[capacity * 36];
+    ids = new byte[capacity * TYPICAL_ID_BYTES];
   }
 
   long first() {
@@ -58,6 +60,11 @@ final class HotPage {
 
   int live() {
     return live;
+  }
+
+  /** What long IDs take beyond {@link #BYTES_PER_ROW}. */
+  int extraIdBytes() {
+    return ids.length - cells.length / COLUMNS * TYPICAL_ID_BYTES;
   }
 
   boolean isFull() {
