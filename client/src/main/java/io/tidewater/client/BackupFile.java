@@ -10,6 +10,7 @@ import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.MalformedException;
 import io.tidewater.protocol.wire.Tag;
 import java.io.IOException;
@@ -20,13 +21,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a backup. docs/formats.md describes them, and later versions must go on reading
  * them.
  */
 final class BackupFile {
-  private static final byte[] MAGIC = "Tidewater backup 1\n".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] MAGIC_1 = "Tidewater backup 1\n".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] MAGIC_2 = "Tidewater backup 2\n".getBytes(StandardCharsets.US_ASCII);
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   /** More than any page of jobs takes, and little enough for a node to read a damaged length. */
@@ -52,24 +55,36 @@ final class BackupFile {
   record End(long jobs) implements Part {}
 
   /** The state is stored by name, so that the wire's view of a job is free to change. */
-  record Kept(Job job, String state, int attempts, long atMillis, String lastError) {
-    static Kept of(JobView view) {
+  record Kept(
+      Job job,
+      String state,
+      int attempts,
+      long atMillis,
+      String lastError,
+      @Extension(123) @Nullable Long heldUntilMillis) {
+    static Kept of(JobView view, boolean inFormat2) {
       return new Kept(
-          view.job(), view.state().name(), view.attempts(), view.atMillis(), view.lastError());
+          view.job(),
+          view.state().name(),
+          view.attempts(),
+          view.atMillis(),
+          view.lastError(),
+          inFormat2 ? view.heldUntilMillis() : null);
     }
 
     JobView toView() {
       JobKey key = new JobKey(JobKey.hashOf(job.id()), 0);
       // A version's number means nothing in another cluster, whose older nodes would act on it.
       Job plain = job.asVersion(null);
-      return new JobView(key, plain, JobView.State.valueOf(state), attempts, atMillis, lastError);
+      return new JobView(
+          key, plain, JobView.State.valueOf(state), attempts, atMillis, lastError, heldUntilMillis);
     }
   }
 
   private BackupFile() {}
 
-  static void writeStart(OutputStream out, Start start) throws IOException {
-    out.write(MAGIC);
+  static void writeStart(OutputStream out, Start start, boolean inFormat2) throws IOException {
+    out.write(inFormat2 ? MAGIC_2 : MAGIC_1);
     write(out, start);
   }
 
@@ -81,7 +96,9 @@ final class BackupFile {
   }
 
   static Start readStart(InputStream in) throws IOException {
-    if (Arrays.equals(in.readNBytes(MAGIC.length), MAGIC) && read(in) instanceof Start start) {
+    byte[] magic = in.readNBytes(MAGIC_1.length);
+    if ((Arrays.equals(magic, MAGIC_1) || Arrays.equals(magic, MAGIC_2))
+        && read(in) instanceof Start start) {
       return start;
     }
     throw new IOException("this file is not a backup that this version can read");

@@ -84,11 +84,13 @@ public final class Backups {
   /** Writes the same bytes to a stream, and leaves it open. */
   public Summary write(OutputStream out, LongConsumer progress) throws IOException {
     ClusterMap map = admin.topology().map();
+    boolean inFormat2 = map.hasFormat(4);
     BackupFile.writeStart(
         out,
-        new BackupFile.Start(map.clusterId(), map.policies(), admin.limits(), admin.schedules()));
+        new BackupFile.Start(map.clusterId(), map.policies(), admin.limits(), admin.schedules()),
+        inFormat2);
 
-    Export export = new Export(out, progress);
+    Export export = new Export(out, inFormat2, progress);
     Set<String> readLast = Set.copyOf(MoveTargets.inOrder(map.policies()));
     export.add(Selections.all(), readLast);
     // A queue that has become a target since is read twice, which a restore allows for.
@@ -103,12 +105,14 @@ public final class Backups {
 
   private final class Export {
     private final OutputStream out;
+    private final boolean inFormat2;
     private final LongConsumer progress;
     private long written;
     private long damaged;
 
-    Export(OutputStream out, LongConsumer progress) {
+    Export(OutputStream out, boolean inFormat2, LongConsumer progress) {
       this.out = out;
+      this.inFormat2 = inFormat2;
       this.progress = progress;
     }
 
@@ -125,7 +129,7 @@ public final class Backups {
         List<BackupFile.Kept> jobs =
             views.stream()
                 .filter(view -> !view.job().id().isEmpty())
-                .map(BackupFile.Kept::of)
+                .map(view -> BackupFile.Kept.of(view, inFormat2))
                 .toList();
         BackupFile.write(out, new BackupFile.Jobs(jobs));
         written += jobs.size();

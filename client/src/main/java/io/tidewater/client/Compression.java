@@ -78,7 +78,8 @@ final class Compression {
           view.state(),
           view.attempts(),
           view.atMillis(),
-          view.lastError());
+          view.lastError(),
+          view.heldUntilMillis());
     } catch (JobFailure e) {
       return view;
     }

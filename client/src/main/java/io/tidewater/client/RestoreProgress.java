@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * ends. A place in a backup is known by the digest of all bytes before it.
  */
 final class RestoreProgress {
-  private static final String QUEUE = "tidewater.restore";
+  private static final String QUEUE = PolicyChange.RESTORE_QUEUE;
   private static final long SAVE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Two backups of one cluster can begin alike, and that shows only after parts were skipped. */

@@ -1,13 +1,28 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A job and where it stands.
  *
  * @param attempts how many have been charged, a recorded lease included
  * @param atMillis when it is due, its recorded lease ends, it died, or its ID is forgotten
+ * @param heldUntilMillis only for a restore: the end of a snooze or a backoff, which the delay of a
+ *     later payload may outlast
  */
 public record JobView(
-    JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
+    JobKey key,
+    Job job,
+    State state,
+    int attempts,
+    long atMillis,
+    String lastError,
+    @Extension(value = 122, advisory = true) @Nullable Long heldUntilMillis) {
+  public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
+    this(key, job, state, attempts, atMillis, lastError, null);
+  }
+
   /** A job in its first second of running still shows as {@code DISPATCHED}. */
   public enum State {
     WAITING,

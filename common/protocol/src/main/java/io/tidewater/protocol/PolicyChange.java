@@ -20,6 +20,10 @@ public record PolicyChange(
     @Nullable Policy expected,
     @Extension(value = 121, advisory = true) @Nullable Boolean restored) {
   public static final String CONFLICT = "conflict";
+
+  /** An unfinished restore keeps its place in a policy of this queue. */
+  public static final String RESTORE_QUEUE = "tidewater.restore";
+
   public static final PolicyChange DELETE = new PolicyChange(Policy.EMPTY, List.of(Field.values()));
 
   private static final int RETRIES_MAX = 1_000;

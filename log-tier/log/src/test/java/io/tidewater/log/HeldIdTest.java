@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,5 +95,22 @@ class HeldIdTest {
         enqueue("third", true));
 
     assertThat(user.contents()).containsExactly("third WAITING");
+  }
+
+  @ParameterizedTest(name = "of the dead letter's type: {0}")
+  @ValueSource(booleans = {true, false})
+  void aPurgeFreesAnIdThatADeadLetterHeld(boolean sameType) {
+    leaveDeadLetter(HOUR);
+    var job = new NewJob("doc", "q", sameType ? "rare" : "other", 0, 0, Map.of(), new byte[0]);
+    user.cluster.enqueue(job.withOptions(0, true));
+    var resend = new ShardRequest.Attempt(9, 2);
+    var purge =
+        new ShardRequest.Sweep(
+            2, 1, Operation.PURGE, ALL, false, 9, new byte[0], Long.MAX_VALUE, resend);
+
+    assertThat(((ShardReply.Page) user.race(purge).getFirst()).count()).isOne();
+
+    assertThat(user.enqueue("doc", "third")).isEqualTo(EnqueueResult.Status.SAVED);
+    assertThat(user.contents()).containsExactly("dead DEAD", "third WAITING");
   }
 }

@@ -118,4 +118,38 @@ class MergeTest {
 
     assertThat(target.restore(backUp()[0])).isInstanceOf(Refusal.Rejected.class);
   }
+
+  @Test
+  void aJobGivesWayToALaterPayloadThatHasCompleted() {
+    target.cluster.rememberRareIdsFor(HOUR);
+    target.enqueue("doc", "first");
+    waitASecond(source);
+    source.enqueue("doc", "second");
+    waitASecond(target, target);
+    target.edit("doc", "third", 0);
+    target.run("doc", Action.COMPLETE);
+
+    bring(false, backUp());
+
+    assertThat(target.contents()).containsExactly("second DEAD");
+  }
+
+  @ParameterizedTest(name = "salvaged: {0}, its end comes first: {1}")
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void aReplacedJobThatIsRememberedAsCompletedIsLeftOut(boolean salvaged, boolean endFirst) {
+    source.cluster.rememberRareIdsFor(HOUR);
+    source.enqueue("doc", "first");
+    JobView first = source.show("doc");
+    waitASecond(source);
+    source.edit("doc", "second", 0);
+    JobView second = source.show("doc");
+    source.run("doc", Action.COMPLETE);
+    JobView end = backUp()[0];
+
+    bring(
+        salvaged,
+        endFirst ? new JobView[] {end, first, second} : new JobView[] {first, second, end});
+
+    assertThat(target.contents()).isEmpty();
+  }
 }

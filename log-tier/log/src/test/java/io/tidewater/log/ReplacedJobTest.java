@@ -139,4 +139,59 @@ class ReplacedJobTest {
 
     assertThat(fresh.contents()).containsExactly("failed DEAD", "second DELAYED");
   }
+
+  @Test
+  void retryNowEndsTheBackoffOfAJobWhoseNewPayloadCanExpire() {
+    user.enqueue("doc", "old");
+    user.report(user.lease("doc"), Action.FAIL, HOUR);
+    user.cluster.enqueue(ShardUser.job("doc", "new", 0).withOptions(24 * HOUR, true));
+    user.enqueue("snoozed", "snoozed");
+    user.report(user.lease("snoozed"), Action.RELEASE, HOUR);
+
+    assertThat(user.pages(Operation.RETRY_NOW, ALL).getFirst().count()).isOne();
+    assertThat(user.contents()).containsExactly("new WAITING", "snoozed DELAYED");
+  }
+
+  @ParameterizedTest(name = "a backoff of {0} ms in format {1}, restored: {2}")
+  @CsvSource({"1, 4, false", "1, 3, false", "7200000, 4, false", "7200000, 4, true"})
+  void retryNowKeepsToTheDelayOfTheNewestPayload(long backoff, int format, boolean restored) {
+    user.cluster.setFormat(format);
+    user.enqueue("doc", "old");
+    user.report(user.lease("doc"), Action.FAIL, backoff);
+    user.edit("doc", "new", HOUR);
+    ShardUser operator = restored ? restoredCopy() : user;
+
+    assertThat(operator.pages(Operation.RETRY_NOW, ALL).getFirst().count())
+        .isEqualTo(backoff > 1 ? 1 : 0);
+    JobView shown = operator.show("doc");
+    assertThat(shown.atMillis()).isEqualTo(shown.job().dueAtMillis());
+    if (format == 4) {
+      operator.edit("doc", "at once", 0);
+      assertThat(operator.contents()).containsExactly("at once WAITING");
+    }
+  }
+
+  @ParameterizedTest(name = "{0} with a wait of {1} ms")
+  @CsvSource({"RELEASE, 60000", "FAIL, 60000", "FAIL, 1"})
+  void aRestoreKeepsAWaitApartFromALongerDelay(Action action, long waitMillis) {
+    user.cluster.setFormat(4);
+    user.enqueue("doc", "old");
+    user.report(user.lease("doc"), action, waitMillis);
+    long waitsUntil = user.show("doc").atMillis();
+    user.edit("doc", "later", HOUR);
+
+    ShardUser fresh = restoredCopy();
+    fresh.edit("doc", "at once", 0);
+
+    JobView shown = fresh.show("doc");
+    assertThat(shown.atMillis()).isEqualTo(Math.max(waitsUntil, shown.job().dueAtMillis()));
+  }
+
+  private ShardUser restoredCopy() {
+    ShardUser fresh = new ShardUser();
+    fresh.cluster.setFormat(4);
+    fresh.cluster.world.runFor(1_000);
+    fresh.restore(user.sweep(Operation.EXPORT, ALL));
+    return fresh;
+  }
 }

@@ -28,6 +28,9 @@ final class Operations {
   /** Every node and client holds every policy, and gets them all in one frame. */
   private static final long POLICY_BYTES_MAX = 3 << 20;
 
+  /** The places of restores are counted apart, as a backup's policies may take all of that. */
+  private static final long RESTORE_BYTES_MAX = 64 << 10;
+
   /** A node holds a few copies of them. */
   private static final long POLICY_HEAP_BYTES_MAX = 12 << 20;
 
@@ -39,6 +42,7 @@ final class Operations {
   private final Clock clock;
   private final Roster roster;
   private long policyBytes;
+  private long restoreBytes;
   private long policyHeapBytes;
 
   Operations(int self, Clock clock, Roster roster, ClusterMap map) {
@@ -47,7 +51,7 @@ final class Operations {
     this.roster = roster;
     for (Map.Entry<TypeName, Policy> entry : map.policies().entrySet()) {
       long bytes = bytesOf(entry.getKey(), entry.getValue());
-      policyBytes += bytes;
+      count(entry.getKey(), bytes);
       policyHeapBytes += heapBytesOf(entry.getValue(), bytes);
     }
   }
@@ -141,7 +145,7 @@ final class Operations {
     long heapGrowth = heapBytesOf(after, bytes) - heapBytesOf(before, bytesBefore);
     // Whatever a backup holds must come back, and earlier versions had no limit on the heap.
     boolean restored = Boolean.TRUE.equals(request.change().restored());
-    if ((growth > 0 && policyBytes + growth > POLICY_BYTES_MAX)
+    if ((growth > 0 && growth > roomFor(request.name()))
         || (heapGrowth > 0 && !restored && policyHeapBytes + heapGrowth > POLICY_HEAP_BYTES_MAX)) {
       return new Refusal.Rejected(
           request.requestId(),
@@ -152,10 +156,24 @@ final class Operations {
               + POLICY_HEAP_BYTES_MAX
               + " in memory; delete some, or set a queue's default");
     }
-    policyBytes += growth;
+    count(request.name(), growth);
     policyHeapBytes += heapGrowth;
     draft.putPolicy(request.name(), after, bytes);
     return null;
+  }
+
+  private long roomFor(TypeName name) {
+    return name.queue().equals(PolicyChange.RESTORE_QUEUE)
+        ? RESTORE_BYTES_MAX - restoreBytes
+        : POLICY_BYTES_MAX - policyBytes;
+  }
+
+  private void count(TypeName name, long bytes) {
+    if (name.queue().equals(PolicyChange.RESTORE_QUEUE)) {
+      restoreBytes += bytes;
+    } else {
+      policyBytes += bytes;
+    }
   }
 
   private static Refusal.@Nullable Rejected setDuty(ControlRequest.SetDuty request, Draft draft) {

@@ -55,6 +55,29 @@ class RequestsTest {
   }
 
   @Test
+  void aRestoreKeepsItsPlaceWhenThePoliciesAreFull() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    int names = 0;
+    for (int chars : new int[] {30_000, 1_000, 30, 0}) {
+      PolicyChange change = set(Policy.EMPTY.withLabels(Map.of("k", "v".repeat(chars))));
+      Reply reply;
+      do {
+        TypeName name = new TypeName("q", "t" + names++);
+        reply = cluster.ask(1, id -> new ChangePolicy(id, name, change));
+      } while (reply instanceof ControlReply.PolicyFound);
+    }
+    int full = cluster.map().policies().size();
+
+    var place = PolicyChange.restoring(Policy.EMPTY.withLabels(Map.of("k", "v".repeat(1_000))));
+    for (int i = 0; i < 100; i++) {
+      TypeName name = new TypeName("tidewater.restore", "t" + i);
+      cluster.ask(1, id -> new ChangePolicy(id, name, place));
+    }
+
+    assertThat(cluster.map().policies()).hasSizeBetween(full + 50, full + 70);
+  }
+
+  @Test
   void manySmallLabelsCountForTheMemoryThatTheyTake() {
     TestCluster cluster = TestCluster.founded(1, 3);
     Map<String, String> labels =

@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,6 +162,44 @@ class BackupTest {
             .isEqualTo(
                 old.client().admin().lookUp("doc" + i).orElseThrow().job().enqueuedAtMillis());
       }
+    }
+  }
+
+  @Test
+  void aSnoozeComesBackApartFromTheLongerDelayOfANewPayload() throws Exception {
+    JobRequest job = JobRequest.of("t", "").queue("q").id("doc").runAgainIfRunning();
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Tidewater client = old.client();
+      client.enqueue(job);
+      var lease =
+          client.leases().lease("q", List.of(), 1, 30_000, 30_000).jobs().join().getFirst().lease();
+      client
+          .leases()
+          .report(List.of(new Outcome(lease, Outcome.Action.RELEASE, "", 3_600_000)))
+          .join();
+      long snoozedUntil = client.admin().lookUp("doc").orElseThrow().atMillis();
+      client.enqueue(
+          JobRequest.of("t", "")
+              .queue("q")
+              .id("doc")
+              .runAgainIfRunning()
+              .delay(Duration.ofHours(2)));
+
+      restore(fresh, backUp(old), false);
+      fresh.client().enqueue(job);
+
+      assertThat(fresh.client().admin().lookUp("doc").map(JobView::atMillis))
+          .hasValue(snoozedUntil);
+    }
+  }
+
+  @Test
+  void aBackupKeepsItsEarlierFormatUntilTheClustersIsRaised() throws Exception {
+    try (DatedNode upgraded = startSample()) {
+      assertThat(backUp(upgraded)).asString(US_ASCII).startsWith("Tidewater backup 1");
+      upgraded.client().admin().raiseFormat(4);
+      assertThat(backUp(upgraded)).asString(US_ASCII).startsWith("Tidewater backup 2");
     }
   }
 

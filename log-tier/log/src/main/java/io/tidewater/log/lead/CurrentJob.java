@@ -42,7 +42,8 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
   }
 
   long enqueuedAtMillis() {
-    return (newest == null ? job : newest).enqueuedAtMillis();
+    Long ofStandIn = job.isStandIn() ? job.statusOrInitial().fellDueAtMillis() : null;
+    return ofStandIn != null ? ofStandIn : (newest == null ? job : newest).enqueuedAtMillis();
   }
 
   /** Gives the newest versions by their jobs' numbers, but for damaged ones. */

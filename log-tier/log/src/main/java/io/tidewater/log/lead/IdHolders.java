@@ -54,6 +54,11 @@ final class IdHolders {
     }
   }
 
+  /** Whether another record, of any type, may hold the job's ID once it is cancelled. */
+  boolean mayShareId(JobRef job) {
+    return leader.policies().remembersAnyOf(job.name().queue());
+  }
+
   /** A cancelled job never ran to its end, so nothing may remember its ID. */
   void cancel(JobRef job, String id, List<JobRef> sameId) {
     long untilMillis =
@@ -63,7 +68,8 @@ final class IdHolders {
             .max()
             .orElse(0);
     if (untilMillis > leader.clock.wallMillis() && leader.topology().map().hasFormat(4)) {
-      leader.proposals.finishLeaving(job, id, Status.freeing(untilMillis));
+      leader.proposals.finishLeaving(
+          CurrentJob.among(leader.proposals, job, sameId), id, Status.freeing(untilMillis));
     } else {
       leader.proposals.finish(job);
     }
@@ -78,7 +84,8 @@ final class IdHolders {
             .noneMatch(other ->
                 other.state() != Status.State.DEAD
                     && heldUntilMillis(other, sameId) >= untilMillis)) {
-      leader.proposals.finishLeaving(dead, id, Status.remembering(untilMillis));
+      leader.proposals.finishLeaving(
+          CurrentJob.among(leader.proposals, dead, sameId), id, Status.remembering(untilMillis));
       forgetStandIns(sameId);
     } else {
       leader.proposals.finish(dead);

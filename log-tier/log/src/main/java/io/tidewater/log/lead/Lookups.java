@@ -156,7 +156,7 @@ final class Lookups {
           List<JobView> views =
               found.stream()
                   .map(job -> exports ? exported(job) : job)
-                  .map(job -> view(job, loaded.get(job.sequence()), knownId))
+                  .map(job -> view(job, loaded.get(job.sequence()), knownId, exports))
                   .toList();
           leader.proposals.afterCommit(
               () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
@@ -173,7 +173,7 @@ final class Lookups {
     return version != null && !leader.store.contains(version);
   }
 
-  private JobView view(JobRef job, @Nullable Job loaded, String knownId) {
+  private JobView view(JobRef job, @Nullable Job loaded, String knownId, boolean exports) {
     Status status = job.statusOrInitial();
     JobView.State state =
         switch (status.state()) {
@@ -201,6 +201,13 @@ final class Lookups {
                 Map.of(),
                 new byte[0]);
     String error = loaded != null ? status.error() : DAMAGED;
-    return new JobView(job.key(), shown, state, status.attempts(), status.shownAtMillis(), error);
+    return new JobView(
+        job.key(),
+        shown,
+        state,
+        status.attempts(),
+        status.shownAtMillis(),
+        error,
+        exports ? status.heldUntilMillis() : null);
   }
 }

@@ -38,7 +38,7 @@ final class Merger {
             .toList();
     CurrentJob unfinished = find(here, other -> other.job().isUnfinished());
     if (status.state() == State.REMEMBERED) {
-      takeStandIn(job, status, unfinished, sameId);
+      takeStandIn(job, status, unfinished, here);
     } else if (here.stream().noneMatch(other -> accountsFor(other, job, status))) {
       CurrentJob owner = salvaged && job.version() != null ? ownerOf(job, status, here) : null;
       if (owner != null) {
@@ -61,8 +61,16 @@ final class Merger {
 
   private Status statusOf(JobView view) {
     Status status = Status.of(view);
-    boolean isSnoozed = status.isUnstarted() && status.atMillis() > view.job().dueAtMillis();
-    return isSnoozed ? Versions.held(leader, status, status.atMillis()) : status;
+    if (view.heldUntilMillis() != null && status.isUnfinished()) {
+      return Versions.held(
+          leader, status, Math.clamp(view.heldUntilMillis(), 0, status.atMillis()));
+    }
+    // Earlier formats mark no wait. A retry also needs the mark, to keep to the payload's delay.
+    boolean isHeld =
+        status.isUnstarted()
+            ? status.atMillis() > view.job().dueAtMillis()
+            : status.isUnfinished() && view.job().dueAtMillis() > leader.clock.wallMillis();
+    return isHeld ? Versions.held(leader, status, status.atMillis()) : status;
   }
 
   private static @Nullable CurrentJob find(List<CurrentJob> jobs, Predicate<CurrentJob> test) {
@@ -114,20 +122,20 @@ final class Merger {
   }
 
   private void takeStandIn(
-      Job standIn, Status status, @Nullable CurrentJob unfinished, List<JobRef> sameId) {
-    long time = standIn.enqueuedAtMillis();
+      Job standIn, Status status, @Nullable CurrentJob unfinished, List<CurrentJob> here) {
+    long time = standIn.dueAtMillis();
     if ((unfinished != null && !(salvaged && unfinished.enqueuedAtMillis() <= time))
-        || sameId.stream()
-            .anyMatch(other -> other.isStandIn() && other.enqueuedAtMillis() >= time)) {
+        || here.stream()
+            .anyMatch(other -> other.job().isStandIn() && other.enqueuedAtMillis() >= time)) {
       return;
     }
-    if (unfinished != null && unfinished.job().enqueuedAtMillis() == time) {
+    if (unfinished != null && unfinished.job().enqueuedAtMillis() >= standIn.enqueuedAtMillis()) {
       proposals.finish(unfinished.job());
     } else if (unfinished != null) {
       displace(unfinished.job());
     }
-    proposals.restore(standIn, status);
-    leader.idHolders.forgetStandIns(sameId);
+    proposals.restore(standIn, status.ofStandIn(standIn));
+    leader.idHolders.forgetStandIns(here.stream().map(CurrentJob::job).toList());
   }
 
   /** It comes before what takes its place, as the two may fall into different entries. */

@@ -3,22 +3,21 @@ package io.tidewater.log.lead;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The policies as a shard needs them, with the common case of none costing nothing. */
 public final class Policies {
   private final Topology topology;
-  private final boolean anyRemembers;
+  private final Set<String> queuesThatRemember = new HashSet<>();
   private final Map<TypeName, Long> expiries = new HashMap<>();
   private final List<String> queuesWithQuota;
 
   public Policies(Topology topology) {
     this.topology = topology;
-    Collection<Policy> all = topology.map().policies().values();
-    anyRemembers = all.stream().anyMatch(policy -> policy.rememberMillis() != null);
     queuesWithQuota =
         topology.map().policies().entrySet().stream()
             .filter(own -> own.getValue().queueQuotaBytes() != null)
@@ -28,6 +27,9 @@ public final class Policies {
         .map()
         .policies()
         .forEach((name, policy) -> {
+          if (policy.rememberMillis() != null) {
+            queuesThatRemember.add(name.queue());
+          }
           if (policy.expiresInMillis() != null) {
             expiries.put(name, policy.expiresInMillis());
           }
@@ -62,7 +64,13 @@ public final class Policies {
   }
 
   long rememberMillis(TypeName name) {
-    return anyRemembers ? topology.policyOf(name.queue(), name.type()).rememberMillis() : 0;
+    return queuesThatRemember.isEmpty()
+        ? 0
+        : topology.policyOf(name.queue(), name.type()).rememberMillis();
+  }
+
+  boolean remembersAnyOf(String queue) {
+    return queuesThatRemember.contains(queue);
   }
 
   /** Those that policies set, under the policies' names. */

@@ -183,11 +183,17 @@ public final class Proposals {
         sequence, JobKey.hashOf(job.id()), name, length, job.enqueuedAtMillis(), status, 0, 0);
   }
 
-  /** Finishes a job, and leaves a stand-in with its ID. A restore knows the job by its time. */
-  void finishLeaving(JobRef job, String id, Status standIn) {
-    long time = job.enqueuedAtMillis();
+  /**
+   * Finishes a job, and leaves a stand-in with its ID. A restore knows the job by the time of its
+   * first payload or of its newest, so the stand-in is enqueued at the one and due at the other.
+   */
+  void finishLeaving(CurrentJob current, String id, Status status) {
+    JobRef job = current.job();
+    long first = job.enqueuedAtMillis();
+    long newest = Math.max(first, current.enqueuedAtMillis());
     TypeName name = job.name();
-    add(new Job(id, name.queue(), name.type(), time, time, Map.of(), new byte[0]), standIn);
+    Job standIn = new Job(id, name.queue(), name.type(), first, newest, Map.of(), new byte[0]);
+    add(standIn, status.ofStandIn(standIn));
     finish(job);
   }
 

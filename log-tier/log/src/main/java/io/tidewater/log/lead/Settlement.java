@@ -325,7 +325,7 @@ public final class Settlement {
       return;
     }
     // It may have got a newer version during the read.
-    leader.reads.find(
+    leader.reads.findWithVersions(
         new long[] {job.sequence()},
         found -> {
           JobRef current = proposals.current(found.get(job.sequence()));
@@ -336,7 +336,7 @@ public final class Settlement {
           }
           if (current != null) {
             leader.counters.of(job.name()).countCompleted();
-            leader.finish(current, loaded.id());
+            leader.finish(CurrentJob.of(proposals, current, found::get), loaded.id());
           }
           proposals.afterCommit(() -> next.done().accept(Outcome.Status.OK));
         });

@@ -369,11 +369,12 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   /** Completes a job, and remembers its ID if its policy says so. */
-  void finish(JobRef job, String id) {
+  void finish(CurrentJob current, String id) {
+    JobRef job = current.job();
     long rememberMillis = policies().rememberMillis(job.name());
     JobRef added = proposals.addedWithId(job.name().queue(), id);
     if (rememberMillis > 0 && (added == null || added.state() == Status.State.DEAD)) {
-      proposals.finishLeaving(job, id, Status.remembering(clock.wallMillis() + rememberMillis));
+      proposals.finishLeaving(current, id, Status.remembering(clock.wallMillis() + rememberMillis));
     } else {
       proposals.finish(job);
     }

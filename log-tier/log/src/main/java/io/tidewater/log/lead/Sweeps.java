@@ -20,6 +20,7 @@ import io.tidewater.protocol.message.ShardRequest.Sweep;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out one bounded step of a bulk operation, walking the shard's jobs by number. */
 final class Sweeps {
@@ -71,8 +74,7 @@ final class Sweeps {
             leader.reads.findWithVersions(
                 listed.sequences(),
                 jobs -> {
-                  if (!endsAt(request.lastHash())
-                      || (request.attempt() != null && !resends.isLatest(request.attempt()))) {
+                  if (!mayAct(request)) {
                     call.redirect();
                     return;
                   }
@@ -92,6 +94,11 @@ final class Sweeps {
     return request.operation() == Operation.EXPORT
         ? Math.max(cursor.to(), proposals.successorsBelow())
         : cursor.to();
+  }
+
+  private boolean mayAct(Sweep request) {
+    return endsAt(request.lastHash())
+        && (request.attempt() == null || resends.isLatest(request.attempt()));
   }
 
   private boolean endsAt(long lastHash) {
@@ -132,20 +139,28 @@ final class Sweeps {
     Set<JobKey> keys = new HashSet<>(request.selection().keys());
     long bytes = 0;
     for (long sequence : listed.sequences()) {
-      JobRef job = proposals.current(jobs.get(sequence));
-      if (job == null || !proposals.owns(job.hash()) || !applies(request.operation(), job)) {
-        continue;
-      }
-      CurrentJob current = CurrentJob.of(proposals, job, jobs::get);
-      if (matches(request.selection(), keys, current)) {
+      CurrentJob current = ifSelected(request, jobs, sequence);
+      if (current != null && (keys.isEmpty() || keys.contains(current.job().key()))) {
         if (!chosen.isEmpty() && (chosen.size() >= request.limit() || bytes >= stepBytes)) {
           return sequence;
         }
         chosen.add(current);
-        bytes += loads(request, job) ? current.length() : 0;
+        if (loads(request, current.job())) {
+          bytes +=
+              request.operation() == Operation.PURGE ? current.job().length() : current.length();
+        }
       }
     }
     return listed.next();
+  }
+
+  private @Nullable CurrentJob ifSelected(Sweep request, Map<Long, JobRef> found, long sequence) {
+    JobRef job = proposals.current(found.get(sequence));
+    if (job == null) {
+      return null;
+    }
+    CurrentJob current = CurrentJob.of(proposals, job, found::get);
+    return isSelected(request, current) ? current : null;
   }
 
   private boolean loads(Sweep request, JobRef job) {
@@ -155,7 +170,8 @@ final class Sweeps {
       case DELETE_DEAD ->
           !request.dryRun()
               && leader.idHolders.rememberedUntilMillis(job) > leader.clock.wallMillis();
-      case PURGE, RETRY_NOW -> false;
+      case PURGE -> !request.dryRun() && leader.idHolders.mayShareId(job);
+      case RETRY_NOW -> !request.dryRun() && Versions.mayBeDelayed(job);
     };
   }
 
@@ -165,10 +181,7 @@ final class Sweeps {
       case PURGE -> job.isUnfinished();
       case EXPORT -> !job.statusOrInitial().isPayload();
       case LIST_WAITING -> job.state() == Status.State.WAITING;
-      case RETRY_NOW ->
-          job.state() == Status.State.WAITING
-              && job.statusOrInitial().attempts() > 0
-              && !job.isDue(leader.clock.wallMillis());
+      case RETRY_NOW -> Versions.backsOff(job.statusOrInitial(), leader.clock.wallMillis());
     };
   }
 
@@ -177,10 +190,13 @@ final class Sweeps {
         && (selection.queue().isEmpty() || selection.queue().equals(name.queue()));
   }
 
-  private static boolean matches(Selection selection, Set<JobKey> keys, CurrentJob current) {
+  /** By all but its key, which never changes. */
+  private boolean isSelected(Sweep request, CurrentJob current) {
+    Selection selection = request.selection();
     JobRef job = current.job();
     long time = job.isUnfinished() ? current.enqueuedAtMillis() : job.atMillis();
-    return (keys.isEmpty() || keys.contains(job.key()))
+    return proposals.owns(job.hash())
+        && applies(request.operation(), job)
         && isNamed(selection, job.name())
         && time >= selection.fromMillis()
         && time < selection.toMillis();
@@ -196,31 +212,134 @@ final class Sweeps {
       CurrentJob.load(leader, toLoad, loaded -> redrive(call, request, chosen, loaded, cursor));
     } else if (operation == Operation.DELETE_DEAD && !toLoad.isEmpty()) {
       CurrentJob.load(leader, toLoad, loaded -> delete(call, request, chosen, loaded, cursor));
+    } else if (request.dryRun()) {
+      reply(call, chosen.size(), cursor);
+    } else if (operation == Operation.RETRY_NOW) {
+      retry(call, request, current, 0, cursor);
+    } else if (!toLoad.isEmpty()) {
+      // A job's own record stays even if its payload is replaced during the read.
+      List<JobRef> records = toLoad.stream().map(CurrentJob::job).toList();
+      leader.reads.load(records, loaded -> purge(call, request, chosen, loaded, cursor));
     } else {
-      for (JobRef job : request.dryRun() ? List.<JobRef>of() : chosen) {
-        Status status = job.statusOrInitial();
-        if (operation == Operation.RETRY_NOW) {
-          proposals.setStatus(
-              job.with(
-                  status.next(
-                      status.state(),
-                      status.attempts(),
-                      leader.clock.wallMillis(),
-                      status.leaseId())));
-        } else {
-          leader.counters.of(job.name()).countRemoved();
-          proposals.finish(job);
-        }
-      }
+      chosen.forEach(this::remove);
       reply(call, chosen.size(), cursor);
     }
+  }
+
+  private void remove(JobRef job) {
+    leader.counters.of(job.name()).countRemoved();
+    proposals.finish(job);
+  }
+
+  /** After a read, gives those that are still selected as they are now, unless it redirects. */
+  private void findAgain(
+      Call call, Sweep request, Stream<JobRef> jobs, Consumer<List<CurrentJob>> done) {
+    long[] sequences = jobs.mapToLong(JobRef::sequence).toArray();
+    leader.reads.findWithVersions(
+        sequences,
+        found -> {
+          if (!mayAct(request)) {
+            call.redirect();
+            return;
+          }
+          done.accept(
+              Arrays.stream(sequences)
+                  .mapToObj(sequence -> ifSelected(request, found, sequence))
+                  .filter(Objects::nonNull)
+                  .toList());
+        });
+  }
+
+  /** Only a payload's record has its due time. One that is replaced meanwhile is read anew. */
+  private void retry(Call call, Sweep request, List<CurrentJob> jobs, int before, byte[] cursor) {
+    List<CurrentJob> toLoad = new ArrayList<>();
+    int count = before;
+    for (CurrentJob job : jobs) {
+      if (loads(request, job.job())) {
+        toLoad.add(job);
+      } else if (Versions.endBackoff(leader, job.job(), 0)) {
+        count++;
+      }
+    }
+    int soFar = count;
+    if (toLoad.isEmpty()) {
+      reply(call, soFar, cursor);
+      return;
+    }
+    Set<Long> read =
+        toLoad.stream().map(job -> job.job().newestSequence()).collect(Collectors.toSet());
+    CurrentJob.load(
+        leader,
+        toLoad,
+        loaded ->
+            findAgain(
+                call,
+                request,
+                toLoad.stream().map(CurrentJob::job),
+                again -> {
+                  List<CurrentJob> replaced = new ArrayList<>();
+                  int retried = soFar;
+                  for (CurrentJob current : again) {
+                    JobRef job = current.job();
+                    Job payload = loaded.get(job.sequence());
+                    if (!read.contains(job.newestSequence())) {
+                      replaced.add(current);
+                    } else if (payload == null && !leader.isOnlyCopy()) {
+                      call.redirect();
+                      return;
+                    } else if (payload != null
+                        && Versions.endBackoff(leader, job, payload.dueAtMillis())) {
+                      retried++;
+                    }
+                  }
+                  retry(call, request, replaced, retried, cursor);
+                }));
+  }
+
+  /** Cancels jobs, of which those that are loaded may share their IDs with other records. */
+  private void purge(
+      Call call, Sweep request, List<JobRef> chosen, Map<Long, Job> loaded, byte[] cursor) {
+    Map<Long, ScopedId> ids = idsOf(loaded);
+    leader.reads.findIds(
+        ids.values().stream().distinct().toList(),
+        jobsWithId -> {
+          if (!mayAct(request)) {
+            call.redirect();
+            return;
+          }
+          Set<Long> cancelled = new HashSet<>();
+          ids.forEach((sequence, id) -> {
+            List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
+            for (JobRef job : sameId) {
+              if (job.sequence() == sequence
+                  && isSelected(request, CurrentJob.among(proposals, job, sameId))
+                  && cancelled.add(sequence)) {
+                leader.counters.of(job.name()).countRemoved();
+                leader.idHolders.cancel(job, id.id(), sameId);
+              }
+            }
+          });
+          findAgain(
+              call,
+              request,
+              chosen.stream().filter(job -> !cancelled.contains(job.sequence())),
+              rest -> {
+                rest.forEach(job -> remove(job.job()));
+                reply(call, cancelled.size() + rest.size(), cursor);
+              });
+        });
+  }
+
+  private static Map<Long, ScopedId> idsOf(Map<Long, Job> loaded) {
+    Map<Long, ScopedId> ids = new TreeMap<>();
+    loaded.forEach((sequence, job) -> ids.put(sequence, ScopedId.of(job.queue(), job.id())));
+    return ids;
   }
 
   /** Deletes dead letters, of which those that are loaded may still hold their IDs. */
   private void delete(
       Call call, Sweep request, List<JobRef> chosen, Map<Long, Job> loaded, byte[] cursor) {
-    Map<Long, ScopedId> ids = new TreeMap<>();
-    loaded.forEach((sequence, job) -> ids.put(sequence, ScopedId.of(job.queue(), job.id())));
+    Map<Long, ScopedId> ids = idsOf(loaded);
     leader.reads.findIds(
         ids.values().stream().distinct().toList(),
         jobsWithId -> {

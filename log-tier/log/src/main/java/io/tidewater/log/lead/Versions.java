@@ -59,6 +59,32 @@ final class Versions {
     return heldUntil > 0 ? held(leader, waiting, heldUntil) : waiting;
   }
 
+  /** Whether a job waits after a failure, and not just for its newest payload's delay. */
+  static boolean backsOff(Status status, long nowMillis) {
+    return status.hasFailed()
+        && Objects.requireNonNullElse(status.heldUntilMillis(), status.atMillis()) > nowMillis;
+  }
+
+  /** Whether the job may have got a delayed payload after it failed. */
+  static boolean mayBeDelayed(JobRef job) {
+    return job.version() != null || job.statusOrInitial().heldUntilMillis() != null;
+  }
+
+  /** Ends a job's backoff, but not the delay of its payload. False if that changes nothing. */
+  static boolean endBackoff(ShardLeader leader, JobRef job, long payloadDueAtMillis) {
+    Status status = job.statusOrInitial();
+    long now = leader.clock.wallMillis();
+    if (payloadDueAtMillis >= status.atMillis() && status.heldUntilMillis() == null) {
+      return false;
+    }
+    Status retried =
+        status.next(
+            State.WAITING, status.attempts(), Math.max(now, payloadDueAtMillis), status.leaseId());
+    leader.proposals.setStatus(
+        job.with(payloadDueAtMillis > now ? held(leader, retried, now) : retried));
+    return true;
+  }
+
   /** The status with which a lease is recorded, given the one that the job has. */
   static Status beforeRecording(LeaseToken lease, JobRef job) {
     Status status = job.statusOrInitial();

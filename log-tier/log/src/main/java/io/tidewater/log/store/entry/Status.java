@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     a worker last reported on it; null for never
  * @param expiresInMillis a copy of the job's, so that finding it takes no read of the record
  * @param fellDueAtMillis what its expiry counts from, once a lease at its first attempt has taken
- *     that time out of {@code atMillis}, or a later payload has taken its place in line
+ *     that time out of {@code atMillis}, or a later payload has taken its place in line. For a
+ *     stand-in, see {@link #ofStandIn}
  * @param heldUntilMillis the end of a snooze or a backoff, which no later payload's delay shortens;
  *     null for a backoff that ends at {@code atMillis}. Stored from cluster format 4
  * @param leaseMillis the length with which the open lease began. Stored from cluster format 4
@@ -214,6 +215,13 @@ public record Status(
     return remembering(untilMillis).withError(CANCELLED);
   }
 
+  /** Copies the time of the finished job's newest payload, so that finding it takes no read. */
+  public Status ofStandIn(Job standIn) {
+    return standIn.dueAtMillis() > standIn.enqueuedAtMillis()
+        ? expiringFrom(standIn.dueAtMillis())
+        : this;
+  }
+
   public boolean freesId() {
     return state == State.REMEMBERED && error.equals(CANCELLED);
   }
@@ -241,6 +249,11 @@ public record Status(
   /** Whether it waits, and has used no attempt. Only then can it expire. */
   public boolean isUnstarted() {
     return state == State.WAITING && attempts == 0;
+  }
+
+  /** A payload that can expire resets the attempts, but leaves the failure's lease and error. */
+  public boolean hasFailed() {
+    return state == State.WAITING && (attempts > 0 || leaseId != 0 || !error.isEmpty());
   }
 
   /** For a job that {@link #isUnstarted}. */
@@ -288,7 +301,8 @@ public record Status(
   public JobView viewOf(JobKey key, Job job) {
     Status sent = exported();
     JobView.State shown = JobView.State.valueOf(sent.state.name());
-    return new JobView(key, job, shown, sent.attempts, sent.atMillis, sent.error);
+    return new JobView(
+        key, job, shown, sent.attempts, sent.atMillis, sent.error, sent.heldUntilMillis);
   }
 
   /** In UTF-8. */
