@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of an edit that arrives after a later edit of the same thing does not undo it. */
 class LateEditTest {
@@ -59,6 +60,15 @@ class LateEditTest {
     assertThat(send(4, copy)).isInstanceOf(ControlReply.class);
     Edit other = new PutLimit(1, "a", new Limit(0, 1));
     assertThat(send(4, other.knowing(requireNonNull(copy.knownVersion()))))
+        .isInstanceOf(ControlReply.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "contended-policy-writes-time-out", withExceptions = AssertionError.class)
+  void editsOfOnePolicyThatAreMadeAtOnceNeedNoSecondTry() {
+    long known = requireNonNull(make(REMEMBER).knownVersion());
+    var change = new PolicyChange(Policy.EMPTY.withRemember(6L), List.of());
+    assertThat(send(4, new ChangePolicy(1, MAIL, change).knowing(known)))
         .isInstanceOf(ControlReply.class);
   }
 
