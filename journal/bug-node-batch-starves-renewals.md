@@ -4,8 +4,9 @@
 
 **Cause.** All were started in one loop, and a job's renewals began only with its handler.
 
-**Fix.** Renewals begin when the poll returns. Once handlers have blocked for 50 ms, the event loop gets 3 ms before the next starts. A job whose lease was lost meanwhile is not started.
+**Fix.** Renewals begin when the poll returns. Once handlers have blocked for 100 ms, the next waits until the renewals and outcomes are answered, for half a second at most.
+The first fix only slept for 3 ms, in which a second test saw no I/O happen, and leases still ran out. A job whose lease was lost meanwhile is not started.
 
-**Cost.** Up to 6% for handlers that only compute, by those two figures. Handlers that block only after an `await` may still resume together.
+**Cost.** A round trip for each 100 ms of handlers that only compute. Handlers that block only after an `await` may still resume together.
 
-**Test.** `ConformanceTest.nodeHandlersThatBlockInTurnKeepTheirLeases`.
+**Test.** `ConformanceTest.nodeHandlersThatBlockInTurnKeepTheirLeases`. It passes with the first fix too, so only the reproduction shows the second.

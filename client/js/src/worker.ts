@@ -6,9 +6,9 @@ import { mayPass, type Nodes, pauseMs } from './nodes.js';
 import { type Delivery, type Handler, Run, TIMER_MS_MAX } from './run.js';
 
 const WAIT_MS = 15_000;
-const BLOCKED_MS_MAX = 50;
-/** A request takes several turns of the event loop to leave. */
-const TURN_MS = 3;
+const BLOCKED_MS_MAX = 100;
+/** A cluster that does not answer must not keep the handlers from running. */
+const REPORTS_MS_MAX = 500;
 const OWN_NAME = `${process.pid}@${hostname()}`.slice(0, 64);
 
 export interface WorkerOptions {
@@ -94,12 +94,19 @@ export class Worker {
     let turnAt = performance.now();
     for (const [run, type] of runs) {
       if (performance.now() - turnAt > BLOCKED_MS_MAX) {
-        await sleep(TURN_MS);
+        await this.#report();
         turnAt = performance.now();
       }
       if (this.#closing.signal.aborted) run.release();
       else void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[type] as Handler));
     }
+  }
+
+  /** Lets the renewals that are due begin, and waits for them and the outcomes. */
+  async #report(): Promise<void> {
+    await sleep(1);
+    await nextTurn();
+    await Promise.race([this.outcomes.flush(), sleep(REPORTS_MS_MAX, undefined, { ref: false })]);
   }
 
   #hold(delivery: Delivery): Run {
