@@ -19,6 +19,8 @@ interface Item {
   serial: number;
   deadline: number;
   mayBeDone: boolean;
+  /** By the calendar, which also counts the time for which the machine was suspended. */
+  resendUntil: number;
   resolve(result: Result): void;
   reject(error: Error): void;
 }
@@ -44,7 +46,7 @@ export class Batcher {
     return new Promise((resolve, reject) => {
       const json = JSON.stringify(value);
       const deadline = performance.now() + this.timeoutMs;
-      this.#waiting.push({ json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resolve, reject });
+      this.#waiting.push({ json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resendUntil: Infinity, resolve, reject });
       if (this.#senders.size < BATCHES_MAX[this.field]) this.#startSender();
     });
   }
@@ -80,12 +82,22 @@ export class Batcher {
     let open = await this.#try(batch);
     for (let failures = 1; open.length > 0; failures++) {
       await sleep(pauseMs(failures));
-      // New jobs cannot go ahead of these, so they go with them.
-      if (this.#fence) this.#fill(open);
+      if (this.#fence) {
+        open = open.filter((item) => !this.#giveUpIfLate(item));
+        // New jobs cannot go ahead of these, so they go with them.
+        if (!this.#fill(open)) return;
+      }
       const count = open.length;
       open = await this.#try(open);
       if (open.length < count) failures = 0;
     }
+  }
+
+  /** The process may have stood still for so long that the shards have forgotten the earlier try. */
+  #giveUpIfLate(item: Item): boolean {
+    const late = item.mayBeDone && (performance.now() >= item.deadline || Date.now() >= item.resendUntil);
+    if (late) item.reject(new Unknown('unavailable', 'no try had a definite answer in time'));
+    return late;
   }
 
   /** Adds waiting items as far as they fit, and returns whether the batch has any. */
@@ -106,7 +118,7 @@ export class Batcher {
 
   /** Returns the items that are to be sent again. */
   async #try(batch: Item[]): Promise<Item[]> {
-    const sentAt = performance.now();
+    const sentAt = Date.now();
     let verdicts: (Result | TidewaterError)[];
     try {
       verdicts = await this.#post(batch);
@@ -149,7 +161,7 @@ export class Batcher {
     }
     if (verdict instanceof Unknown) {
       item.mayBeDone = true;
-      if (this.#fence) item.deadline = Math.min(item.deadline, sentAt + RESEND_MS_MAX);
+      item.resendUntil = Math.min(item.resendUntil, sentAt + RESEND_MS_MAX);
     }
     if (!mayPass(verdict)) {
       item.reject(new (item.mayBeDone && verdict.code !== 'invalid' ? Unknown : NotDone)(verdict.code, verdict.message));

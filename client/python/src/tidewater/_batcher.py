@@ -1,6 +1,7 @@
 from __future__ import annotations
 
 import json
+import math
 import threading
 import time
 from collections import deque
@@ -32,6 +33,8 @@ class _Item:
     deadline: float
     done: Callable[[Verdict], None]
     may_be_done: bool = False
+    # By the calendar, which also counts the time for which the machine was suspended.
+    resend_until: float = math.inf
 
 
 class _Sender(threading.Thread):
@@ -100,8 +103,20 @@ class Batcher:
         while again := self._try(batch):
             failures = 1 if len(again) < len(batch) else failures + 1
             time.sleep(pause_s(failures))
-            # New jobs cannot go ahead of these, so they go with them.
-            batch = self._fill(again) if self._fence else again
+            batch = self._without_late(again) if self._fence else again
+            if not batch:
+                return
+            if self._fence:
+                # New jobs cannot go ahead of these, so they go with them.
+                self._fill(batch)
+
+    def _without_late(self, batch: list[_Item]) -> list[_Item]:
+        """The process may have stood still for so long that the shards have forgotten the earlier try."""
+        now, today = time.monotonic(), time.time()
+        is_late = [item.may_be_done and (now >= item.deadline or today >= item.resend_until) for item in batch]
+        message = "no try had a definite answer in time"
+        self._end([(item, Unknown("unavailable", message)) for item, late in zip(batch, is_late) if late])
+        return [item for item, late in zip(batch, is_late) if not late]
 
     def _fill(self, batch: list[_Item]) -> list[_Item]:
         """Adds waiting items as far as they fit. It stays empty only once the client is closed."""
@@ -117,7 +132,7 @@ class Batcher:
 
     def _try(self, batch: list[_Item]) -> list[_Item]:
         """Returns the items that are to be sent again."""
-        sent_at = time.monotonic()
+        sent_at = time.time()
         try:
             verdicts = self._post(batch)
         except TidewaterError as error:
@@ -137,12 +152,15 @@ class Batcher:
             with self._added:
                 while self._waiting and self._waiting[0].deadline <= now:
                     ended.append((self._waiting.popleft(), Unknown("unavailable", trouble.message)))
+        self._end(ended)
+        return [item for item, word in words if word is None]
+
+    def _end(self, ended: list[tuple[_Item, Verdict]]) -> None:
         for item, word in ended:
             item.done(word)
         with self._settled:
             self._open_bytes -= sum(len(item.text) for item, _ in ended)
             self._settled.notify_all()
-        return [item for item, word in words if word is None]
 
     def _post(self, batch: list[_Item]) -> list[Verdict]:
         body = b'{"%s":[%s]}' % (self._field.encode(), b",".join(item.text for item in batch))
@@ -159,8 +177,7 @@ class Batcher:
             return verdict
         if isinstance(verdict, Unknown):
             item.may_be_done = True
-            if self._fence:
-                item.deadline = min(item.deadline, sent_at + RESEND_S_MAX)
+            item.resend_until = min(item.resend_until, sent_at + RESEND_S_MAX)
         if not verdict.may_pass():
             kind = Unknown if item.may_be_done and verdict.code != "invalid" else NotDone
             return kind(verdict.code, verdict.message)

@@ -271,6 +271,34 @@ class HttpProducersTest {
     api.get(pathOf("after-b")).ok();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aClientThatWakesPastItsTimeoutResendsNothing(Client client) throws Exception {
+    // By then it waits over half a second between tries.
+    CountDownLatch tries = new CountDownLatch(7);
+    proxy.always(_ -> {
+      tries.countDown();
+      return new Reply(502, "down");
+    });
+    Program producer = start(client, proxy.address(), 5_000, "plain");
+    send(producer, "late x");
+    var _ = tries.await(20, TimeUnit.SECONDS);
+    Thread.sleep(200);
+    Program.run(INSTALLED, Map.of(), "sh", "-c", "kill -STOP " + producer.process().pid());
+    Thread.sleep(5_000);
+    proxy.always(Post::deliver);
+    Program.run(INSTALLED, Map.of(), "sh", "-c", "kill -CONT " + producer.process().pid());
+    assertThat(results(producer, 1).getFirst()).startsWith("Unknown");
+    api.get(pathOf("late")).error(404);
+  }
+
+  @Test
+  void aNumberedJobWithNoIdIsInvalid() {
+    Api numbered = api.with("tidewater-sender", "00000000000000ab", "tidewater-serials", "1");
+    assertThat(numbered.post("/v1/jobs", "{'jobs':[{'queue':%s,'type':'t'}]}", queue).error(400))
+        .contains("id is required");
+  }
+
   @Test
   void aPythonClientWorksOnBothSidesOfAFork() throws Exception {
     Program producer = start(Client.PYTHON, node, 60_000, "fork");

@@ -40,7 +40,7 @@ final class JobsApi {
     List<Origin> origins = Origins.of(call.request(), items.size());
     return Batches.<Integer, Receipt>apply(
             IntStream.range(0, items.size()).boxed().toList(),
-            i -> refusalOf(items.get(i)),
+            i -> refusalOf(items.get(i), origins.get(i)),
             valid ->
                 call.cluster()
                     .client()
@@ -80,10 +80,15 @@ final class JobsApi {
         .thenApply(view -> Response.json(JobForms.ofCancelled(view)));
   }
 
-  private static @Nullable Receipt refusalOf(JobReader.Item item) {
-    return item.problem() == null
+  private static @Nullable Receipt refusalOf(JobReader.Item item, Origin origin) {
+    String problem = item.problem();
+    if (problem == null && item.job().id().isEmpty() && !origin.equals(Origin.NONE)) {
+      // Each try would get an ID of its own, and so perhaps another shard.
+      problem = "id is required for a job that has a sender and a serial";
+    }
+    return problem == null
         ? null
-        : new Receipt(item.job().id(), Receipt.Status.NOT_SAVED, "", "", "invalid", item.problem());
+        : new Receipt(item.job().id(), Receipt.Status.NOT_SAVED, "", "", "invalid", problem);
   }
 
   /** Null for any queue. */
