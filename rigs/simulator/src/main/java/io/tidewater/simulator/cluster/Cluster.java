@@ -159,6 +159,7 @@ public final class Cluster {
   /** What another program had put on the old disk is gone too. */
   public void replaceDisk(Host<WatchedNode> host) {
     host.drive().wipe();
+    flippedLogs.remove(host.id());
     host.drive().setCapacityBytes(scenario.fileSystemBytes());
   }
 
@@ -280,6 +281,7 @@ public final class Cluster {
           host.drive().index().isDamaged() || forFlippedLog || !damage.diverged().isEmpty(),
           () -> "n" + host.id() + " stopped: " + reason);
       host.drive().setAside(damage, scenario.quotaBytes());
+      flippedLogs.remove(host.id());
     }
     world.afterMillis(world.random().nextLong(10, 1_000), () -> restart(host));
   }
