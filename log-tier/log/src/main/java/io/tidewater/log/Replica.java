@@ -212,10 +212,8 @@ final class Replica implements StateMachine {
 
   private @Nullable Long survivedBelow(long term) {
     Changes.Range range = store.range();
-    Survival survival = range == null ? null : range.survival();
-    return survival != null && term > 0 && Epochs.of(term) == survival.epoch()
-        ? survival.sequencesBelow()
-        : null;
+    Survival survival = range == null || term <= 0 ? null : range.survivalOf(Epochs.of(term));
+    return survival == null ? null : survival.sequencesBelow();
   }
 
   private void serve(int from, LogMessage.PageRequest request) {

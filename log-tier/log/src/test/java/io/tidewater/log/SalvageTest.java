@@ -565,6 +565,38 @@ class SalvageTest {
   }
 
   @Test
+  void norDoesADiskThatWasAwayThroughTwoLosses() {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    cluster.setFormat(4);
+    load(cluster, "a", 100);
+    cluster.world.runFor(1_000);
+    cluster.host(3).crash();
+    load(cluster, "b", 600);
+    cluster.hosts.forEach(Host::crash);
+    var kept = cluster.host(1).drive().snapshot();
+    for (int loss = 0; loss < 2; loss++) {
+      cluster.hosts.forEach(Host::crash);
+      cluster.host(1).drive().wipe();
+      cluster.host(2).drive().wipe();
+      cluster.hosts.forEach(Host::start);
+      cluster.world.runFor(3_000);
+      acceptRisk(cluster);
+      for (int i = 50 + 25 * loss; i < 75 + 25 * loss; i++) {
+        cluster.complete("a" + i);
+        expected.put("a" + i, List.of());
+      }
+      load(cluster, "c" + loss, 600);
+      cluster.world.runFor(1_000);
+    }
+
+    cluster.host(1).crash();
+    cluster.host(1).drive().rollBackTo(kept);
+    cluster.host(1).start();
+    cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
+    checkWhole(cluster);
+  }
+
+  @Test
   void aFullNodeWithPeersMovesItsDamagedLogAsideAndDeletesNoneOfIt() throws IOException {
     LogCluster cluster = cluster(1, 1, 2, 3);
     load(cluster, "a", 600);

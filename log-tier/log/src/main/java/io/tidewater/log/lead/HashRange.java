@@ -44,7 +44,7 @@ public final class HashRange {
     if (range != null
         && range.isInFormatFour()
         && had.epoch() < leader.group.epoch()
-        && (range.survival() == null || range.survival().epoch() < had.epoch())) {
+        && range.survivalOf(had.epoch()) == null) {
       proposals.setRange(range.with(had));
     }
   }

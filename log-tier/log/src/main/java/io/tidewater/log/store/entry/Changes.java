@@ -2,6 +2,7 @@ package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.wire.Extension;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -149,7 +150,7 @@ public record Changes(
    * @param strays jobs that a split gave away are still here
    * @param ticked goes with the hashes, so that a split hands over both at once
    * @param seal see {@link Seals}
-   * @param survival what the shard kept through its last accepted loss
+   * @param survivals what the shard kept through each of its accepted losses
    */
   public record Range(
       long firstHash,
@@ -157,21 +158,29 @@ public record Changes(
       boolean strays,
       @Extension(85) @Nullable Ticked ticked,
       @Extension(130) @Nullable Long seal,
-      @Extension(131) @Nullable Survival survival) {
+      @Extension(131) @Nullable List<Survival> survivals) {
     public boolean contains(long hash) {
       return hash >= firstHash && hash <= lastHash;
     }
 
     public Range with(Ticked later) {
-      return new Range(firstHash, lastHash, strays, later, seal, survival);
+      return new Range(firstHash, lastHash, strays, later, seal, survivals);
     }
 
     public Range with(Survival kept) {
-      return new Range(firstHash, lastHash, strays, ticked, seal, kept);
+      List<Survival> all = new ArrayList<>(survivals == null ? List.of() : survivals);
+      all.add(kept);
+      return new Range(firstHash, lastHash, strays, ticked, seal, List.copyOf(all));
+    }
+
+    public @Nullable Survival survivalOf(long epoch) {
+      return survivals == null
+          ? null
+          : survivals.stream().filter(each -> each.epoch() == epoch).findAny().orElse(null);
     }
 
     public Range withSeal(long drawn) {
-      return new Range(firstHash, lastHash, strays, ticked, drawn, survival);
+      return new Range(firstHash, lastHash, strays, ticked, drawn, survivals);
     }
 
     /** A shard draws its seal as soon as the cluster has that format. */
@@ -180,7 +189,7 @@ public record Changes(
     }
 
     public Range endingAt(long last, boolean withStrays) {
-      return new Range(firstHash, last, withStrays, ticked, seal, survival);
+      return new Range(firstHash, last, withStrays, ticked, seal, survivals);
     }
 
     /** For the child of a split, which has a history of its own. */
