@@ -5,6 +5,7 @@ import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
@@ -110,6 +111,28 @@ class ReplacedJobTest {
     user.run("doc", Action.FAIL);
     user.cluster.enqueue(ShardUser.job("doc", "new", 0).withOptions(500, true));
 
+    user.cluster.world.runFor(2_000);
+    assertThat(user.contents()).containsExactly("new DEAD");
+  }
+
+  @ParameterizedTest(name = "its lease is recorded {0} the edit")
+  @ValueSource(strings = {"before", "after", "neither before nor after"})
+  void theEndOfAnOlderRunDoesNotRestartTheExpiryOfANewPayload(String recorded) {
+    user.enqueue("doc", "old");
+    LeaseToken lease = user.lease("doc");
+    user.cluster.world.runFor(3_000);
+    if (recorded.equals("before")) {
+      user.report(lease, Action.EXTEND, 20_000);
+    }
+    user.cluster.enqueue(ShardUser.job("doc", "new", 0).withOptions(5_000, true));
+    if (recorded.equals("after")) {
+      user.report(lease, Action.EXTEND, 20_000);
+    }
+    user.cluster.world.runFor(3_000);
+    user.report(lease, Action.COMPLETE, 0);
+
+    user.cluster.world.runFor(1_500);
+    assertThat(user.contents()).containsExactly("new WAITING");
     user.cluster.world.runFor(2_000);
     assertThat(user.contents()).containsExactly("new DEAD");
   }

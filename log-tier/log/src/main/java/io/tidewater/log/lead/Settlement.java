@@ -444,9 +444,13 @@ public final class Settlement {
   private void requeue(JobRef job, long waitMillis) {
     long now = leader.clock.wallMillis();
     long earliest = waitMillis > 0 ? now + waitMillis + 1 : now;
-    Status status = job.statusOrInitial().afterOutdatedRun(earliest);
+    Status before = job.statusOrInitial();
+    Status status = before.afterOutdatedRun(earliest);
     proposals.setStatus(
-        job.with(waitMillis > 0 ? Versions.held(leader, status, earliest) : status));
+        job.with(
+            waitMillis > 0
+                ? Versions.held(leader, status, earliest)
+                : status.expiringFrom(before.rerunFallsDueAtMillis())));
   }
 
   private static boolean isFailure(Outcome.Action action) {

@@ -241,6 +241,17 @@ public record Status(
         .withVersion(newest.sequence(), 0);
   }
 
+  /**
+   * While an older version runs: when the newest fell or falls due, which its expiry counts from.
+   */
+  public long rerunFallsDueAtMillis() {
+    return state == State.LEASED
+        ? Math.max(
+            Objects.requireNonNull(version).rerunAtMillis(),
+            Objects.requireNonNullElse(fellDueAtMillis, 0L))
+        : expiresFromMillis();
+  }
+
   /** What goes with the newest payload into another shard, where no older one runs. */
   public Status exported() {
     return awaitsRerun() ? afterOutdatedRun(shownAtMillis()) : this;
