@@ -161,14 +161,19 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [One sender's enqueues of an ID swapped at a split](bug-batch-out-of-order-after-split.md)
 - [A cancel left an ID held by a dead letter](bug-cancel-leaves-id-held.md)
 - [Open: a job that is cancelled while it runs frees its slot at once](bug-cancelled-job-frees-its-slot.md)
+- [A returning node ran out of heap as it caught up](bug-catch-up-out-of-memory.md)
+- [Room that was kept for a compaction stopped the log for good](bug-compaction-claim-stops-log.md)
 - [Concurrent listings ran the node out of heap](bug-concurrent-listings.md)
+- [Hundreds of different writes of one policy at once time out](bug-contended-policy-writes-time-out.md)
 - [A copy of a data directory could take its node's place](bug-copy-takes-its-nodes-place.md)
 - [A job was charged, and died, for another job's crash](bug-crash-kills-innocent-job.md)
 - [A step beside a weekday ticks on days that Vixie cron would not](bug-cron-unlike-unix.md)
 - [A range of days could not start with `SUN`](bug-cron-week-from-sunday.md)
 - [A crowd at the HTTP port used up the descriptors, and the node exited](bug-crowd-uses-up-descriptors.md)
 - [One cut link in a split's last pass stopped the child's range](bug-cut-link-in-split-stops-range.md)
+- [One cut link kept jobs from the pollers at both its ends](bug-cut-link-starves-pollers.md)
 - [A cut-off dispatcher handed out cancelled jobs](bug-cut-off-dispatcher-runs-finished-job.md)
+- [Renewals waited 15 s at a cut-off node](bug-cut-off-node-ends-leases.md)
 - [A worker that could reach no node never told its handler that the lease was lost](bug-cut-off-worker-not-told.md)
 - [Damage in the last batch, with a power cut, was dropped in silence](bug-damage-taken-for-torn-write.md)
 - [An index that had gone back made the node delete its backlog](bug-damaged-index-deletes-backlog.md)
@@ -182,11 +187,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A clock that went wrong in small steps was followed for good](bug-drifting-clock.md)
 - [An old payload ran long after it was replaced](bug-edit-between-rounds.md)
 - [A job that was edited often never started](bug-edited-job-starves.md)
+- [With `remember_ms`, an empty queue stays at its quota](bug-empty-queue-at-quota.md)
 - [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](bug-enqueue-misreads-lines.md)
 - [An extension cut a long lease short once its dispatcher had died](bug-extend-shortens-after-failover.md)
 - [One failed read destroyed intact jobs](bug-failed-read-erases-jobs.md)
 - [After an accepted loss, a replica that was merely far behind is set aside](bug-far-behind-replica-diverges.md)
 - [Requests that were answered 403 had taken effect](bug-forbidden-yet-done.md)
+- [A shard waits when its majority needs a full replica that lacks jobs](bug-full-majority-lacks-jobs.md)
 - [A handler that was a generator completed its job without running](bug-generator-handler-completes-job.md)
 - [A handler that gave up on a lost lease completed its job](bug-giving-up-completes-job.md)
 - [A drain of grown payloads killed every node](bug-grown-payloads-drain.md)
@@ -197,6 +204,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [An interrupted Java enqueue did not name its job](bug-java-interrupted-enqueue-has-no-id.md)
 - [A Java job was saved with another job's bytes](bug-java-unknown-keeps-buffer.md)
 - [A killed node waits for a peer that is down](bug-killed-node-waits-for-peer.md)
+- [Raising the quota of a node on a full file system crashed it](bug-larger-quota-on-full-disk.md)
 - [A late cancel removed a newer job](bug-late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](bug-late-complete-doubles-id.md)
 - [Jobs that were only late drained one to a poll](bug-late-jobs-drain-singly.md)
@@ -209,37 +217,53 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A merge or a salvage dropped the earlier of two jobs with one ID](bug-merge-drops-earlier-job.md)
 - [A merge deleted a waiting job for a remembered ID](bug-merge-remembered-id-drops-job.md)
 - [Finishing a restore that was cut short ran finished jobs again](bug-merge-reruns-finished-jobs.md)
+- [A merge ran a finished job again if its payload had been replaced](bug-merge-reruns-replaced-job.md)
 - [`/metrics` said `no_workers` for every healthy queue that had a job](bug-metrics-false-no-workers.md)
 - [`tidewater_jobs_running` lacks the leases that outlived their dispatcher](bug-metrics-forget-running-jobs.md)
 - [Two nodes that moved at one restart never found each other](bug-moved-together.md)
+- [A file system with no inodes left stopped enqueues and completions](bug-no-inodes-stops-draining.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](bug-node-batch-starves-renewals.md)
+- [Node.js handlers that blocked for a quarter of the lease still lost leases](bug-node-blocking-still-loses-leases.md)
 - [A Node.js enqueue was `NotDone`, and saved](bug-node-not-done-yet-saved.md)
 - [A Node.js job with `id: null` was made anew by each try](bug-node-null-id.md)
 - [A tokens file that held `null` stopped every node](bug-null-tokens-file-kills-nodes.md)
 - [`ok-to-stop` counted on a peer whose disk was hung or full](bug-ok-to-stop-hung-disk.md)
+- [After two accepted losses, a returning disk brought back finished jobs](bug-old-replica-reruns-finished-jobs.md)
 - [In a lasting overload, workers dialled their witnesses again and again](bug-overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](bug-overload-saves-given-up-jobs.md)
+- [A paused Node.js or Python client resent jobs that the shards had forgotten](bug-paused-client-resends-too-late.md)
 - [Policies within their limit ran small nodes out of heap](bug-policies-fill-the-heap.md)
 - [Open: a poller's job can be charged for a crash that another dispatcher's job caused](bug-poller-of-two-dispatchers.md)
+- [After a graceful restart, polls waited at the wrong dispatcher](bug-polls-stranded-after-restart.md)
 - [A purge by time removed a payload that came after the cutoff](bug-purge-by-time-takes-newer.md)
+- [A purge left an ID held by an older dead letter](bug-purge-leaves-id-held.md)
 - [A Python callback that enqueued stopped the client](bug-python-callback-stops-client.md)
 - [A Python handler's forked children survived SIGTERM, and the worker hung](bug-python-children-ignore-sigterm.md)
 - [A proxy's JSON error ended the Python client's threads](bug-python-dies-of-proxy-error.md)
 - [A Python enqueue after `fork()` hung](bug-python-enqueue-after-fork.md)
+- [Types with low rates filled the dispatcher, and other queues stopped](bug-rate-limit-pins-types.md)
 - [An SQS redrive policy dropped a newer payload](bug-redrive-policy-drops-newer-payload.md)
 - [An enqueue was refused for its token, and saved](bug-refused-after-token-change.md)
 - [A plain restore deleted a waiting job for a remembered ID](bug-remembered-id-drops-job-in-restore.md)
 - [`node remove` let a node go in the middle of its salvage](bug-remove-abandons-salvage.md)
 - [A removed replica's log was reused under its last checkpoint](bug-removed-replica-frees-log.md)
+- [The end of an older run restarted a new payload's expiry](bug-rerun-restarts-expiry.md)
 - [A late first try brought back a cancelled job](bug-resend-revives-cancelled-job.md)
 - [A Node.js or Python resend put an old payload back](bug-resend-undoes-newer-payload.md)
 - [An expiry that was sent again took effect again](bug-resent-expiry.md)
 - [A resent replacement was answered `saved`](bug-resent-run-again.md)
+- [On an ext4 with blocks kept for root, a full disk stopped all completions](bug-reserved-blocks-stop-draining.md)
+- [After a restart, a hung type takes the reserved slots](bug-restart-gives-reserve-to-hung-type.md)
+- [A node could not start on a full disk that also held its temporary folder](bug-restart-on-full-disk.md)
+- [A restart ran out of heap as it replayed many failures](bug-restart-replays-errors.md)
 - [A restore buried a replaced job under an old dead letter](bug-restore-buries-replaced-job.md)
+- [A restore confused a snooze with a delay](bug-restore-confuses-snooze-and-delay.md)
 - [A restore stored expiries in a cluster of format 2](bug-restore-ignores-format.md)
+- [A backup whose policies were at their limit could not be restored](bug-restore-refuses-full-policies.md)
 - [The backup of an upgraded cluster could not be restored](bug-restore-refuses-upgraded-policy.md)
 - [A restored rerun started an hour early](bug-restore-runs-rerun-early.md)
 - [A purge that started from a dry run's cursor left no audit line](bug-resumed-purge-not-audited.md)
+- [`retry-now` misjudged a job whose payload had been replaced](bug-retry-now-misjudges-replaced-job.md)
 - [A lost disk that turned up was erased if its replicas had moved](bug-returning-disk-is-erased.md)
 - [A node on a lost disk kept a forked map](bug-returning-disk-keeps-forked-map.md)
 - [A lost disk that turned up replaced the cluster's map](bug-returning-disk-rolls-back-map.md)
@@ -252,8 +276,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [The locale changed the IDs and payloads that `enqueue` saved](bug-shell-changes-non-ascii.md)
 - [One slow HTTP producer stopped every other enqueue at its node](bug-slow-producer-stops-http.md)
 - [Slow types delay healthy ones where they outnumber the slots](bug-slow-types-outnumber-slots.md)
+- [A valid 1 MiB job stopped a node whose file system was small](bug-small-disk-large-job.md)
+- [A restart with a smaller quota stopped all draining](bug-smaller-quota-stops-draining.md)
 - [Two new nodes that die during a split cannot be removed](bug-split-child-lost-blocks-removal.md)
 - [A split that ended without a control majority stopped its range](bug-split-without-control.md)
+- [One queue's messages in flight filled every dispatcher](bug-sqs-in-flight-stops-other-queues.md)
 - [SQS `ListQueues` listed no queues at a node that was cut off](bug-sqs-list-omits-queues.md)
 - [Waiting `ReceiveMessage` calls kept their whole bodies](bug-sqs-long-polls-kill-node.md)
 - [Moving a backlog to an SQS dead-letter queue ran the node out of heap](bug-sqs-mass-move-kills-node.md)
@@ -267,6 +294,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Enqueues that were not awaited swapped order](bug-submit-swaps-order.md)
 - [A crash suspect stopped its worker's other queues](bug-suspect-stops-other-queues.md)
 - [After a salvage, every past tick made its job again](bug-ticks-after-salvage.md)
+- [The simulator wants a schedule's ticks while dead letters fill the disks](bug-ticks-wait-for-room.md)
 - [An enqueue that timed out unsent was a refusal](bug-timeout-is-a-refusal.md)
 - [Clients with TLS settings sent their token in clear](bug-tls-option-ignored.md)
 - [Each token kept its own copies of the cluster map](bug-tokens-copy-the-map.md)
@@ -280,4 +308,5 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Wide damage to the index could be "mended" as one flipped bit](bug-wide-damage-mended-as-one-bit.md)
 - [`work` could not kill a command's children while its payload was unread](bug-work-cannot-kill-large-payload.md)
 - [`work --json` failed good jobs once it could not write its report](bug-work-json-fails-good-jobs.md)
+- [Workers stayed with a cut-off node](bug-workers-stay-at-cut-off-node.md)
 - [Losing a zone stopped a shard that was moving within it](bug-zone-lost-in-a-move.md)
