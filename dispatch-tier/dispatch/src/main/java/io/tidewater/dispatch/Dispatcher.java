@@ -33,6 +33,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,7 +202,13 @@ public final class Dispatcher implements Component {
   public List<NodeStats.DispatchType> typeStats() {
     long now = now();
     List<NodeStats.DispatchType> stats = new ArrayList<>();
-    catalog.forEachType(type -> stats.add(TypeStats.of(type, now)));
+    Map<JobType, Integer> recorded = new HashMap<>();
+    leases.forEachRunning(lease -> {
+      if (lease.recorded()) {
+        recorded.merge(lease.type(), 1, Integer::sum);
+      }
+    });
+    catalog.forEachType(type -> stats.add(TypeStats.of(type, recorded.get(type), now)));
     return stats;
   }
 
