@@ -82,11 +82,8 @@ export class Batcher {
     let open = await this.#try(batch);
     for (let failures = 1; open.length > 0; failures++) {
       await sleep(pauseMs(failures));
-      if (this.#fence) {
-        open = open.filter((item) => !this.#giveUpIfLate(item));
-        // New jobs cannot go ahead of these, so they go with them.
-        if (!this.#fill(open)) return;
-      }
+      // New jobs cannot go ahead of these, so they go with them.
+      if (this.#fence) this.#fill(open);
       const count = open.length;
       open = await this.#try(open);
       if (open.length < count) failures = 0;
@@ -117,7 +114,9 @@ export class Batcher {
   }
 
   /** Returns the items that are to be sent again. */
-  async #try(batch: Item[]): Promise<Item[]> {
+  async #try(items: Item[]): Promise<Item[]> {
+    const batch = this.#fence ? items.filter((item) => !this.#giveUpIfLate(item)) : items;
+    if (batch.length === 0) return [];
     const sentAt = Date.now();
     let verdicts: (Result | TidewaterError)[];
     try {

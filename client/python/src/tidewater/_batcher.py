@@ -103,9 +103,7 @@ class Batcher:
         while again := self._try(batch):
             failures = 1 if len(again) < len(batch) else failures + 1
             time.sleep(pause_s(failures))
-            batch = self._without_late(again) if self._fence else again
-            if not batch:
-                return
+            batch = again
             if self._fence:
                 # New jobs cannot go ahead of these, so they go with them.
                 self._fill(batch)
@@ -132,6 +130,9 @@ class Batcher:
 
     def _try(self, batch: list[_Item]) -> list[_Item]:
         """Returns the items that are to be sent again."""
+        batch = self._without_late(batch) if self._fence else batch
+        if not batch:
+            return []
         sent_at = time.time()
         try:
             verdicts = self._post(batch)
