@@ -97,7 +97,7 @@ public final class ShardStore {
     this.storage = storage;
     this.shard = shard;
     index = new ShardIndex(storage.platform().index(), shard);
-    cold = new ColdJobs(new ColdLanes(index.lanes(), storage.names()));
+    cold = new ColdJobs(new ColdLanes(index.lanes(), storage.names()), storage.fileBytesMax() / 8);
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
     outcomes = new RecentOutcomes(Math.max(256, storage.fileBytesMax() >> 10));
     gate = new ReadGate(storage.platform().background());

@@ -36,6 +36,7 @@ public final class ColdJobs {
   private final Map<Long, JobRef> unflushed = new LinkedHashMap<>();
 
   private final ColdLanes lanes;
+  private final StatusHistory history;
 
   // The same as filesByFirst, for the search that each cold job needs several times.
   private final List<SpillFile> ordered = new ArrayList<>();
@@ -48,8 +49,9 @@ public final class ColdJobs {
   private long copiedLiveBytes;
   private long unflushedErrorBytes;
 
-  public ColdJobs(ColdLanes lanes) {
+  public ColdJobs(ColdLanes lanes, long historyBytesMax) {
     this.lanes = lanes;
+    history = new StatusHistory(historyBytesMax);
   }
 
   public NavigableMap<Long, SpillFile> filesByFirst() {
@@ -136,6 +138,7 @@ public final class ColdJobs {
     firsts[at] = file.first();
     ordered.add(at, file);
     filesByFirst.put(file.first(), file);
+    file.beginHistory();
     fileSum += file.id();
     countJobs(file, 1);
     fileBytes += file.sizeBytes();
@@ -167,7 +170,20 @@ public final class ColdJobs {
     countJob(file, sequence, -1);
     file.setStatus(sequence, status, logIndex);
     countJob(file, sequence, 1);
+    history.add(sequence, logIndex);
     markDirty(file);
+  }
+
+  /** The file's jobs whose status was set after a log index, and possibly others that have one. */
+  public RoaringBitmap changedSince(long logIndex, SpillFile file) {
+    if (file.statusIndex() <= logIndex) {
+      return new RoaringBitmap();
+    }
+    RoaringBitmap jobs = RoaringBitmap.and(file.withStatus(), file.live());
+    if (file.historyIndex() <= logIndex) {
+      history.keepChangedSince(logIndex, jobs, file.first());
+    }
+    return jobs;
   }
 
   private void countJob(SpillFile file, long sequence, int sign) {
