@@ -27,7 +27,6 @@ import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Outcome.Status;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Verdict;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
@@ -49,16 +48,14 @@ public final class Leases {
   private final Agenda agenda;
   private final Strays strays;
   private final FaultyWorkers faultyWorkers;
+  private final Dropped dropped;
   private final Losses losses = new Losses();
   private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
   /** Nearly all leases end here, in order of their start, and never need sorting. */
   private final SequencedSet<Lease> young = new LinkedHashSet<>();
 
-  private final TreeSet<Lease> byDeadline =
-      new TreeSet<>(
-          Comparator.<Lease>comparingLong(lease -> lease.deadline())
-              .thenComparingLong(lease -> lease.token().leaseId()));
+  private final TreeSet<Lease> byDeadline = new TreeSet<>(Lease.BY_DEADLINE);
 
   /** Pollers' leases that their shards could judge alone, oldest first. */
   private final SequencedSet<Lease> onRecord = new LinkedHashSet<>();
@@ -78,6 +75,7 @@ public final class Leases {
     this.agenda = agenda;
     this.strays = strays;
     faultyWorkers = new FaultyWorkers(agenda);
+    dropped = new Dropped(memory);
   }
 
   public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
@@ -148,6 +146,7 @@ public final class Leases {
       }
     }
     faultyWorkers.tick(now);
+    dropped.tick(now);
     while (!byDeadline.isEmpty() && byDeadline.first().deadline() <= now) {
       Lease lease = byDeadline.first();
       // A live worker does not renew a lease that already covers the policy's longest run.
@@ -156,6 +155,7 @@ public final class Leases {
       }
       lease.type().acquittals().expired(lease, now);
       abandon(lease, now);
+      lease.taker().countLease(lease, -1);
       losses.add(lease, now);
     }
     losses.judge(this::reportLoss, now);
@@ -192,6 +192,9 @@ public final class Leases {
   /** Takes a worker's outcome, and sets its status in the answer now or after the verdict. */
   public void receive(Outcome outcome, Answer answer, int index, long now) {
     Lease lease = find(outcome.lease());
+    if (lease == null && outcome.action() != Action.EXTEND) {
+      dropped.reported(outcome.lease());
+    }
     PendingReport report = lease == null ? null : apply(lease, outcome, now);
     if (report == null) {
       answer.set(index, Status.ELSEWHERE);
@@ -237,12 +240,14 @@ public final class Leases {
   public boolean moveTo(Taker taker, LeaseToken token) {
     Lease lease = find(token);
     if (lease == null || !lease.running()) {
+      Lease stray = dropped.find(token);
+      if (stray != null) {
+        stray.moveTo(taker);
+      }
       return false;
     }
     lease.taker().freeSlot();
     agenda.refresh(lease.taker());
-    lease.taker().countLease(lease, -1);
-    taker.countLease(lease, 1);
     lease.moveTo(taker);
     taker.fillSlot();
     return true;
@@ -280,11 +285,15 @@ public final class Leases {
 
   /** The shard has taken the job back, or is no longer listening. */
   public void drop(Lease lease, long now) {
-    if (lease.running()) {
+    boolean ran = lease.running();
+    if (ran) {
       abandon(lease, now);
     }
     losses.forget(lease);
     remove(lease);
+    if (ran) {
+      dropped.add(lease, now);
+    }
   }
 
   private @Nullable Lease find(LeaseToken token) {
@@ -317,6 +326,7 @@ public final class Leases {
     }
     stop(lease, outcome.action() == Action.COMPLETE, now);
     uncount(lease, now);
+    lease.taker().countLease(lease, -1);
     lease.taker().freeSlot();
     agenda.refresh(lease.taker());
     String error = outcome.error();
@@ -410,7 +420,6 @@ public final class Leases {
       onRecord.remove(lease);
     }
     lease.stop();
-    lease.taker().countLease(lease, -1);
     lease.type().leaseStopped(now);
     Pool pool = lease.claim().pool();
     lease.claim().leaseStopped(lease, now);

@@ -21,9 +21,6 @@ public final class Company {
   /** A whole fleet's jobs may be lost a few times, and must not queue up at its one address. */
   private static final int LOSSES_TO_TAKE_TURNS = 4;
 
-  /** In a fleet some short job is always open, which says nothing of a crash. */
-  private static final long SILENCE = Nanos.SECOND;
-
   /** How long a running suspect keeps others out. It grows fourfold with each further loss. */
   private static final long TURN = 5 * Nanos.SECOND;
 
@@ -99,11 +96,11 @@ public final class Company {
         || now - lease.startedAt() < TURN << (2 * repeats);
   }
 
-  public void noteLoss(Lease lease, long now) {
+  public void noteLoss(Lease lease, long at) {
     if (lastLossAt > lease.startedAt()) {
-      lastSharedLossAt = now;
+      lastSharedLossAt = Math.max(lastSharedLossAt, at);
     }
-    lastLossAt = now;
+    lastLossAt = Math.max(lastLossAt, at);
   }
 
   /** For a lease that has stopped, and whose loss was noted at the given time. */
@@ -114,7 +111,8 @@ public final class Company {
     if (leases.isEmpty() || leases.getFirst().startedAt() >= lostAt) {
       return Loss.OWN;
     }
-    long silence = mayBeFleet ? Math.min(SILENCE, lease.lengthMillis() * Nanos.MILLI / 4) : 0;
+    // In a fleet some short job is always open, which says nothing of a crash.
+    long silence = mayBeFleet ? lease.tellingSilence() : 0;
     return now - leases.getFirst().startedAt() >= silence ? Loss.SHARED : Loss.NOT_YET_KNOWN;
   }
 }

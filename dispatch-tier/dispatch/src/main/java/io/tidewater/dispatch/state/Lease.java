@@ -3,12 +3,16 @@ package io.tidewater.dispatch.state;
 import io.tidewater.dispatch.policy.Run;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** A job from its start until its shard has recorded how it ended. It holds no payload. */
 public final class Lease extends HeldJob {
   /** The part of a job's weight that stays behind when its payload leaves. */
   public static final int BYTES = 256;
+
+  public static final Comparator<Lease> BY_DEADLINE =
+      Comparator.comparingLong(Lease::deadline).thenComparingLong(lease -> lease.token.leaseId());
 
   private final LeaseToken token;
   private final Claim claim;
@@ -79,6 +83,11 @@ public final class Lease extends HeldJob {
     return lengthMillis;
   }
 
+  /** So long a silence before its end may be that of a crash. */
+  public long tellingSilence() {
+    return Math.min(Nanos.SECOND, lengthMillis * Nanos.MILLI / 4);
+  }
+
   public int sharedLosses() {
     return sharedLosses;
   }
@@ -130,6 +139,8 @@ public final class Lease extends HeldJob {
   }
 
   public void moveTo(Taker other) {
+    taker.countLease(this, -1);
+    other.countLease(this, 1);
     taker = other;
   }
 

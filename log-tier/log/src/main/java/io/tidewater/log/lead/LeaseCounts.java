@@ -221,7 +221,7 @@ final class LeaseCounts {
                     JobRef job = found.get(lease.getKey());
                     if (job == null
                         || !range.contains(job.hash())
-                        || !isUnder(job, lease.getValue())) {
+                        || !job.statusOrInitial().isUnder(lease.getValue())) {
                       return true;
                     }
                     open.merge(job.name().type(), 1, Integer::sum);
@@ -234,10 +234,6 @@ final class LeaseCounts {
                   issuer,
                   new LeasesCounted(leader.shard(), queue, watch.epoch, leader.term(), count));
             });
-  }
-
-  private static boolean isUnder(JobRef job, long leaseId) {
-    return job.state() == Status.State.LEASED && job.statusOrInitial().leaseId() == leaseId;
   }
 
   /** The relay would come to it only after the backlog, which waits for its slot. */

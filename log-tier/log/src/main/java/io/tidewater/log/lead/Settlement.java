@@ -190,13 +190,15 @@ public final class Settlement {
         : leader.relay().dispatched(next.outcome().lease().key().sequence());
   }
 
-  /** A job whose lease is over may wait at a dispatcher, which must drop it if it completes. */
-  private Waiting answeredAfterDropsIfLate(Waiting next, @Nullable JobRef job) {
+  /**
+   * Unless the log shows this lease, its job may wait at a dispatcher, which must first drop it.
+   * That also holds if an earlier copy of the completion has removed the job.
+   */
+  private Waiting answeredAfterDrops(Waiting next, @Nullable JobRef job) {
     Outcome outcome = next.outcome();
-    if (job == null
-        || outcome.action() != Outcome.Action.COMPLETE
+    if (outcome.action() != Outcome.Action.COMPLETE
         || !next.source().refers()
-        || mayBeOpen(outcome.lease(), job.statusOrInitial())) {
+        || (job != null && job.statusOrInitial().isUnder(outcome.lease().leaseId()))) {
       return next;
     }
     Consumer<Outcome.Status> done =
@@ -205,7 +207,7 @@ public final class Settlement {
   }
 
   private void decide(Waiting asked, @Nullable JobRef job) {
-    Waiting next = answeredAfterDropsIfLate(asked, job);
+    Waiting next = answeredAfterDrops(asked, job);
     JobKey key = next.outcome().lease().key();
     boolean completes = next.outcome().action() == Outcome.Action.COMPLETE;
     Outcome.Action ending = completes ? null : endings.of(next.outcome().lease());

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,17 +43,43 @@ class RemovedJobTest {
   void aDispatcherThatIsCutOffDoesNotStartItOnceThatIsConfirmed(Removal removal, boolean leads) {
     String id = idLedByDispatcher(leads);
     Request request = bufferAndPrepare(removal, id);
-    List<Integer> others =
-        IntStream.rangeClosed(1, 3).filter(n -> n != dispatcher).boxed().toList();
-    cluster.world.network().partition(List.of(dispatcher), others);
+    List<Integer> others = cutOffDispatcher();
     for (int tries = 0; cluster.ask(others.get(tries % 2), request) instanceof Refusal; tries++) {
       assertThat(tries).isLessThan(100);
       cluster.world.runFor(20);
     }
 
-    Message reply =
-        cluster.ask(dispatcher, new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 0, 0));
-    assertThat(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of()).isEmpty();
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  void norOnceARepeatOfALateCompletionIsConfirmed() {
+    String id = idLedByDispatcher(false);
+    Request request = bufferAndPrepare(Removal.LATE_COMPLETION, id);
+    int leader = shardOf(id).preferredLeader();
+    cutOffDispatcher();
+    cluster.host(leader).connect(_ -> {}).send(request);
+    cluster.world.runFor(20);
+
+    assertThat(cluster.ask(leader, request)).isInstanceOf(WorkerReply.Settled.class);
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  void norOnceAnUnrecordedLeaseOfALostDispatcherIsConfirmedAsComplete() {
+    String id = idLedByDispatcher(false);
+    cluster.enqueue(id);
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    cluster.host(dispatcher).crash();
+    cluster.host(dispatcher).start();
+    cluster.awaitReady();
+    cluster.world.runFor(5_000);
+    releaseIntoBuffer(id);
+    cutOffDispatcher();
+
+    assertThat(cluster.ask(shardOf(id).preferredLeader(), completionOf(id, lease)))
+        .isInstanceOf(WorkerReply.Settled.class);
+    assertNoJobAt(dispatcher);
   }
 
   @ParameterizedTest
@@ -66,19 +93,40 @@ class RemovedJobTest {
     assertThat(cluster.world.nowMillis() - askedMillis).isLessThan(100);
   }
 
+  /** Returns the other nodes. */
+  private List<Integer> cutOffDispatcher() {
+    List<Integer> others =
+        IntStream.rangeClosed(1, 3).filter(n -> n != dispatcher).boxed().toList();
+    cluster.world.network().partition(List.of(dispatcher), others);
+    return others;
+  }
+
+  private void assertNoJobAt(int node) {
+    Message reply =
+        cluster.ask(node, new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 0, 0));
+    assertThat(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of()).isEmpty();
+  }
+
   private Request bufferAndPrepare(Removal removal, String id) {
     cluster.enqueue(id);
+    LeaseToken lease = releaseIntoBuffer(id);
+    return switch (removal) {
+      case CANCEL -> new ShardRequest.Cancel(1, shardOf(id).id(), SmallCluster.QUEUE, id);
+      case LATE_COMPLETION -> completionOf(id, lease);
+    };
+  }
+
+  private LeaseToken releaseIntoBuffer(String id) {
     LeaseToken lease = cluster.lease(60_000).getFirst();
     cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.RELEASE));
     cluster.world.runFor(200);
     assertThat(cluster.lookUp(id).getFirst().state()).isEqualTo(JobView.State.DISPATCHED);
-    int shard = shardOf(id).id();
-    return switch (removal) {
-      case CANCEL -> new ShardRequest.Cancel(1, shard, SmallCluster.QUEUE, id);
-      case LATE_COMPLETION ->
-          new ShardRequest.Settle(
-              1, shard, false, List.of(Outcome.of(lease, Outcome.Action.COMPLETE)));
-    };
+    return lease;
+  }
+
+  private Request completionOf(String id, LeaseToken lease) {
+    return new ShardRequest.Settle(
+        1, shardOf(id).id(), false, List.of(Outcome.of(lease, Outcome.Action.COMPLETE)));
   }
 
   private String idLedByDispatcher(boolean leads) {

@@ -76,10 +76,10 @@ public final class RelayAudit {
           reports.put(name, new Reported(report.outcome(), history.now()));
         }
         if (report.outcome().action() == Action.EXPIRE) {
-          losses.expired(report.outcome().lease(), report.sharedLoss());
-        }
-        if (report.sharedLoss()) {
-          sharedLosses.add(report.outcome().lease());
+          losses.expired(report.outcome().lease(), report.sharedLoss(), report.losses() != null);
+          if (report.sharedLoss()) {
+            sharedLosses.add(report.outcome().lease());
+          }
         }
         asked(report.outcome());
       }

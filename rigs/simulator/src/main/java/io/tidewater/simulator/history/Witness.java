@@ -53,18 +53,17 @@ public final class Witness {
       Request request = (Request) message;
       open.putIfAbsent(new Call(client, request.requestId()), new Heard(request, history.now()));
     }
+    if (message instanceof WorkerRequest request) {
+      relays.losses.heard(node, client, request);
+    }
     switch (message) {
       case Routing.PassOn _ -> passedOn.add(client);
-      case WorkerRequest.Report report -> {
-        report.outcomes().forEach(runs::reported);
-        report.outcomes().forEach(outcome -> relays.losses.reported(node, outcome));
-      }
-      case WorkerRequest.Subscribe subscribe ->
-          subscribe.busy().forEach(lease -> relays.losses.heldOn(client, lease));
+      case WorkerRequest.Report report -> report.outcomes().forEach(runs::reported);
       case WorkerRequest.Lost _ -> runs.connectionLost(node);
       case ShardRequest.Settle settle -> {
         settle.outcomes().forEach(runs::reported);
         settle.outcomes().forEach(relays::asked);
+        settle.outcomes().forEach(relays.losses::settling);
       }
       case ShardRequest.Enqueue enqueue -> enqueue.jobs().forEach(history::named);
       case ShardRequest.Cancel cancel -> history.cancelHeard(cancel.queue(), cancel.id());

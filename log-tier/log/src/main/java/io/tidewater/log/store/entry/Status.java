@@ -226,6 +226,11 @@ public record Status(
     return state == State.REMEMBERED && error.equals(CANCELLED);
   }
 
+  /** Whether that lease is on record. */
+  public boolean isUnder(long lease) {
+    return state == State.LEASED && leaseId == lease;
+  }
+
   /** Whether the recorded lease is of an older version. */
   public boolean awaitsRerun() {
     return state == State.LEASED && version != null && version.rerunAtMillis() > 0;
