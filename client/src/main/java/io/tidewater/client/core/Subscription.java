@@ -80,7 +80,7 @@ public final class Subscription implements Part {
     if (running.remove(lease)) {
       held.add(lease, new Outcome(lease.delivery().lease(), action, error, millis), running);
       startExcess();
-      feeds.slotFreed();
+      feeds.slotFreed(lease);
     }
   }
 
@@ -304,6 +304,12 @@ public final class Subscription implements Part {
     @Override
     public int busyUnknownTo(int dispatcher) {
       return (int) running.stream().filter(lease -> lease.dispatcher() != dispatcher).count();
+    }
+
+    @Override
+    public LongRuns longRuns() {
+      long now = scheduler.now();
+      return new LongRuns(running.stream().takeWhile(lease -> lease.isLong(now)).toList());
     }
   }
 }

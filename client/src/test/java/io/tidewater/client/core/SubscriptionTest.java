@@ -388,6 +388,46 @@ final class SubscriptionTest implements Subscription.Listener {
   }
 
   @Test
+  void aStandbyIsToldOfLongJobsAndOfTheirEnds() {
+    subscribe();
+    deliver(first, 1);
+    Arrival<Subscribe> told = cluster.expect(Subscribe.class, 1_100);
+    assertThat(told.node()).isEqualTo(standby);
+    assertThat(told.message().foreign()).isEqualTo(new WorkerRequest.LongJobs(Map.of("t", 1), 1));
+
+    complete(started.get(0));
+    assertThat(cluster.expect(Subscribe.class, 20).message().foreign()).isNull();
+  }
+
+  @Test
+  void aJobThatEndsWhileASubscriptionIsConnectingFreesItsSlotThere() {
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
+    subscribe();
+    Arrival<Subscribe> feed = feeds.values().iterator().next();
+    Delivery job = FakeCluster.delivery(feed.node(), 1);
+    long number = feed.message().subscription();
+    feed.answer(
+        new WorkerReply.Deliveries(
+            number, List.of(new Delivery(job.lease(), job.job(), 600_000, 600_000))));
+    feed.answer(new WorkerReply.Move(number, feed.node() % 3 + 1));
+    // The connection that it has left is closed meanwhile.
+    cluster.run(5_000);
+    Arrival<Subscribe> away = cluster.take(Subscribe.class).get(0);
+
+    cluster.paused.add(feed.node());
+    away.answer(new WorkerReply.Move(away.message().subscription(), feed.node()));
+    cluster.run(1_000);
+    complete(started.get(0));
+    cluster.run(10);
+    cluster.paused.clear();
+    cluster.run(10);
+
+    assertThat(cluster.take(Subscribe.class))
+        .anyMatch(back -> back.node() == feed.node() && !back.message().busy().isEmpty());
+    assertThat(cluster.take(Report.class)).extracting(Arrival::node).containsExactly(feed.node());
+  }
+
+  @Test
   void aWorkerIsNotMovedToANodeThatNoLongerServesItsQueue() {
     cluster.grow(5);
     cluster.publish(1, Map.of(FakeCluster.QUEUE, 2));

@@ -25,6 +25,7 @@ public final class SlotController<D extends Demand> {
 
   private long flowsMade;
   private long places;
+  private int adopted;
   private boolean leftWaiting;
   private long reviewedAt = NEVER;
   private @Nullable Flow<D> chosenToCatchUp;
@@ -36,7 +37,7 @@ public final class SlotController<D extends Demand> {
     slowdown = new Slowdown(shares, running);
     waiting = new WaitingFlows<>(shares, slowdown);
     headroom = new Headroom<>(shares, running, waiting, slowdown);
-    classifier = new Classifier(slowdown, search);
+    classifier = new Classifier(shares, slowdown, search);
   }
 
   public Flow<D> open(D demand) {
@@ -176,6 +177,33 @@ public final class SlotController<D extends Demand> {
     if (flow.isWaiting()) {
       place(flow, tierIfReady(flow, now), now);
     }
+  }
+
+  /** Counts a long job that another dispatcher started, or this one in an earlier life. */
+  public Run<D> adopt(Flow<D> flow, long now) {
+    var run = new Run<>(flow, Tier.SLOW, now, false, 0);
+    countAdopted(flow, 1, now);
+    running.add(run);
+    return run;
+  }
+
+  /** Ends an adopted run. Nothing is learnt from it, as its length and outcome are unknown. */
+  public void disown(Run<D> run, long now) {
+    countAdopted(run.flow(), -1, now);
+    running.remove(run);
+  }
+
+  /** How many slots the adopted runs hold. */
+  public int adopted() {
+    return adopted;
+  }
+
+  private void countAdopted(Flow<D> flow, int change, long now) {
+    // They stand for the types that the other dispatcher knew, and that have yet to show up here.
+    headroom.flowsChanged(Integer.signum(adopted + change) - Integer.signum(adopted));
+    adopted += change;
+    flow.conduct().countAdopted(change, now);
+    search.hold(flow.isSluggish() ? change : 0, now);
   }
 
   /** Takes in how many strikes the flow's type has at another dispatcher. */

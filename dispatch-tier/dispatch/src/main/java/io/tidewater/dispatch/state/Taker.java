@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -21,6 +22,7 @@ public final class Taker {
   private final long id;
   private final Pool pool;
   private final long admittedAt;
+  private @Nullable Adoptions adoptions;
 
   /** Zero leaves it to each type's policy. */
   private long leaseMillis;
@@ -79,6 +81,16 @@ public final class Taker {
 
   public Pool pool() {
     return pool;
+  }
+
+  /** Null until it has had any. */
+  public @Nullable Adoptions adoptions() {
+    return adoptions;
+  }
+
+  public Adoptions openAdoptions(Memory memory) {
+    adoptions = adoptions == null ? new Adoptions(pool, memory) : adoptions;
+    return adoptions;
   }
 
   public long admittedAt() {
@@ -164,7 +176,7 @@ public final class Taker {
     if (Boolean.TRUE.equals(request.hasOtherSources())) {
       worker.noteOtherSources();
     }
-    slots = request.slots();
+    slots = request.slots() - (request.foreign() == null ? 0 : request.foreign().slotsFilled());
     leaseMillis = request.leaseMillis();
   }
 

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Jobs from producers to workers, all with the real client's core. At first one a millisecond. */
 final class Traffic {
+  /** A type whose handler never returns. */
+  static final String HUNG = "hung";
+
   final List<Long> enqueueMillis = new ArrayList<>();
   final List<Long> waitMillis = new ArrayList<>();
   final Map<String, Long> unstarted = new HashMap<>();
@@ -31,6 +34,7 @@ final class Traffic {
   int dials;
   int completed;
   int reruns;
+  int hung;
   boolean resendsAfterTimeouts;
   final List<Long> startMillis = new ArrayList<>();
   int runningPeak;
@@ -168,6 +172,10 @@ final class Traffic {
 
     @Override
     public void start(Lease lease) {
+      if (lease.delivery().job().type().equals(HUNG)) {
+        hung++;
+        return;
+      }
       String id = lease.delivery().job().id();
       reruns += unstarted.remove(id) == null ? 1 : 0;
       waitMillis.add(ageOf(id));
