@@ -13,6 +13,7 @@ import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.index.SpillNames;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Index;
@@ -107,12 +108,13 @@ public final class Remains {
   }
 
   /** Whether the index shows that the log starts too late. */
-  static boolean lacksFirstEntries(OldLog log, @Nullable Index index, int shard) {
+  static boolean lacksFirstEntries(OldLog log, @Nullable Index index, int shard)
+      throws IOException {
     try {
       Rows.Shard row = index == null ? null : new ShardIndex(index, shard).readShard();
       return index != null
           && (row == null ? 0 : row.checkpoint().index()) < log.neededCheckpoint(shard);
-    } catch (IOException _) {
+    } catch (DamagedIndexException _) {
       return false;
     }
   }
