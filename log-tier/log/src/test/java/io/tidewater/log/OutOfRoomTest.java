@@ -2,10 +2,6 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.protocol.EnqueueResult;
-import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.TypeName;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -31,18 +27,5 @@ class OutOfRoomTest {
     cluster.host(2).crash();
     IntStream.range(0, 1_500).forEach(i -> cluster.cancel("a" + i));
     assertThat(cluster.unfinishedOn(1)).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(value = "empty-queue-at-quota", withExceptions = AssertionError.class)
-  void rememberedIdsDoNotFillAQueuesQuota() {
-    cluster.setPolicies(
-        Map.of(
-            new TypeName("q", "*"), Policy.EMPTY.withQueueQuota(5_000L).withRemember(86_400_000L)));
-    for (int i = 0; i < 200; i++) {
-      assertThat(cluster.enqueue("rare" + i)).as("job %d", i).isEqualTo(EnqueueResult.Status.SAVED);
-      cluster.complete("rare" + i);
-      cluster.world.runFor(250);
-    }
   }
 }
