@@ -143,7 +143,8 @@ export class Batcher {
 
   async #post(batch: Item[]): Promise<(Result | TidewaterError)[]> {
     const body = `{"${this.field}":[${batch.map(({ json }) => json)}]}`;
-    const headers = this.#fence?.headersFor(batch.map(({ serial }) => serial));
+    const serials = batch.map(({ serial }) => serial);
+    const headers = this.#fence?.headersFor(serials, batch.map(({ mayBeDone }) => mayBeDone).lastIndexOf(true) + 1);
     const { results } = await this.nodes.post(`/v1/${this.field}`, body, undefined, {
       headers,
       heard: (reply) => this.#fence?.learn(reply['tidewater-time']),
@@ -160,6 +161,7 @@ export class Batcher {
     }
     if (verdict instanceof Unknown) {
       item.mayBeDone = true;
+      if (this.#fence) this.#fence.inDoubt = true;
       item.resendUntil = Math.min(item.resendUntil, sentAt + RESEND_MS_MAX);
     }
     if (!mayPass(verdict)) {

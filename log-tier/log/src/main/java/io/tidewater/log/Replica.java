@@ -137,6 +137,7 @@ final class Replica implements StateMachine {
             platform,
             context.policies(),
             context.sizes().entryBytes(),
+            context.sizes().senders(),
             context.enqueueTimes(),
             lastFollowed);
     lastFollowed = 0;

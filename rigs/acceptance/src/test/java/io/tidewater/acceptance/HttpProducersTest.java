@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -91,6 +92,20 @@ class HttpProducersTest {
     assertThat(enqueue(producer, "doc new run_again")).isEqualTo("duplicate doc");
     first.get().deliver();
     assertThat(payloadOf("doc")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aClientSaysWhichJobsItMayHaveSavedAlready(Client client) throws Exception {
+    List<String> said = new CopyOnWriteArrayList<>();
+    proxy.always(post -> {
+      said.add(post.headers().firstValue("Tidewater-Resent").orElse("none"));
+      return said.size() == 1 ? null : post.deliver();
+    });
+    Program producer = start(client);
+    enqueue(producer, "a x");
+    enqueue(producer, "b x");
+    assertThat(said).startsWith("none", "1").contains("0");
   }
 
   @ParameterizedTest

@@ -68,7 +68,7 @@ final class Admission {
     this.batchBytes = batchBytes;
     proposals = leader.proposals;
     queueQuotas = new QueueQuotas(leader);
-    resends = new Resends(leader);
+    resends = leader.resends;
   }
 
   boolean isRefusing() {
