@@ -145,6 +145,10 @@ final class Sessions {
   }
 
   List<Integer> dispatchersOf(String queue) {
+    return topology.get().withLastResorts(usualDispatchersOf(queue));
+  }
+
+  private List<Integer> usualDispatchersOf(String queue) {
     return topology.get().dispatchersFedBy(queue, leader.shard(), platform.self());
   }
 
@@ -176,7 +180,7 @@ final class Sessions {
 
   /** Any dispatcher may have workers for a queue that this shard has forgotten. */
   void haveAllRelist() {
-    dispatchersOf(ALL_QUEUES).forEach(this::reach);
+    usualDispatchersOf(ALL_QUEUES).forEach(this::reach);
     byNode.values().forEach(Session::relist);
   }
 

@@ -29,6 +29,7 @@ final class Traffic {
 
   final List<Long> enqueueMillis = new ArrayList<>();
   final List<Long> waitMillis = new ArrayList<>();
+  final Map<String, Long> longestWaitByType = new HashMap<>();
   final Map<String, Long> unstarted = new HashMap<>();
   final List<Host<?>> clients = new ArrayList<>();
   int dials;
@@ -179,6 +180,7 @@ final class Traffic {
       String id = lease.delivery().job().id();
       reruns += unstarted.remove(id) == null ? 1 : 0;
       waitMillis.add(ageOf(id));
+      longestWaitByType.merge(lease.delivery().job().type(), ageOf(id), Math::max);
       startMillis.add(world.nowMillis());
       runningPeak = Math.max(runningPeak, ++running);
       world.afterMillis(
