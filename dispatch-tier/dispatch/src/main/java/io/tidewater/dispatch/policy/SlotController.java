@@ -6,6 +6,7 @@ import static io.tidewater.dispatch.policy.Times.LONG_RUN;
 import static io.tidewater.dispatch.policy.Times.NEVER;
 import static io.tidewater.dispatch.policy.Times.NOISE;
 
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ public final class SlotController<D extends Demand> {
   private final Classifier classifier;
   private final Slowdown slowdown;
   private final Headroom<D> headroom;
+
+  /** The types on trial as of the last review, less those that have been looked at since. */
+  private final ArrayDeque<Flow<D>> trialsToTry = new ArrayDeque<>(0);
 
   private long flowsMade;
   private long places;
@@ -86,6 +90,8 @@ public final class SlotController<D extends Demand> {
       lateOnTrial += flow.place().tier() == Tier.TRIAL && flow.strikes(now) > 0 ? 1 : 0;
       sluggishWait |= flow.isSluggish() && flow.isWaiting();
     }
+    trialsToTry.clear();
+    trialsToTry.addAll(waiting.in(Tier.TRIAL));
     // A few types have a late job by chance in any busy pool.
     boolean slowWait =
         waiting.countShared() > waiting.countIn(Tier.BACKLOG) || lateOnTrial > shares.floor();
@@ -137,6 +143,10 @@ public final class SlotController<D extends Demand> {
           // Slots must add up for it, and not go to the tiers behind.
           return null;
         }
+        Flow<D> other = tier == Tier.TRIAL ? anyAdmittedTrial(now) : null;
+        if (other != null) {
+          return other;
+        }
       } else if (!tier.isShared()) {
         chosenToCatchUp = tier == Tier.CATCHING_UP ? flow : null;
         return flow;
@@ -145,6 +155,19 @@ public final class SlotController<D extends Demand> {
       }
     }
     return fairest;
+  }
+
+  /** Types on trial leave room by their suspicion, so one that must wait holds up no other. */
+  private @Nullable Flow<D> anyAdmittedTrial(long now) {
+    while (!trialsToTry.isEmpty() && slots.free() > shares.reserve()) {
+      Flow<D> flow = trialsToTry.remove();
+      if (flow.place().tier() == Tier.TRIAL
+          && tierIfReady(flow, now) == Tier.TRIAL
+          && admits(flow, Tier.TRIAL, now)) {
+        return flow;
+      }
+    }
+    return null;
   }
 
   /** Call before the job leaves the flow's demand, and {@link #offer} the flow afterwards. */
