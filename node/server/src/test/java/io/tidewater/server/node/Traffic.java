@@ -36,6 +36,10 @@ final class Traffic {
   int completed;
   int reruns;
   int hung;
+
+  /** Of every ten jobs, so many are of that type. */
+  int hungTenths;
+
   boolean resendsAfterTimeouts;
   final List<Long> startMillis = new ArrayList<>();
   int runningPeak;
@@ -150,8 +154,8 @@ final class Traffic {
     }
 
     private void send(String id) {
-      core.enqueue(
-          new NewJob(id, "default", "type" + sent % types, 0, 0, Map.of(), new byte[500]), this);
+      String type = sent % 10 < hungTenths ? HUNG : "type" + sent % types;
+      core.enqueue(new NewJob(id, "default", type, 0, 0, Map.of(), new byte[500]), this);
     }
 
     void work() {
