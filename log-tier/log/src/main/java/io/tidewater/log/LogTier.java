@@ -136,7 +136,8 @@ public final class LogTier implements Component {
 
   /** Whether an open replica that the map does not list here is known to be needed no longer. */
   public boolean mayRemove(int shard) {
-    return departures.isReleased(shard, Objects.requireNonNull(groups.get(shard)));
+    boolean storesJobs = Objects.requireNonNull(replicas.get(shard)).storedBelow() > 1;
+    return departures.isReleased(shard, Objects.requireNonNull(groups.get(shard)), storesJobs);
   }
 
   /** Deletes a replica that has left its group for good. */
