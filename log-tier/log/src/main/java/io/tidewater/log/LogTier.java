@@ -1,5 +1,7 @@
 package io.tidewater.log;
 
+import io.tidewater.log.lead.HashRange;
+import java.util.Optional;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
@@ -208,12 +210,29 @@ public final class LogTier implements Component {
         .toList();
   }
 
+  /** The children that the shards led here will never give a range to. */
+  public List<Integer> calledOffSplits() {
+    return policies.topology().map().splits().stream()
+        .filter(split -> rangeLed(split.parent()).filter(range -> range.isRidOf(split)).isPresent())
+        .map(ClusterMap.Split::child)
+        .toList();
+  }
+
+  private Optional<HashRange> rangeLed(int shard) {
+    return Optional.ofNullable(replicas.get(shard)).flatMap(Replica::openLeader).map(ShardLeader::hashRange);
+  }
+
   public void topologyChanged(Topology topology) {
     policies = new Policies(topology);
     salvage.beforeOpening();
   }
 
   public void receive(int from, LogMessage message) {
+    if (message instanceof LogMessage.PageRequest request
+        && request.asker() != request.shard()
+        && rangeLed(request.shard()).filter(range -> range.hasCalledOff(request.asker())).isPresent()) {
+      return;
+    }
     if (message instanceof LogMessage.Page page && detours.passOn(page)) {
       return;
     }

@@ -596,6 +596,46 @@ class SalvageTest {
     checkWhole(cluster);
   }
 
+
+  @Test
+  @ExpectedToFail(value = "salvage-reruns-below-format-4", withExceptions = AssertionError.class)
+  void norDoesADiskThatTurnsUpBelowClusterFormatFour() {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    load(cluster, "a", 100);
+    cluster.world.runFor(1_000);
+    cluster.host(3).crash();
+    load(cluster, "b", 100);
+    cluster.hosts.forEach(Host::crash);
+    var kept = cluster.host(1).drive().snapshot();
+    cluster.host(1).drive().wipe();
+    cluster.host(2).drive().wipe();
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    cluster.complete("a50");
+
+    cluster.host(1).crash();
+    cluster.host(1).drive().rollBackTo(kept);
+    cluster.host(1).start();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.lookUp("a50")).as("a finished job").isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "salvage-lacks-every-finish", withExceptions = AssertionError.class)
+  void aFinishedJobStaysSoThoughEveryRecordOfThatIsLost() {
+    LogCluster cluster = cluster(1, 1);
+    cluster.setFormat(4);
+    cluster.enqueueBacklog("a-job-of-two-kilobytes-", 1_000);
+    cluster.complete("a-job-of-two-kilobytes-50");
+    cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    cluster.host(1).drive().index().damage();
+    loseIndex(cluster.host(1));
+    cluster.host(1).start();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.lookUp("a-job-of-two-kilobytes-50")).as("a finished job").isEmpty();
+  }
+
   @Test
   void aFullNodeWithPeersMovesItsDamagedLogAsideAndDeletesNoneOfIt() throws IOException {
     LogCluster cluster = cluster(1, 1, 2, 3);

@@ -1,5 +1,6 @@
 package io.tidewater.server.node;
 
+import io.tidewater.protocol.NodeStats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.CannotServeException;
@@ -77,11 +78,36 @@ class SplitFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "split-child-lost-blocks-removal", withExceptions = AssertionError.class)
   void nodesThatDieWithMostOfANewShardAreRemoved() {
     SmallCluster cluster = afterNewNodesDieInASplit();
     cluster.world.runFor(120_000);
     assertThat(map(cluster).members()).hasSize(3);
+    assertThat(map(cluster).forming()).isEmpty();
+    assertEveryJobIsThere(cluster);
+  }
+
+  @ParameterizedTest(name = "cut off {0} ms into the split")
+  @ValueSource(ints = {0, 5, 10, 20, 40, 80})
+  void aChildThatReturnsAfterItsSplitWasCalledOffTakesNothing(int millis) {
+    SmallCluster cluster = growing(1);
+    cluster.world.await("a split starts", () -> !map(cluster).splits().isEmpty(), 10_000);
+    cluster.world.runFor(millis);
+    for (int node : List.of(1, 2, 3)) {
+      List.of(4, 5).forEach(other -> cluster.world.network().cut(node, other));
+    }
+    cluster.world.runFor(60_000);
+    cluster.world.network().heal();
+    cluster.world.runFor(60_000);
+
+    assertThat(map(cluster).forming()).isEmpty();
+    assertEveryJobIsThere(cluster);
+    assertThat(
+            cluster.hosts.stream()
+                .flatMap(host -> host.program().node().stats(false).replicas().stream())
+                .filter(NodeStats.Replica::leading)
+                .mapToLong(NodeStats.Replica::unfinished)
+                .sum())
+        .isEqualTo(IDS.size());
   }
 
   @Test
