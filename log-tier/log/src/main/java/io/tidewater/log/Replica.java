@@ -184,7 +184,7 @@ final class Replica implements StateMachine {
         context.quota().update();
       }
       case LogMessage.Fetch fetch -> repair.serve(from, fetch);
-      case LogMessage.Fetched fetched -> repair.receive(fetched);
+      case LogMessage.Fetched fetched -> repair.receive(from, fetched);
       case LogMessage.Salvaged jobs ->
           receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
       case LogMessage.LossQuery query -> answer(from, query);
@@ -228,7 +228,7 @@ final class Replica implements StateMachine {
     // A split's page becomes one log entry of the child.
     int pageBytes =
         request.asker() == shard ? context.sizes().pageBytes() : 2 * context.sizes().entryBytes();
-    new PageSource(store, group)
+    new PageSource(store, group, topology().map().hasFormat(4))
         .serve(request, pageBytes, page -> platform.network().send(from, page));
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.world.Drive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -495,10 +496,14 @@ class SalvageTest {
   }
 
   private static void garbleInLog(Host<LogNode> host, String text) throws IOException {
-    for (String name : host.drive().list("wal")) {
-      int at = textOf(host, "wal/" + name).indexOf(text);
+    garbleIn("wal", host, text);
+  }
+
+  private static void garbleIn(String folder, Host<LogNode> host, String text) throws IOException {
+    for (String name : host.drive().list(folder)) {
+      int at = textOf(host, folder + "/" + name).indexOf(text);
       if (at >= 0) {
-        host.drive().garble("wal/" + name, at);
+        host.drive().garble(folder + "/" + name, at);
       }
     }
   }
@@ -560,6 +565,52 @@ class SalvageTest {
     stopped.forEach(Host::crash);
     cluster.host(1).drive().rollBackTo(kept);
     stopped.forEach(Host::start);
+    cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
+    checkWhole(cluster);
+  }
+
+
+  /** Returns a copy of a lost disk, on which the job is whole. */
+  private Drive.Snapshot acceptLossWithDamaged(LogCluster cluster, String id) throws IOException {
+    cluster.setFormat(4);
+    cluster.hosts.forEach(host -> host.drive().refuseLinks());
+    load(cluster, "a", 600);
+    cluster.enqueueBacklog("a-job-of-two-kilobytes-", 600);
+    IntStream.range(0, 600)
+        .mapToObj(i -> "a-job-of-two-kilobytes-" + i)
+        .forEach(each -> expected.put(each, lookUp(cluster, each)));
+    cluster.world.runFor(2_000);
+    cluster.hosts.forEach(Host::crash);
+    Drive.Snapshot lost = cluster.host(1).drive().snapshot();
+    cluster.host(1).drive().wipe();
+    cluster.host(2).drive().wipe();
+    garbleIn("spill", cluster.host(3), (id + "|").repeat(3));
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    cluster.world.runFor(5_000);
+    return lost;
+  }
+
+  @Test
+  void aDamagedJobOfTheOnlySurvivorHoldsUpNoOther() throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    acceptLossWithDamaged(cluster, "a300");
+
+    assertThat(cluster.enqueue("later")).isEqualTo(EnqueueResult.Status.SAVED);
+    assertThat(lookUp(cluster, "a300").getFirst().error()).startsWith("damaged");
+    expected.remove("a300");
+    expected.forEach((id, seen) -> assertThat(lookUp(cluster, id)).as(id).isEqualTo(seen));
+  }
+
+  @Test
+  void aDiskThatTurnsUpBringsBackTheJobThatWasDamagedOnTheSurvivor() throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    Drive.Snapshot lost = acceptLossWithDamaged(cluster, "a300");
+
+    cluster.host(1).crash();
+    cluster.host(1).drive().rollBackTo(lost);
+    cluster.host(1).start();
     cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
     checkWhole(cluster);
   }

@@ -352,7 +352,7 @@ public final class ShardLeader implements Issuer.Host {
 
   /** No peer can mend a damaged job, so requests must not wait for that. */
   boolean isOnlyCopy() {
-    return group.voters().size() == 1;
+    return group.voters().size() == 1 || store.hasOnlyLastingDamage();
   }
 
   /** Whether the node is the last that this replica knew as its leader. */
