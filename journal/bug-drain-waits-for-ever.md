@@ -1,6 +1,6 @@
 # `node drain --wait` never ended on three nodes
 
-**Found by** reading.
+**Found by** reading, and by an independent, model-run test of the operator's tools.
 
 **Cause.** The replicas had nowhere to go, and the command waited until they had gone.
 

@@ -183,18 +183,6 @@ public final class Backups {
     BackupFile.Start start = BackupFile.readStart(in);
     checkTarget(start, merge);
 
-    // These come first, so that no job runs outside its limits.
-    start.limits().forEach(admin::putLimit);
-    Map<TypeName, Policy> present = admin.policies();
-    // Those that shrink make room for the others.
-    start.policies().entrySet().stream()
-        .sorted(Comparator.comparingLong(each -> growthOf(each, present)))
-        .forEachOrdered(each ->
-            admin.changePolicy(
-                each.getKey().queue(),
-                each.getKey().type(),
-                PolicyChange.restoring(each.getValue())));
-
     long sender = new SecureRandom().nextLong();
     Restores restores =
         engine.await(
@@ -207,6 +195,11 @@ public final class Backups {
           jobs -> {
             String digest = digestSoFar(in);
             if (!done.covers(digest)) {
+              // Settings come first, so that no job runs outside its limits. A merge that goes on
+              // from a later part leaves them as they have been set since.
+              if (done.isAtStart()) {
+                restoreSettings(start);
+              }
               engine.await(() -> engine.call(core -> restores.save(jobs)));
             }
             done.reached(digest);
@@ -214,6 +207,9 @@ public final class Backups {
             progress.accept(restored[0]);
           });
       done.checkEnd();
+      if (done.isAtStart()) {
+        restoreSettings(start);
+      }
       start.schedules().forEach(admin::putSchedule);
     } catch (IOException | RuntimeException e) {
       try {
@@ -227,6 +223,29 @@ public final class Backups {
     return restored[0];
   }
 
+  private void restoreSettings(BackupFile.Start start) {
+    start.limits().forEach(admin::putLimit);
+    Map<TypeName, Policy> present = admin.policies();
+    // Those that shrink make room for the others.
+    keepingPauses(start.policies(), present).entrySet().stream()
+        .sorted(Comparator.comparingLong(each -> growthOf(each, present)))
+        .forEachOrdered(each ->
+            admin.changePolicy(
+                each.getKey().queue(),
+                each.getKey().type(),
+                PolicyChange.restoring(each.getValue())));
+  }
+
+  private static Map<TypeName, Policy> keepingPauses(
+      Map<TypeName, Policy> restored, Map<TypeName, Policy> present) {
+    Map<TypeName, Policy> kept = new HashMap<>(restored);
+    kept.replaceAll((name, policy) ->
+        Boolean.TRUE.equals(present.getOrDefault(name, Policy.EMPTY).paused())
+            ? policy.withPaused(true)
+            : policy);
+    return kept;
+  }
+
   private static long growthOf(
       Map.Entry<TypeName, Policy> restored, Map<TypeName, Policy> present) {
     TypeName name = restored.getKey();
@@ -236,7 +255,7 @@ public final class Backups {
 
   private void checkRoomFor(Map<TypeName, Policy> restored) {
     Map<TypeName, Policy> merged = new HashMap<>(admin.policies());
-    merged.putAll(restored);
+    merged.putAll(keepingPauses(restored, merged));
     long bytes =
         merged.entrySet().stream()
             .filter(each -> !each.getKey().queue().equals(PolicyChange.RESTORE_QUEUE))

@@ -73,6 +73,10 @@ final class RestoreProgress {
     return parts < partsToSkip;
   }
 
+  boolean isAtStart() {
+    return parts == 0;
+  }
+
   /** The cluster has, or has had, every job up to here. */
   void reached(String digest) {
     firstDigest = parts++ == 0 ? digest : firstDigest;

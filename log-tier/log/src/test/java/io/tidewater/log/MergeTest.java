@@ -1,5 +1,9 @@
 package io.tidewater.log;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,6 +53,28 @@ class MergeTest {
     assertThat(target.contents()).containsExactlyInAnyOrder("earlier DEAD", "later WAITING");
     assertThat(target.sweep(Operation.LIST_DEAD, ALL).getFirst().lastError())
         .contains("a later job with this ID");
+  }
+
+
+  @ParameterizedTest(name = "replaced: {0}")
+  @ValueSource(booleans = {false, true})
+  void aJobKeepsItsDeadline(boolean replaced) {
+    NewJob expiring = new NewJob("doc", "q", "rare", 0, 0, Map.of(), new byte[1]);
+    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
+    source.cluster.enqueue(expiring.withOptions(replaced ? 0 : 20_000, false));
+    LeaseToken lease = source.lease("doc");
+    source.report(lease, Action.EXTEND, 60_000);
+    if (replaced) {
+      source.cluster.enqueue(expiring.withOptions(20_000, true));
+    }
+    List.of(source, target).forEach(user -> user.cluster.world.runFor(12_000));
+    source.report(lease, replaced ? Action.COMPLETE : Action.RELEASE, 0);
+
+    bring(false, backUp());
+    target.cluster.world.runFor(3_000);
+    assertThat(target.show("doc").state()).isNotEqualTo(JobView.State.DEAD);
+    target.cluster.world.runFor(9_000);
+    assertThat(target.show("doc").lastError()).startsWith("expired");
   }
 
   @Test

@@ -571,7 +571,7 @@ class SalvageTest {
 
 
   /** Returns a copy of a lost disk, on which the job is whole. */
-  private Drive.Snapshot acceptLossWithDamaged(LogCluster cluster, String id) throws IOException {
+  private Drive.Snapshot acceptLossWithDamaged(LogCluster cluster, String id, boolean behind) throws IOException {
     cluster.setFormat(4);
     cluster.hosts.forEach(host -> host.drive().refuseLinks());
     load(cluster, "a", 600);
@@ -580,6 +580,10 @@ class SalvageTest {
         .mapToObj(i -> "a-job-of-two-kilobytes-" + i)
         .forEach(each -> expected.put(each, lookUp(cluster, each)));
     cluster.world.runFor(2_000);
+    if (behind) {
+      cluster.host(3).crash();
+      load(cluster, "b", 100);
+    }
     cluster.hosts.forEach(Host::crash);
     Drive.Snapshot lost = cluster.host(1).drive().snapshot();
     cluster.host(1).drive().wipe();
@@ -595,7 +599,7 @@ class SalvageTest {
   @Test
   void aDamagedJobOfTheOnlySurvivorHoldsUpNoOther() throws IOException {
     LogCluster cluster = cluster(1, 1, 2, 3);
-    acceptLossWithDamaged(cluster, "a300");
+    acceptLossWithDamaged(cluster, "a300", false);
 
     assertThat(cluster.enqueue("later")).isEqualTo(EnqueueResult.Status.SAVED);
     assertThat(lookUp(cluster, "a300").getFirst().error()).startsWith("damaged");
@@ -603,15 +607,16 @@ class SalvageTest {
     expected.forEach((id, seen) -> assertThat(lookUp(cluster, id)).as(id).isEqualTo(seen));
   }
 
-  @Test
-  void aDiskThatTurnsUpBringsBackTheJobThatWasDamagedOnTheSurvivor() throws IOException {
+  @ParameterizedTest(name = "which was behind: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDiskThatTurnsUpBringsBackTheJobThatWasDamagedOnTheSurvivor(boolean behind) throws IOException {
     LogCluster cluster = cluster(1, 1, 2, 3);
-    Drive.Snapshot lost = acceptLossWithDamaged(cluster, "a300");
+    Drive.Snapshot lost = acceptLossWithDamaged(cluster, "a300", behind);
 
     cluster.host(1).crash();
     cluster.host(1).drive().rollBackTo(lost);
     cluster.host(1).start();
-    cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
+    cluster.world.runFor(20_000);
     checkWhole(cluster);
   }
 

@@ -304,6 +304,26 @@ class BackupTest {
   }
 
   @Test
+  void aMergeUndoesNoPauseNorWhatWasSetSinceTheRestoreThatItFinishes() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      label(old, "default", 1, 1);
+      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
+      byte[] whole = backUp(old);
+      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
+          .hasMessageContaining("cut short");
+      Policy since = Policy.EMPTY.withPaused(true).withLease(7_000L);
+      after.changePolicy("default", "t0", PolicyChange.restoring(since));
+
+      restore(fresh, whole, true);
+      assertThat(after.policy("default", "t0").own()).isEqualTo(since);
+      restore(fresh, whole, true);
+      assertThat(after.policy("default", "t0").own().paused()).isTrue();
+    }
+  }
+
+  @Test
   void aMergeBringsBackTheJobsOfAPartialRestoreThatWerePurged() throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {

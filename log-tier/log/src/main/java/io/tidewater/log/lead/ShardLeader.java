@@ -350,7 +350,7 @@ public final class ShardLeader implements Issuer.Host {
     return group.voters().size() >= policies().topology().map().copies();
   }
 
-  /** No peer can mend a damaged job, so requests must not wait for that. */
+  /** No peer can mend what is damaged here, so requests must not wait for that. */
   boolean isOnlyCopy() {
     return group.voters().size() == 1 || store.hasOnlyLastingDamage();
   }

@@ -1,5 +1,6 @@
 package io.tidewater.log.salvage;
 
+import io.tidewater.log.store.entry.ExpiryClock;
 import static io.tidewater.platform.SetAside.CONTROL_GROUP;
 
 import io.tidewater.consensus.wal.OldLog;
@@ -272,7 +273,7 @@ public final class Remains {
           case FORGED -> null;
         };
     if (status != null) {
-      jobs.add(status.viewOf(key, record.job()));
+      jobs.add(status.viewOf(key, record.job()).expiringFrom(ExpiryClock.of(status)));
     }
   }
 
