@@ -71,7 +71,7 @@ final class BackupFile {
           view.atMillis(),
           view.lastError(),
           inFormat2 ? view.heldUntilMillis() : null,
- inFormat2 ? view.expiresFromMillis() : null);
+          inFormat2 ? view.expiresFromMillis() : null);
     }
 
     JobView toView() {
@@ -79,7 +79,14 @@ final class BackupFile {
       // A version's number means nothing in another cluster, whose older nodes would act on it.
       Job plain = job.asVersion(null);
       return new JobView(
-          key, plain, JobView.State.valueOf(state), attempts, atMillis, lastError, heldUntilMillis, expiresFromMillis);
+          key,
+          plain,
+          JobView.State.valueOf(state),
+          attempts,
+          atMillis,
+          lastError,
+          heldUntilMillis,
+          expiresFromMillis);
     }
   }
 

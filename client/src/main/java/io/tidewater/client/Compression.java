@@ -80,7 +80,7 @@ final class Compression {
           view.atMillis(),
           view.lastError(),
           view.heldUntilMillis(),
- view.expiresFromMillis());
+          view.expiresFromMillis());
     } catch (JobFailure e) {
       return view;
     }

@@ -25,7 +25,14 @@ public record JobView(
     this(key, job, state, attempts, atMillis, lastError, null, null);
   }
 
-  public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError, @Nullable Long heldUntilMillis) {
+  public JobView(
+      JobKey key,
+      Job job,
+      State state,
+      int attempts,
+      long atMillis,
+      String lastError,
+      @Nullable Long heldUntilMillis) {
     this(key, job, state, attempts, atMillis, lastError, heldUntilMillis, null);
   }
 

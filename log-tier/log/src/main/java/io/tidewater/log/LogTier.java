@@ -1,13 +1,12 @@
 package io.tidewater.log;
 
-import io.tidewater.log.lead.HashRange;
-import java.util.Optional;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageDetours;
+import io.tidewater.log.lead.HashRange;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.Departures;
@@ -41,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -219,7 +219,9 @@ public final class LogTier implements Component {
   }
 
   private Optional<HashRange> rangeLed(int shard) {
-    return Optional.ofNullable(replicas.get(shard)).flatMap(Replica::openLeader).map(ShardLeader::hashRange);
+    return Optional.ofNullable(replicas.get(shard))
+        .flatMap(Replica::openLeader)
+        .map(ShardLeader::hashRange);
   }
 
   public void topologyChanged(Topology topology) {
@@ -230,7 +232,9 @@ public final class LogTier implements Component {
   public void receive(int from, LogMessage message) {
     if (message instanceof LogMessage.PageRequest request
         && request.asker() != request.shard()
-        && rangeLed(request.shard()).filter(range -> range.hasCalledOff(request.asker())).isPresent()) {
+        && rangeLed(request.shard())
+            .filter(range -> range.hasCalledOff(request.asker()))
+            .isPresent()) {
       return;
     }
     if (message instanceof LogMessage.Page page && detours.passOn(page)) {

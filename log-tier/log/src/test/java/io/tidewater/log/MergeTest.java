@@ -1,21 +1,21 @@
 package io.tidewater.log;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Map;
-import io.tidewater.protocol.LeaseToken;
-import io.tidewater.protocol.NewJob;
 import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.Refusal;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored or salvaged job meets others with its ID, and none is dropped. */
 class MergeTest {
@@ -54,7 +54,6 @@ class MergeTest {
     assertThat(target.sweep(Operation.LIST_DEAD, ALL).getFirst().lastError())
         .contains("a later job with this ID");
   }
-
 
   @ParameterizedTest(name = "replaced: {0}")
   @ValueSource(booleans = {false, true})

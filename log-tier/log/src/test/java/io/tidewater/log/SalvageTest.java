@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import io.tidewater.world.Drive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -10,6 +9,7 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -569,9 +569,9 @@ class SalvageTest {
     checkWhole(cluster);
   }
 
-
   /** Returns a copy of a lost disk, on which the job is whole. */
-  private Drive.Snapshot acceptLossWithDamaged(LogCluster cluster, String id, boolean behind) throws IOException {
+  private Drive.Snapshot acceptLossWithDamaged(LogCluster cluster, String id, boolean behind)
+      throws IOException {
     cluster.setFormat(4);
     cluster.hosts.forEach(host -> host.drive().refuseLinks());
     load(cluster, "a", 600);
@@ -609,7 +609,8 @@ class SalvageTest {
 
   @ParameterizedTest(name = "which was behind: {0}")
   @ValueSource(booleans = {false, true})
-  void aDiskThatTurnsUpBringsBackTheJobThatWasDamagedOnTheSurvivor(boolean behind) throws IOException {
+  void aDiskThatTurnsUpBringsBackTheJobThatWasDamagedOnTheSurvivor(boolean behind)
+      throws IOException {
     LogCluster cluster = cluster(1, 1, 2, 3);
     Drive.Snapshot lost = acceptLossWithDamaged(cluster, "a300", behind);
 
@@ -651,7 +652,6 @@ class SalvageTest {
     cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
     checkWhole(cluster);
   }
-
 
   @Test
   @ExpectedToFail(value = "salvage-reruns-below-format-4", withExceptions = AssertionError.class)

@@ -1,6 +1,5 @@
 package io.tidewater.control;
 
-import java.util.Objects;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Led;
 import io.tidewater.protocol.ClusterMap;
@@ -8,6 +7,7 @@ import io.tidewater.protocol.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings new shards into being. A group that is forming owns no hashes and so holds no job of its
- * own. Until its split starts, or once its parent has called that off, it can be dropped for a fresh one, whatever became of its founder.
+ * own. Until its split starts, or once its parent has called that off, it can be dropped for a
+ * fresh one, whatever became of its founder.
  */
 final class ShardPlan {
 

@@ -1,6 +1,5 @@
 package io.tidewater.log.copy;
 
-import java.util.Arrays;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.store.Damage;
 import io.tidewater.log.store.ShardStore;
@@ -8,6 +7,7 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
@@ -123,7 +123,9 @@ public final class Repair {
               records ->
                   platform
                       .network()
-                      .send(asker, new LogMessage.Fetched(shard, List.copyOf(records.values()), lacking)));
+                      .send(
+                          asker,
+                          new LogMessage.Fetched(shard, List.copyOf(records.values()), lacking)));
         });
   }
 

@@ -1,7 +1,5 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.protocol.Eras;
-import java.util.Objects;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.Changes;
@@ -10,6 +8,7 @@ import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.log.store.entry.Seals;
 import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Topology;
 import java.util.List;
 import java.util.Map;
@@ -104,12 +103,14 @@ public final class HashRange {
 
   private static boolean isMostlyDown(ClusterMap.@Nullable Shard shard, Topology topology) {
     List<Integer> voters = shard == null ? List.of() : shard.target();
-    long down = voters.stream().map(topology::member).filter(node -> node != null && node.down()).count();
+    long down =
+        voters.stream().map(topology::member).filter(node -> node != null && node.down()).count();
     return 2 * down > voters.size();
   }
 
   private void callOff(Range range, int child) {
-    LOG.warn("shard {} calls off its split, as most nodes of shard {} are down", leader.shard(), child);
+    LOG.warn(
+        "shard {} calls off its split, as most nodes of shard {} are down", leader.shard(), child);
     proposals.setRange(range.callingOff(child));
     if (withdrawnFrom >= 0) {
       withdrawnFrom = -1;

@@ -1,11 +1,10 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.entry.JobRef;
-import java.util.ArrayList;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
@@ -15,6 +14,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.tidewater.log.salvage;
 
-import io.tidewater.log.store.entry.ExpiryClock;
 import static io.tidewater.platform.SetAside.CONTROL_GROUP;
 
 import io.tidewater.consensus.wal.OldLog;
@@ -8,6 +7,7 @@ import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;

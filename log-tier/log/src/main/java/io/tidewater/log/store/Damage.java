@@ -1,10 +1,5 @@
 package io.tidewater.log.store;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Arrays;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.files.RecordReader;
 import io.tidewater.log.store.files.RecordReader.Extent;
@@ -13,10 +8,15 @@ import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Background;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 

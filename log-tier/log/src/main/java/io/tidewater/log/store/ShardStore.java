@@ -36,7 +36,6 @@ import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -428,7 +427,8 @@ public final class ShardStore {
   /** As of the last entry that was applied in the epoch in which it was proposed. */
   public Survival committed() {
     // A damaged job has not survived, and a lost disk that turns up may have it whole.
-    long below = Math.min(committed.sequencesBelow(), damaged.isEmpty() ? Long.MAX_VALUE : damaged.first());
+    long below =
+        Math.min(committed.sequencesBelow(), damaged.isEmpty() ? Long.MAX_VALUE : damaged.first());
     return new Survival(committed.epoch(), below);
   }
 

@@ -1,12 +1,12 @@
 package io.tidewater.server.node;
 
-import io.tidewater.protocol.NodeStats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.CannotServeException;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.ControlRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitFaultsTest {
   private static final List<String> IDS = IntStream.range(0, 50).mapToObj(i -> "job" + i).toList();
