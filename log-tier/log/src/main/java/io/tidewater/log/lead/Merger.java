@@ -62,6 +62,7 @@ final class Merger {
   private Status statusOf(JobView view) {
     Status status = Status.of(view);
     if (view.expiresFromMillis() != null
+        && view.expiresFromMillis() != status.atMillis()
         && status.isUnstarted()
         && leader.topology().map().hasFormat(3)) {
       status = status.expiringFrom(Math.clamp(view.expiresFromMillis(), 0, 1L << 48));
