@@ -11,6 +11,8 @@
 **Fix.** A worker tells each dispatcher the types of its jobs that have run for a second and that this one did not start, or may have forgotten. The slot policy *adopts* them as running jobs, and keeps the reserve while it has any.
 A type counts as slow if it holds over an eighth of the pool in this way, or has an old backlog too. A few stragglers do not condemn a healthy type.
 
+Cancelling the hung jobs lost the reserve in the same way, with no restart, so a dropped lease of over a second is adopted too.
+
 **Wrong guesses.** That the jobs arrive as strays. That is so only at the same node, and the standby, which is subscribed all along, must be told before it is needed.
 And keeping the reserve from every old backlog: a healthy type whose jobs waited through the failover would be shut out for good.
 

@@ -10,6 +10,7 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.protocol.message.WorkerRequest.LongJobs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -77,6 +78,19 @@ class MovedHangTest {
     rig.runMillis(1_000);
 
     assertThat(hungStarts).isEqualTo(32);
+  }
+
+  @Test
+  void hungJobsThatAreCancelledStillCountWhileTheyHoldTheirSlots() {
+    subscribe(32, Map.of());
+    assertAHealthyJobStarts();
+    List<FakeJob> running = new ArrayList<>(oldBacklogOf(HUNG));
+    rig.runMillis(30_000);
+    running.subList((int) hungStarts, running.size()).clear();
+    running.forEach(shard::cancel);
+    rig.runMillis(30_000);
+
+    assertAHealthyJobStarts();
   }
 
   /** A poll says nothing of the jobs that its worker, or any other, is running. */
