@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskSpaceTest {
   private static final long QUOTA_BYTES = 4_000_000;
@@ -170,6 +171,21 @@ class DiskSpaceTest {
     assertThat(cluster.unfinishedOn(2)).isZero();
     assertThat(cluster.enqueue("again")).isEqualTo(EnqueueResult.Status.SAVED);
     cluster.enqueueAtOnce("later", 300);
+    assertThat(cluster.host(2).drive().usedBytes()).isLessThanOrEqualTo(quotaBytes);
+  }
+
+  @Test
+  @ExpectedToFail(value = "smaller-quota-never-resumes", withExceptions = AssertionError.class)
+  void enqueuesResumeAfterTheQuotaIsLoweredThoughAFewJobsStayInEveryFile() {
+    long quotaBytes = QUOTA_BYTES / 2;
+    cluster.hosts.forEach(host -> host.drive().refusePunches());
+    List<String> ids = fill();
+    restartWith(quotaBytes);
+    IntStream.range(0, ids.size())
+        .filter(i -> i % 10 != 0)
+        .forEach(i -> cluster.cancel(ids.get(i)));
+    cluster.world.runFor(15_000);
+    assertThat(cluster.enqueue("again")).isEqualTo(EnqueueResult.Status.SAVED);
     assertThat(cluster.host(2).drive().usedBytes()).isLessThanOrEqualTo(quotaBytes);
   }
 
