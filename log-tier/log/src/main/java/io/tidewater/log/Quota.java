@@ -61,6 +61,7 @@ final class Quota implements Space, SpaceAdmission {
   private long freeBytes;
   private boolean full;
   private boolean hasMemory;
+  private boolean overrun;
   private boolean worthCompacting;
 
   Quota(
@@ -225,7 +226,8 @@ final class Quota implements Space, SpaceAdmission {
         worthCompacting
             && used.garbageBytes() > -freeBytes
             && sizes.fileBytes() <= writableBytes(used);
-    if (used.hotMemoryBytes() > 2 * sizes.memoryBytes() && !full) {
+    overrun = used.hotMemoryBytes() > 2 * sizes.memoryBytes();
+    if (overrun && !full) {
       room = Room.OVERRUN;
     } else if (full) {
       room = reclaimable || releasedBytes() > -freeBytes ? Room.RECLAIMING : Room.EXHAUSTED;
@@ -258,6 +260,11 @@ final class Quota implements Space, SpaceAdmission {
 
   boolean hasMemory() {
     return hasMemory;
+  }
+
+  /** Memory is so far over its budget that the heap has little more to give. */
+  boolean isOverrun() {
+    return overrun;
   }
 
   /** For more jobs. Garbage counts once it is worth reclaiming, as enqueues then wait for it. */
@@ -307,17 +314,19 @@ final class Quota implements Space, SpaceAdmission {
 
   @Override
   public boolean canSpill(long bytes, boolean freesLog) {
-    if (overdrawn && freesLog) {
+    // A node that is overrun applies nothing more, so its log waits for this spill too.
+    boolean logWaits = freesLog || overrun;
+    if (overdrawn && logWaits) {
       // Only outcomes can bring the node within its quota, and they need the log.
       Usage used = usage.get();
       return bytes <= writableOnFileSystem(used) - used.writingBytes();
     }
     if (pinched) {
-      return canWrite(bytes + (freesLog ? 0 : consensus.walSegmentBytes()));
+      return canWrite(bytes + (logWaits ? 0 : consensus.walSegmentBytes()));
     }
     // Compaction has the first claim on the last room, since only it gives room back.
     // Where that room is too little for it, the claim would stop the log for good.
-    boolean yields = needsCompaction() && (!freesLog || canWrite(sizes.fileBytes()));
+    boolean yields = needsCompaction() && (!logWaits || canWrite(sizes.fileBytes()));
     return canWrite(bytes + (yields ? sizes.fileBytes() : 0));
   }
 

@@ -108,17 +108,28 @@ final class Replica implements StateMachine {
   }
 
   /**
-   * A leader waits before it proposes. Any other replica waits here, but only for memory that its
-   * own checkpoints can free: on a full disk, a spill may need the completions that come next.
+   * A leader that serves waits before it proposes. Any other replica waits here, at first only for
+   * memory that its own checkpoints can free: on a full disk, a spill may need the completions that
+   * come next. Once the node is overrun every replica waits, for room on the disk if need be.
    */
   @Override
   public boolean waitsForMemory() {
-    if (leader != null || checkpointer.isFailing()) {
+    if (overrunsMemory()) {
+      return true;
+    }
+    if (leadsOpenShard() || checkpointer.isFailing()) {
       return false;
     }
     return store.isBehindOnErrors()
-        || (!context.quota().hasMemory()
-            && checkpointer.freeableBytes() > context.sizes().memoryBytes() / SMALL_SHARE_PARTS);
+        || (!context.quota().hasMemory() && isLargeShare(checkpointer.freeableBytes()));
+  }
+
+  private boolean overrunsMemory() {
+    return context.quota().isOverrun() && isLargeShare(checkpointer.heldBytes());
+  }
+
+  private boolean isLargeShare(long bytes) {
+    return bytes > context.sizes().memoryBytes() / SMALL_SHARE_PARTS;
   }
 
   @Override
@@ -293,7 +304,9 @@ final class Replica implements StateMachine {
   }
 
   NodeStats.Replica stats(String salvage) {
-    String trouble = group.trouble();
+    boolean stuck = overrunsMemory() && (checkpointer.isFailing() || checkpointer.isOutOfSpace());
+    String trouble =
+        stuck ? "its memory is full, and its disk has no room to free it" : group.trouble();
     if (trouble.isEmpty()) {
       trouble = repair.trouble();
     }

@@ -24,8 +24,11 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** What memory holds of a shard's spilled jobs. */
 public final class ColdJobs {
-  /** The job, its status, its name and its entry in the map. */
-  private static final long BYTES_PER_UNFLUSHED = 300;
+  /**
+   * 300 for the job, its status, its name and its entry in the map, but for their characters. The
+   * rest is for the six changes of the index that its checkpoint gathers.
+   */
+  private static final long BYTES_PER_UNFLUSHED = 800;
 
   private final NavigableMap<Long, SpillFile> filesByFirst = new TreeMap<>();
 
@@ -48,6 +51,7 @@ public final class ColdJobs {
   private long deadCount;
   private long copiedLiveBytes;
   private long unflushedErrorBytes;
+  private long unflushedNameBytes;
 
   public ColdJobs(ColdLanes lanes, long historyBytesMax) {
     this.lanes = lanes;
@@ -223,7 +227,7 @@ public final class ColdJobs {
 
   /** Returns the one that it replaces. */
   public @Nullable JobRef putUnflushed(JobRef job) {
-    unflushedErrorBytes += Status.errorBytesOf(job.status());
+    countUnflushed(job, 1);
     return uncount(unflushed.put(job.sequence(), job));
   }
 
@@ -232,12 +236,19 @@ public final class ColdJobs {
   }
 
   private @Nullable JobRef uncount(@Nullable JobRef job) {
-    unflushedErrorBytes -= job == null ? 0 : Status.errorBytesOf(job.status());
+    if (job != null) {
+      countUnflushed(job, -1);
+    }
     return job;
   }
 
+  private void countUnflushed(JobRef job, long sign) {
+    unflushedErrorBytes += sign * Status.errorBytesOf(job.status());
+    unflushedNameBytes += sign * job.name().sizeBytes();
+  }
+
   public long unflushedMemoryBytes() {
-    return unflushed.size() * BYTES_PER_UNFLUSHED + unflushedErrorBytes;
+    return unflushed.size() * BYTES_PER_UNFLUSHED + 2 * unflushedErrorBytes + unflushedNameBytes;
   }
 
   public long unflushedErrorBytes() {
