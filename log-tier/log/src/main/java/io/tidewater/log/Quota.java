@@ -296,7 +296,8 @@ final class Quota implements Space, SpaceAdmission {
   @Override
   public long writableBytes() {
     Usage used = usage.get();
-    return writableBytes(used) - used.writingBytes();
+    // Only outcomes and compaction can bring an overdrawn node within its quota, and both write.
+    return (overdrawn ? writableOnFileSystem(used) : writableBytes(used)) - used.writingBytes();
   }
 
   /** A kept file takes its room only when the log comes round to it, and needs a new one. */
@@ -318,8 +319,10 @@ final class Quota implements Space, SpaceAdmission {
     boolean logWaits = freesLog || overrun;
     if (overdrawn && logWaits) {
       // Only outcomes can bring the node within its quota, and they need the log.
-      Usage used = usage.get();
-      return bytes <= writableOnFileSystem(used) - used.writingBytes();
+      return canWrite(bytes);
+    }
+    if (overdrawn && bytes > leftOfQuota(usage.get()) - usage.get().writingBytes()) {
+      return false;
     }
     if (pinched) {
       return canWrite(bytes + (logWaits ? 0 : consensus.walSegmentBytes()));

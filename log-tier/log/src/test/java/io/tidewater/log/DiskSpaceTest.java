@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskSpaceTest {
   private static final long QUOTA_BYTES = 4_000_000;
@@ -175,7 +174,6 @@ class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "smaller-quota-never-resumes", withExceptions = AssertionError.class)
   void enqueuesResumeAfterTheQuotaIsLoweredThoughAFewJobsStayInEveryFile() {
     long quotaBytes = QUOTA_BYTES / 2;
     cluster.hosts.forEach(host -> host.drive().refusePunches());
