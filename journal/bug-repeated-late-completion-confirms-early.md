@@ -10,4 +10,4 @@
 
 **Cost.** When a dispatcher is lost, the completions of its last second's leases are confirmed up to 700 ms after it has been written off. Their slots are free meanwhile.
 
-**Test.** `RemovedJobTest.norOnceARepeatOfALateCompletionIsConfirmed` and `norOnceAnUnrecordedLeaseOfALostDispatcherIsConfirmedAsComplete`.
+**Test.** `RemovedJobTest.norOnceARepeatIsConfirmed` and `norOnceAnUnrecordedLeaseOfALostDispatcherIsConfirmedAsComplete`.

@@ -6,14 +6,17 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,11 +25,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A job that waits at a dispatcher is removed at its shard. */
+/** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
   enum Removal {
     CANCEL,
-    LATE_COMPLETION
+    LATE_COMPLETION,
+    REPLACEMENT
   }
 
   private final SmallCluster cluster = new SmallCluster(1);
@@ -39,7 +43,14 @@ class RemovedJobTest {
   }
 
   @ParameterizedTest(name = "{0}, with the shard's leader cut off too: {1}")
-  @CsvSource({"CANCEL,false", "CANCEL,true", "LATE_COMPLETION,false", "LATE_COMPLETION,true"})
+  @CsvSource({
+    "CANCEL,false",
+    "CANCEL,true",
+    "LATE_COMPLETION,false",
+    "LATE_COMPLETION,true",
+    "REPLACEMENT,false",
+    "REPLACEMENT,true"
+  })
   void aDispatcherThatIsCutOffDoesNotStartItOnceThatIsConfirmed(Removal removal, boolean leads) {
     String id = idLedByDispatcher(leads);
     Request request = bufferAndPrepare(removal, id);
@@ -52,16 +63,18 @@ class RemovedJobTest {
     assertNoJobAt(dispatcher);
   }
 
-  @Test
-  void norOnceARepeatOfALateCompletionIsConfirmed() {
+  @ParameterizedTest
+  @EnumSource(names = {"LATE_COMPLETION", "REPLACEMENT"})
+  void norOnceARepeatIsConfirmed(Removal removal) {
     String id = idLedByDispatcher(false);
-    Request request = bufferAndPrepare(Removal.LATE_COMPLETION, id);
+    Request request = bufferAndPrepare(removal, id);
     int leader = shardOf(id).preferredLeader();
     cutOffDispatcher();
     cluster.host(leader).connect(_ -> {}).send(request);
     cluster.world.runFor(20);
 
-    assertThat(cluster.ask(leader, request)).isInstanceOf(WorkerReply.Settled.class);
+    assertThat(cluster.ask(leader, request))
+        .isInstanceOfAny(WorkerReply.Settled.class, ShardReply.Enqueued.class);
     assertNoJobAt(dispatcher);
   }
 
@@ -113,7 +126,15 @@ class RemovedJobTest {
     return switch (removal) {
       case CANCEL -> new ShardRequest.Cancel(1, shardOf(id).id(), SmallCluster.QUEUE, id);
       case LATE_COMPLETION -> completionOf(id, lease);
+      case REPLACEMENT -> delayedReplacementOf(id);
     };
+  }
+
+  private Request delayedReplacementOf(String id) {
+    NewJob job =
+        new NewJob(id, SmallCluster.QUEUE, "a", 3_600_000, 0, Map.of(), new byte[1])
+            .withOptions(0, true);
+    return new ShardRequest.Enqueue(1, shardOf(id).id(), 78, 1, new long[] {1}, List.of(job));
   }
 
   private LeaseToken releaseIntoBuffer(String id) {
