@@ -60,7 +60,7 @@ final class Session {
     leader = relay.leader();
     platform = relay.platform();
     inFlight = relay.inFlight();
-    reports = new Reports(this, leader, inFlight);
+    reports = new Reports(this, relay.sessions(), leader, inFlight);
     credit = new Credit(this, platform.clock(), inFlight, outbox);
     drops = new Drops(inherited);
     hasUnknownJobs = inherited;

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
@@ -93,6 +94,40 @@ class RemovedJobTest {
     assertThat(cluster.ask(shardOf(id).preferredLeader(), completionOf(id, lease)))
         .isInstanceOf(WorkerReply.Settled.class);
     assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  void norOnceTheRunThatTheStandbyGaveItIsConfirmedAsComplete() {
+    LeaseToken lease = leaseAtStandby();
+
+    assertThat(cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.COMPLETE)))
+        .isEqualTo(Outcome.Status.OK);
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "completed-job-starts-at-lost-dispatcher",
+      withExceptions = AssertionError.class)
+  void norOnceThatRunIsRecordedAndItsShardConfirmsIt() {
+    LeaseToken lease = leaseAtStandby();
+    cluster.tellDispatcher(new Outcome(lease, Outcome.Action.EXTEND, "", 60_000));
+
+    assertThat(cluster.tellShard(Outcome.of(lease, Outcome.Action.COMPLETE)))
+        .isEqualTo(Outcome.Status.OK);
+    assertNoJobAt(dispatcher);
+  }
+
+  /** The first dispatcher has the job too. It hears the shard until that gives up on it. */
+  private LeaseToken leaseAtStandby() {
+    String id = idLedByDispatcher(false);
+    cluster.enqueue(id);
+    releaseIntoBuffer(id);
+    IntStream.rangeClosed(1, 3)
+        .forEach(node -> cluster.world.network().cutOneWay(dispatcher, node));
+    int standby = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).get(1);
+    var poll = new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 8_000, 60_000);
+    return ((WorkerReply.Deliveries) cluster.ask(standby, poll)).jobs().getFirst().lease();
   }
 
   @ParameterizedTest
