@@ -277,6 +277,33 @@ final class SubscriptionTest implements Subscription.Listener {
         .containsExactlyInAnyOrder("second", "second", FakeCluster.QUEUE, FakeCluster.QUEUE);
   }
 
+  @ParameterizedTest(name = "after {0} ms, with the first ended: {1}")
+  @CsvSource({"1,false,1", "1,true,2", "600,false,2"})
+  void aSuspectGoesBackWhileAnotherDispatchersHasItsTurn(long millis, boolean ended, int starts) {
+    subscribe();
+    deliverSuspect(first);
+    cluster.run(millis);
+    if (ended) {
+      complete(started.get(0));
+    }
+    deliverSuspect(standby);
+    cluster.run(10);
+
+    assertThat(started).hasSize(starts);
+    assertThat(cluster.take(Report.class))
+        .flatExtracting(report -> report.message().outcomes())
+        .filteredOn(outcome -> outcome.action() == Action.RELEASE)
+        .hasSize(2 - starts);
+  }
+
+  private void deliverSuspect(int dispatcher) {
+    Delivery job = FakeCluster.delivery(dispatcher, ++delivered);
+    var suspect = new Delivery(job.lease(), job.job(), job.leaseMillis(), job.maxRunMillis(), 500L);
+    Arrival<Subscribe> feed = feeds.get(dispatcher);
+    feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), List.of(suspect)));
+    cluster.run(1);
+  }
+
   @Test
   void aNewConnectionNamesTheLastJobThatTheOldOneBrought() {
     subscribe();

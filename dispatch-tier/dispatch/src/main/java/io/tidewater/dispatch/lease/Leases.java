@@ -49,6 +49,7 @@ public final class Leases {
   private final Strays strays;
   private final FaultyWorkers faultyWorkers;
   private final Dropped dropped;
+  private final LateJobs lateJobs;
   private final Losses losses = new Losses();
   private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
@@ -76,6 +77,7 @@ public final class Leases {
     this.strays = strays;
     faultyWorkers = new FaultyWorkers(agenda);
     dropped = new Dropped(memory);
+    lateJobs = new LateJobs(memory);
   }
 
   public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
@@ -107,6 +109,9 @@ public final class Leases {
       lease.endAt(lease.deadline());
     }
     (lease.timed() ? byDeadline : young).add(lease);
+    if (lateJobs.remove(job.key())) {
+      lease.markOnlyLate();
+    }
     taker.fillSlot();
     taker.countLease(lease, 1);
     if (taker.company().size() > 1) {
@@ -132,6 +137,10 @@ public final class Leases {
     }
   }
 
+  public boolean wasOnlyLate(BufferedJob job, long now) {
+    return lateJobs.contains(job.key(), now);
+  }
+
   public NodeStats.LeaseTimes times() {
     return new NodeStats.LeaseTimes(waits.counts(), runs.counts());
   }
@@ -147,6 +156,7 @@ public final class Leases {
     }
     faultyWorkers.tick(now);
     dropped.tick(now);
+    lateJobs.tick(now);
     while (!byDeadline.isEmpty() && byDeadline.first().deadline() <= now) {
       Lease lease = byDeadline.first();
       // A live worker does not renew a lease that already covers the policy's longest run.
@@ -192,8 +202,9 @@ public final class Leases {
   /** Takes a worker's outcome, and sets its status in the answer now or after the verdict. */
   public void receive(Outcome outcome, Answer answer, int index, long now) {
     Lease lease = find(outcome.lease());
-    if (lease == null && outcome.action() != Action.EXTEND) {
+    if ((lease == null || !lease.running()) && outcome.action() != Action.EXTEND) {
       dropped.reported(outcome.lease());
+      lateJobs.reported(outcome, now);
     }
     PendingReport report = lease == null ? null : apply(lease, outcome, now);
     if (report == null) {
@@ -314,6 +325,7 @@ public final class Leases {
     if (outcome.action() == Action.EXTEND) {
       long millis = outcome.millis() == Outcome.BY_POLICY ? lease.lengthMillis() : outcome.millis();
       boolean repeat = lease.extension() != null;
+      lease.markRenewed();
       PendingReport report = extend(lease, now + millis * Nanos.MILLI);
       return repeat ? payForRepeat(report) : report;
     }

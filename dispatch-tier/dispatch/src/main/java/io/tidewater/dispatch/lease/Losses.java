@@ -43,9 +43,9 @@ final class Losses {
     Taker taker = lease.taker();
     // A process that has died may have run more than this dispatcher knows of.
     boolean hadUnseenCompany =
-        !taker.pool().key().polled()
-            && !workerLives(lease, lostAt)
-            && (taker.worker().hasOtherSources() || !lease.isSuspect());
+        taker.pool().key().polled()
+            ? taker.hasOtherSources()
+            : !workerLives(lease, lostAt) && (taker.hasOtherSources() || !lease.isSuspect());
     return hadUnseenCompany ? Loss.SHARED : taker.company().judge(lease, lostAt, now);
   }
 

@@ -70,30 +70,31 @@ public final class Company {
   }
 
   /** How many suspects like this one may start here now, if so many may run together. */
-  public int roomFor(BufferedJob job, int together, long now) {
+  public int roomFor(BufferedJob job, boolean wasOnlyLate, int together, long now) {
     int losses = job.relayed().sharedLosses();
-    if (!takesTurns(losses)) {
+    if (!takesTurns(losses, wasOnlyLate)) {
       return together;
     }
     int room = together;
     for (var each = suspects.reversed().iterator(); room > 0 && each.hasNext(); ) {
       Lease other = each.next();
-      if (takesTurns(other.sharedLosses()) && isInItsTurn(other, now)) {
+      if (takesTurns(other.sharedLosses(), other.wasOnlyLate())
+          && now - other.startedAt() < turnOf(other)) {
         room = other.type().equals(job.type()) && other.sharedLosses() == losses ? room - 1 : 0;
       }
     }
     return room;
   }
 
-  private boolean takesTurns(int losses) {
-    return !mayBeFleet || losses >= LOSSES_TO_TAKE_TURNS;
+  private boolean takesTurns(int losses, boolean wasOnlyLate) {
+    return !mayBeFleet || (losses >= LOSSES_TO_TAKE_TURNS && !wasOnlyLate);
   }
 
   /** The turn has no end once a loss would be charged whatever its company. */
-  private static boolean isInItsTurn(Lease lease, long now) {
-    int repeats = lease.sharedLosses() - Relayed.LOSSES_OF_A_SUSPECT;
+  public static long turnOf(Lease lease) {
     return lease.sharedLosses() >= Relayed.SHARED_LOSSES_MAX
-        || now - lease.startedAt() < TURN << (2 * repeats);
+        ? Long.MAX_VALUE
+        : TURN << (2 * (lease.sharedLosses() - Relayed.LOSSES_OF_A_SUSPECT));
   }
 
   public void noteLoss(Lease lease, long at) {

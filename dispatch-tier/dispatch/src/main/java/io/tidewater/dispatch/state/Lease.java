@@ -37,6 +37,10 @@ public final class Lease extends HeldJob {
   private boolean timed;
 
   private boolean hadCompany;
+  private boolean renewed;
+
+  /** Whether its job's last loss turned out to be no crash. */
+  private boolean wasOnlyLate;
 
   private final Run<Claim> run;
 
@@ -156,7 +160,24 @@ public final class Lease extends HeldJob {
   }
 
   boolean hadCompany() {
-    return hadCompany || (isSuspect() && taker.worker().hasOtherSources());
+    return hadCompany || (isSuspect() && taker.hasOtherSources());
+  }
+
+  /** Notes its worker's extension. A limited job starts only once the first is recorded. */
+  public void markRenewed() {
+    renewed |= token.epoch() == null || recorded;
+  }
+
+  boolean wasRenewed() {
+    return renewed;
+  }
+
+  public void markOnlyLate() {
+    wasOnlyLate = true;
+  }
+
+  boolean wasOnlyLate() {
+    return wasOnlyLate;
   }
 
   public void markRecorded() {

@@ -109,6 +109,15 @@ public final class Taker {
     return poller != null ? poller : worker.company();
   }
 
+  /** Whether its process has said that it may run other dispatchers' jobs too. */
+  public boolean hasOtherSources() {
+    if (poller == null) {
+      return worker.hasOtherSources();
+    }
+    Integer queues = tag == null ? null : tag.queues();
+    return queues != null && (queues > 1 || pool.queue().peers().wide());
+  }
+
   public int slots() {
     return slots;
   }

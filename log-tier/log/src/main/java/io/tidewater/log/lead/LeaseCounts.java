@@ -51,6 +51,8 @@ final class LeaseCounts {
     }
   }
 
+  final KeptSlots kept;
+
   private final ShardLeader leader;
   private final Network network;
 
@@ -60,6 +62,7 @@ final class LeaseCounts {
   LeaseCounts(ShardLeader leader, Network network) {
     this.leader = leader;
     this.network = network;
+    kept = new KeptSlots(leader);
   }
 
   /** Whether a lease that was granted in this epoch may be recorded for the first time. */
@@ -228,6 +231,7 @@ final class LeaseCounts {
                     expireIfLapsed(job);
                     return false;
                   });
+              kept.of(queue).forEach(slot -> open.merge(slot.type(), slot.leases(), Integer::sum));
               var count =
                   new Count(new Hashes(range.firstHash(), range.lastHash()), open, watch.horizon);
               network.send(

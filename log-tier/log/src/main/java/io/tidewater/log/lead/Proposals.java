@@ -248,6 +248,13 @@ public final class Proposals {
 
   void setFence(Fence fence) {
     Proposal proposal = open();
+    for (var each = proposal.fences.iterator(); each.hasNext(); ) {
+      Fence earlier = each.next();
+      if (earlier.queue().equals(fence.queue())) {
+        each.remove();
+        proposal.statusBytes -= earlier.bytesMax();
+      }
+    }
     proposal.fences.add(fence);
     proposal.statusBytes += fence.bytesMax();
     sealIfFull();

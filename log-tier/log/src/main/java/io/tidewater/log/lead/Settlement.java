@@ -66,6 +66,11 @@ public final class Settlement {
       return report != null && report.sharedLoss();
     }
 
+    /** For an extension. A dispatcher records leases by itself too. */
+    boolean showsStart() {
+      return report == null || Boolean.TRUE.equals(report.renewed());
+    }
+
     @Nullable Long leaseMillisOf(Status status) {
       return report != null ? report.leaseMillis() : status.leaseMillis();
     }
@@ -100,8 +105,8 @@ public final class Settlement {
    */
   public boolean tryComplete(JobRef job) {
     JobRef current = proposals.current(job);
-    // Only the outcome's lease tells which version ran.
-    return (current == null || current.version() == null) && completeUnlessRemembered(job);
+    // Only the outcome's lease tells which version ran, or whose slot is now free.
+    return current != null && current.version() == null && completeUnlessRemembered(job);
   }
 
   private boolean completeUnlessRemembered(JobRef job) {
@@ -218,6 +223,9 @@ public final class Settlement {
     } else if (!proposals.owns(key.hash())) {
       result = Outcome.Status.ELSEWHERE;
     } else if (job == null) {
+      if (next.outcome().action() != Outcome.Action.EXTEND) {
+        leader.leaseCounts.kept.free(next.outcome().lease().leaseId());
+      }
       result =
           completes && new Sequences(leader.store).isUsed(key.sequence())
               ? Outcome.Status.OK
@@ -236,12 +244,16 @@ public final class Settlement {
     } else if (!completes) {
       result =
           change(job, next.outcome(), next.source()) ? Outcome.Status.OK : Outcome.Status.STALE;
-    } else if (completeUnlessRemembered(job)) {
-      result = Outcome.Status.OK;
     } else {
-      leader.reads.load(
-          List.of(job), loaded -> completeAndRemember(next, job, loaded.get(job.sequence())));
-      return;
+      if (!job.statusOrInitial().isUnder(next.outcome().lease().leaseId())) {
+        leader.leaseCounts.kept.keep(job);
+      }
+      if (!completeUnlessRemembered(job)) {
+        leader.reads.load(
+            List.of(job), loaded -> completeAndRemember(next, job, loaded.get(job.sequence())));
+        return;
+      }
+      result = Outcome.Status.OK;
     }
     Outcome.Status answer =
         result == Outcome.Status.STALE && ending == null && mayHaveWorked(next)
@@ -402,20 +414,23 @@ public final class Settlement {
         Status leased =
             Versions.beforeRecording(lease, job)
                 .next(State.LEASED, attempt, endsAt, lease.leaseId());
+        leased = hasFormat3() ? leased.withExpiryClockOf(status) : leased;
         if (leader.topology().map().hasFormat(4)) {
           leased = leased.withLeaseLength(source.leaseMillisOf(status));
+          if (attempt == 1 && source.showsStart() && !Versions.isOutdated(lease, job)) {
+            leased = leased.begun();
+          }
         }
         if (source.sharedLoss()) {
           // Without its dispatcher, a suspect would be taken to have run alone.
           leased = leased.withLosses(Math.min(leased.losses(), Relayed.LOSSES_OF_A_SUSPECT - 1));
         }
-        proposals.setStatus(job.with(hasFormat3() ? leased.withExpiryClockOf(status) : leased));
+        proposals.setStatus(job.with(leased));
       }
       case RELEASE -> {
         if (millis > 0) {
-          long dueAt = now + millis + 1;
-          Status snoozed = status.next(State.WAITING, attempt - 1, dueAt, 0);
-          proposals.setStatus(job.with(Versions.held(leader, snoozed, dueAt)));
+          proposals.setStatus(
+              job.with(Versions.snoozed(leader, status, attempt, now + millis + 1)));
         } else if (recorded) {
           proposals.setStatus(job.with(uncharged(status, attempt)));
         }

@@ -53,6 +53,8 @@ paths:
     post:
       operationId: lease
       summary: Lease jobs, as soon as there is one
+      parameters:
+        - {name: Tidewater-Queues, in: header, description: How many queues this process works on. Only for a named worker that extends all its leases, schema: {type: integer, minimum: 1}}
       requestBody:
         content:
           application/json:

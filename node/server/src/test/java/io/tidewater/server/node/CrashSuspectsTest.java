@@ -304,7 +304,6 @@ class CrashSuspectsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "poller-of-two-dispatchers", withExceptions = AssertionError.class)
   void aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher() {
     Topology topology = cluster.node(1).topology();
     ToIntFunction<String> dispatcher = queue -> topology.dispatchersOf(queue, 1).getFirst();
@@ -317,7 +316,7 @@ class CrashSuspectsTest {
     cluster.enqueue("good");
     cluster.enqueue(new NewJob("poison", elsewhere, "a", 0, 0, Map.of(), new byte[1]));
     for (String queue : List.of(SmallCluster.QUEUE, elsewhere)) {
-      WorkerTag tag = WorkerTag.ofPoller(queue, "process", "host", 1);
+      WorkerTag tag = WorkerTag.ofPoller(queue, "process", "host", 1).withQueues(2);
       cluster.ask(
           dispatcher.applyAsInt(queue),
           new WorkerRequest.Poll(1, queue, List.of(), 1, 1_000, LEASE_MILLIS, false, 0, tag));
@@ -328,7 +327,6 @@ class CrashSuspectsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "late-jobs-drain-singly", withExceptions = AssertionError.class)
   void jobsThatAreLateEveryTimeDoNotQueueUpAtTheirAddress() {
     IntStream.range(0, 8).forEach(i -> cluster.enqueue("late-" + i));
     List<Delivery> arrived = new ArrayList<>();
