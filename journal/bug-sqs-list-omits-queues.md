@@ -6,8 +6,6 @@
 
 **Fix.** It waits for every shard, as `GetQueueAttributes` does.
 
-Reading had also shown that it left out queues past the 50,000 or so types that statistics list. With 18,001 types of long names it answered with no queue at all. It now refuses.
+**Cost.** It answers 503 while a shard has no leader.
 
-**Cost.** It answers 503 while a shard has no leader, and `OverLimit` while that many types have jobs.
-
-**Test.** `MissingShardsTest`.
+**Test.** `MissingShardsTest.aListOfQueuesIsWholeOrRefused`.

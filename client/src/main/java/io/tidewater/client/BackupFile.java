@@ -61,8 +61,7 @@ final class BackupFile {
       int attempts,
       long atMillis,
       String lastError,
-      @Extension(123) @Nullable Long heldUntilMillis,
-      @Extension(204) @Nullable Long expiresFromMillis) {
+      @Extension(123) @Nullable Long heldUntilMillis) {
     static Kept of(JobView view, boolean inFormat2) {
       return new Kept(
           view.job(),
@@ -70,8 +69,7 @@ final class BackupFile {
           view.attempts(),
           view.atMillis(),
           view.lastError(),
-          inFormat2 ? view.heldUntilMillis() : null,
-          inFormat2 ? view.expiresFromMillis() : null);
+          inFormat2 ? view.heldUntilMillis() : null);
     }
 
     JobView toView() {
@@ -79,14 +77,7 @@ final class BackupFile {
       // A version's number means nothing in another cluster, whose older nodes would act on it.
       Job plain = job.asVersion(null);
       return new JobView(
-          key,
-          plain,
-          JobView.State.valueOf(state),
-          attempts,
-          atMillis,
-          lastError,
-          heldUntilMillis,
-          expiresFromMillis);
+          key, plain, JobView.State.valueOf(state), attempts, atMillis, lastError, heldUntilMillis);
     }
   }
 

@@ -79,8 +79,7 @@ final class Compression {
           view.attempts(),
           view.atMillis(),
           view.lastError(),
-          view.heldUntilMillis(),
-          view.expiresFromMillis());
+          view.heldUntilMillis());
     } catch (JobFailure e) {
       return view;
     }

@@ -48,7 +48,6 @@ public final class ClientCore {
 
   private final Scheduler scheduler;
   private final Cluster cluster;
-  private final RunningSuspects suspects = new RunningSuspects();
   private final Enqueues enqueues;
   private final Settlements workerOutcomes;
   private final Settlements timedOutcomes;
@@ -131,8 +130,7 @@ public final class ClientCore {
 
   /** Starts a worker. The demand must pass its own check. */
   public Subscription subscribe(Demand demand, Subscription.Listener listener) {
-    Subscription subscription =
-        new Subscription(cluster, workerOutcomes, suspects, demand, listener);
+    Subscription subscription = new Subscription(cluster, workerOutcomes, demand, listener);
     parts.removeIf(part -> part instanceof Subscription old && old.hasEnded());
     parts.add(0, subscription);
     mapWatch.keepFresh();

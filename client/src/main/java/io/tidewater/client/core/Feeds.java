@@ -8,7 +8,6 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
-import io.tidewater.protocol.message.WorkerRequest.LongJobs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Feeds {
   private static final long RETRY_MILLIS = 200;
   private static final long RETRY_WHEN_FULL_MILLIS = 5_000;
-  private static final long LULL_MILLIS = LongRuns.MILLIS_MIN;
+  private static final long LULL_MILLIS = 1_000;
   private static final long RATION_MILLIS = 1_000;
   private static final long RATION_REVIEW_MILLIS = 10;
 
@@ -50,8 +49,6 @@ final class Feeds {
 
     /** The slots in use that this dispatcher knows nothing of. */
     int busyUnknownTo(int dispatcher);
-
-    LongRuns longRuns();
   }
 
   private final Cluster cluster;
@@ -130,7 +127,7 @@ final class Feeds {
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.
       if (!wanted.contains(feed.peer) && (stopping || feed.peer.health() == Peer.Health.UP)) {
-        feed.cancel();
+        feed.resize(0);
       }
     }
     boolean regrouped = !wanted.equals(lastWanted);
@@ -141,27 +138,18 @@ final class Feeds {
       wanted.forEach(peer -> ration(peer.id));
     }
     rationed.keySet().removeIf(node -> owner.busyUnknownTo(node) == 0);
-    LongRuns longRuns = owner.longRuns();
     for (Peer peer : wanted) {
       int free =
           demand.count() - (rationed.containsKey(peer.id) ? owner.busyUnknownTo(peer.id) : 0);
       int share = shares ? (demand.count() + wanted.indexOf(peer)) / wanted.size() : demand.count();
+      int slots = Math.min(free, share);
       Feed feed =
           feeds.stream().filter(f -> f.slots > 0 && f.peer.equals(peer)).findAny().orElse(null);
-      int allowance = shares && feed != null ? towards(feed, share) : share;
-      int slots = Math.max(Math.min(free, allowance), 0);
-      List<Lease> foreign =
-          longRuns.foreignTo(
-              peer.id,
-              demand.count() - allowance,
-              shares ? wanted.size() : 1,
-              node -> lastWanted.stream().noneMatch(other -> other.id == node));
-      LongJobs longJobs = LongRuns.describe(foreign, allowance - slots);
       if (feed != null) {
-        feed.allowance = allowance;
-        feed.resize(slots, longJobs);
+        feed.allowance = shares ? towards(feed, share) : demand.count();
+        feed.resize(Math.max(Math.min(free, feed.allowance), 0));
       } else if (slots > 0 && !refusing.contains(peer.id)) {
-        open(new Feed(peer, slots, longJobs));
+        open(peer, slots);
       }
     }
     shared = shares;
@@ -205,14 +193,8 @@ final class Feeds {
     return !announcement.deadline.isSet();
   }
 
-  /**
-   * When jobs stop coming, one probe tells an empty queue from a way that has been cut. This runs
-   * within a lull's length of every delivery, so it also finds the jobs that have become long.
-   */
+  /** When jobs stop coming, one probe tells an empty queue from a way that has been cut. */
   private void checkLull() {
-    if (!owner.longRuns().leases().isEmpty()) {
-      reconcile();
-    }
     if (cluster.scheduler.now() < deliveredAtMillis + LULL_MILLIS) {
       lull.ringBy(deliveredAtMillis + LULL_MILLIS);
     } else {
@@ -226,8 +208,8 @@ final class Feeds {
     rationed.put(dispatcher, cluster.scheduler.now() + RATION_MILLIS);
   }
 
-  void slotFreed(Lease lease) {
-    if (shrinking || !rationed.isEmpty() || lease.isLong(cluster.scheduler.now())) {
+  void slotFreed() {
+    if (shrinking || !rationed.isEmpty()) {
       rationReview.ringWithin(RATION_REVIEW_MILLIS);
     }
   }
@@ -252,8 +234,8 @@ final class Feeds {
     feeds.clear();
   }
 
-  private void open(Feed feed) {
-    Peer peer = feed.peer;
+  private void open(Peer peer, int slots) {
+    Feed feed = new Feed(peer, slots);
     feeds.add(feed);
     peer.start(feed);
     // A subscription has no reply, but one to the next request shows that it has been read.
@@ -314,38 +296,30 @@ final class Feeds {
     /** Its slots, but for a ration. */
     private int allowance;
 
-    private LongJobs foreign;
     private boolean resized;
     private boolean hasDelivered;
     private boolean toldOfOtherSources;
 
-    Feed(Peer peer, int slots, LongJobs foreign) {
+    Feed(Peer peer, int slots) {
       super(Kind.STREAM);
-      this.foreign = foreign;
       this.peer = peer;
       this.slots = slots;
       allowance = slots;
     }
 
-    void cancel() {
-      resize(0, LongJobs.NONE);
-    }
-
-    void resize(int newSlots, LongJobs newForeign) {
+    void resize(int newSlots) {
       // A queue that widens changes the slots anyway, once a second dispatcher has jobs.
       boolean hasNews = !toldOfOtherSources && cluster.worksOnSeveralQueues();
-      if (slots != 0 && (slots != newSlots || hasNews || !foreign.equals(newForeign))) {
+      if (slots != 0 && (slots != newSlots || hasNews)) {
         slots = newSlots;
-        foreign = newForeign;
         resized = true;
-        followUp(subscribe(id(), List.of(), List.of(), Map.of()));
+        followUp(subscribe(id(), List.of(), List.of()));
       }
     }
 
     @Override
     Message request(long requestId) {
-      return subscribe(
-          requestId, demand.types(), owner.busyAt(peer.id), owner.longRuns().startedBy(peer.id));
+      return subscribe(requestId, demand.types(), owner.busyAt(peer.id));
     }
 
     @Override
@@ -376,7 +350,7 @@ final class Feeds {
       boolean wanted = slots > 0;
       if (resized) {
         // A resize that crossed this reply has opened the subscription again, for every type.
-        cancel();
+        resize(0);
       }
       forget();
       if (!feeds.remove(this)) {
@@ -411,8 +385,7 @@ final class Feeds {
       }
     }
 
-    private Message subscribe(
-        long number, List<String> types, List<LeaseToken> busy, Map<Long, String> busyTypes) {
+    private Message subscribe(long number, List<String> types, List<LeaseToken> busy) {
       toldOfOtherSources = hasOtherSources;
       return new WorkerRequest.Subscribe(
           number,
@@ -422,9 +395,7 @@ final class Feeds {
           demand.leaseMillis(),
           busy,
           demand.tag(),
-          hasOtherSources ? true : null,
-          busyTypes.isEmpty() ? null : busyTypes,
-          foreign.equals(LongJobs.NONE) ? null : foreign);
+          hasOtherSources ? true : null);
     }
   }
 }

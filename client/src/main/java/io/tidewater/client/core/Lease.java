@@ -70,10 +70,6 @@ public final class Lease {
     return receivedAtMillis;
   }
 
-  boolean isLong(long nowMillis) {
-    return nowMillis - receivedAtMillis >= LongRuns.MILLIS_MIN;
-  }
-
   /** Until then its completion may wait for others to share a message with. */
   long slackEndsAtMillis() {
     return slackEndsAtMillis;

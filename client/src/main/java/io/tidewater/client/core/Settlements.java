@@ -151,9 +151,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
     for (Pending pending : fresh) {
       Peer dispatcher = cluster.peer(pending.outcome.lease().dispatcher());
       // A dispatcher is told while its connection lasts, even a silent one: only that frees a slot.
-      // A subscription that is still connecting may have named the lease as busy.
-      if (dispatcher == null
-          || !(dispatcher.isUsable() || dispatcher.isConnected() || dispatcher.hasSubscription())) {
+      if (dispatcher == null || !(dispatcher.isUsable() || dispatcher.isConnected())) {
         carry(pending);
         continue;
       }

@@ -41,7 +41,6 @@ public final class Subscription implements Part {
 
   private final Scheduler scheduler;
   private final Settlements settlements;
-  private final RunningSuspects suspects;
   private final int slots;
   private final Listener listener;
   private final Feeds feeds;
@@ -56,13 +55,7 @@ public final class Subscription implements Part {
   private @Nullable Failure stopCause;
   private boolean ended;
 
-  Subscription(
-      Cluster cluster,
-      Settlements settlements,
-      RunningSuspects suspects,
-      Demand demand,
-      Listener listener) {
-    this.suspects = suspects;
+  Subscription(Cluster cluster, Settlements settlements, Demand demand, Listener listener) {
     this.settlements = settlements;
     this.listener = listener;
     scheduler = cluster.scheduler;
@@ -85,10 +78,9 @@ public final class Subscription implements Part {
   /** Frees the slot and reports the outcome, as often as it takes. Repeats are ignored. */
   public void finish(Lease lease, Outcome.Action action, String error, long millis) {
     if (running.remove(lease)) {
-      suspects.ended(lease);
       held.add(lease, new Outcome(lease.delivery().lease(), action, error, millis), running);
       startExcess();
-      feeds.slotFreed(lease);
+      feeds.slotFreed();
     }
   }
 
@@ -122,7 +114,6 @@ public final class Subscription implements Part {
     if (!ended) {
       stop();
       running.forEach(Lease::lose);
-      running.forEach(suspects::ended);
       running.clear();
       end(new Failure(code, reason, false));
     }
@@ -167,10 +158,6 @@ public final class Subscription implements Part {
   private void startExcess() {
     while (running.size() < slots && !excess.isEmpty()) {
       Lease lease = excess.remove();
-      if (!suspects.admit(lease, scheduler.now())) {
-        release(lease);
-        continue;
-      }
       running.add(lease);
       if (lease.delivery().lease().epoch() == null) {
         start(lease);
@@ -317,12 +304,6 @@ public final class Subscription implements Part {
     @Override
     public int busyUnknownTo(int dispatcher) {
       return (int) running.stream().filter(lease -> lease.dispatcher() != dispatcher).count();
-    }
-
-    @Override
-    public LongRuns longRuns() {
-      long now = scheduler.now();
-      return new LongRuns(running.stream().takeWhile(lease -> lease.isLong(now)).toList());
     }
   }
 }

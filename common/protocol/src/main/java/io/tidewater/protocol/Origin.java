@@ -5,14 +5,7 @@ package io.tidewater.protocol;
  *
  * @param floor the sender's lowest serial that still awaits an answer
  */
-public record Origin(long sender, long floor, long serial, Doubt doubt) {
-  /** What the sender has sent before with no definite answer, and so may yet arrive. */
-  public enum Doubt {
-    NOTHING,
-    OTHER_JOBS,
-    THIS_JOB
-  }
-
+public record Origin(long sender, long floor, long serial) {
   /** Of a job whose producer does not number it. */
-  public static final Origin NONE = new Origin(0, 0, 0, Doubt.NOTHING);
+  public static final Origin NONE = new Origin(0, 0, 0);
 }

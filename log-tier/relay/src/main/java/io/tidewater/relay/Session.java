@@ -60,7 +60,7 @@ final class Session {
     leader = relay.leader();
     platform = relay.platform();
     inFlight = relay.inFlight();
-    reports = new Reports(this, relay.sessions(), leader, inFlight);
+    reports = new Reports(this, leader, inFlight);
     credit = new Credit(this, platform.clock(), inFlight, outbox);
     drops = new Drops(inherited);
     hasUnknownJobs = inherited;
@@ -130,7 +130,7 @@ final class Session {
       }
     }
     holdsOnly(kept);
-    drops.opened(kept.size() < opened.held().size() ? sent + 1 : 0, now());
+    drops.moveTo(kept.size() < opened.held().size() ? sent + 1 : 0, now());
     relay.sessions().changed();
     referrals.forEach(this::sendReferral);
     reportReplaced(kept.stream().mapToLong(Long::longValue).sorted().toArray());
@@ -145,15 +145,11 @@ final class Session {
         .findChanged(
             held,
             found -> {
-              if (round != opened) {
-                return;
-              }
               for (JobRef job : found.values()) {
-                if (job.version() != null || !job.isUnfinished()) {
+                if ((job.version() != null || !job.isUnfinished()) && round == opened) {
                   jobReplaced(job.sequence());
                 }
               }
-              drops.checked(now());
             });
   }
 
@@ -259,7 +255,7 @@ final class Session {
     jobs--;
     busy = true;
     if (tellDispatcher) {
-      oweDrop();
+      drops.sentIn(phase == Phase.OPEN ? sent + 1 : Drops.NEXT_ROUND);
     }
     if (tellDispatcher && phase == Phase.OPEN) {
       credit.refund(outbox.drop(sequence));
@@ -268,14 +264,9 @@ final class Session {
 
   /** The dispatcher is to give the job back, unless it has started. */
   void jobReplaced(long sequence) {
-    oweDrop();
     if (phase == Phase.OPEN) {
       outbox.addReplaced(sequence);
     }
-  }
-
-  private void oweDrop() {
-    drops.sentIn(phase == Phase.OPEN ? sent + 1 : Drops.NEXT_ROUND);
   }
 
   /** A recall lasts for its round, so a new round follows, whose opening shows what is left. */
@@ -290,10 +281,6 @@ final class Session {
   void flush() {
     while (phase == Phase.OPEN && !outbox.isEmpty()) {
       send(outbox.take(leader.shard(), round, ++sent));
-      if (outbox.hasReplaced()) {
-        // They follow the jobs that they may concern, which filled this feed.
-        drops.moveTo(sent + 1, now());
-      }
     }
   }
 

@@ -148,7 +148,6 @@ final class Heartbeats {
   }
 
   void sendTo(int node) {
-    List<Integer> calledOff = tiers.calledOffSplits();
     NodeStats stats = tiers.stats(false);
     sentAtMillis = platform.clock().monotonicMillis();
     last =
@@ -167,8 +166,7 @@ final class Heartbeats {
             replicas.led(),
             tiers.finishedSplits(),
             load.read(sentAtMillis),
-            replicas.shardsKept(),
-            calledOff.isEmpty() ? null : calledOff);
+            replicas.shardsKept());
     deputies.send(node, last);
   }
 

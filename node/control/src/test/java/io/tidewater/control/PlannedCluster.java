@@ -136,7 +136,6 @@ final class PlannedCluster {
             settled,
             Set.of(),
             finished,
-            Set.of(),
             queues,
             slow,
             intake,

@@ -38,7 +38,6 @@ public final class MemoryIndex implements Index {
   private long largestWriteBytes;
   private long formatOneIdBytes;
   private boolean damaged;
-  private @Nullable String oldFolder;
   private byte @Nullable [] keyWithDamagedEnd;
 
   MemoryIndex(Drive drive) {
@@ -286,15 +285,7 @@ public final class MemoryIndex implements Index {
     }
   }
 
-  /** Reads of an index that was set aside fail as those of its folder do. */
-  void liesIn(String folder) {
-    oldFolder = folder;
-  }
-
-  private void checkIntact() throws IOException {
-    if (oldFolder != null) {
-      drive.beforeRead(oldFolder);
-    }
+  private void checkIntact() throws DamagedIndexException {
     if (damaged) {
       throw new DamagedIndexException("the index failed a checksum");
     }

@@ -62,8 +62,7 @@ public final class PendingReport {
     firstSentAt = timesSent++ == 0 ? now : firstSentAt;
     if (outcome.action() != Outcome.Action.EXTEND) {
       boolean isSuspects = outcome.action() == Outcome.Action.EXPIRE && lease.isSuspect();
-      return new Report(
-          id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null, null);
+      return new Report(id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
     return new Report(
@@ -71,8 +70,7 @@ public final class PendingReport {
         new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis),
         lease.hadCompany(),
         null,
-        lease.lengthMillis(),
-        lease.wasRenewed() ? true : null);
+        lease.lengthMillis());
   }
 
   public void await(Answer answer, int index) {

@@ -1,6 +1,5 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -22,7 +21,6 @@ public final class Taker {
   private final long id;
   private final Pool pool;
   private final long admittedAt;
-  private @Nullable Adoptions adoptions;
 
   /** Zero leaves it to each type's policy. */
   private long leaseMillis;
@@ -83,16 +81,6 @@ public final class Taker {
     return pool;
   }
 
-  /** Null until it has had any. */
-  public @Nullable Adoptions adoptions() {
-    return adoptions;
-  }
-
-  public Adoptions openAdoptions(Memory memory) {
-    adoptions = adoptions == null ? new Adoptions(pool, memory) : adoptions;
-    return adoptions;
-  }
-
   public long admittedAt() {
     return admittedAt;
   }
@@ -107,15 +95,6 @@ public final class Taker {
 
   public Company company() {
     return poller != null ? poller : worker.company();
-  }
-
-  /** Whether its process has said that it may run other dispatchers' jobs too. */
-  public boolean hasOtherSources() {
-    if (poller == null) {
-      return worker.hasOtherSources();
-    }
-    Integer queues = tag == null ? null : tag.queues();
-    return queues != null && (queues > 1 || pool.queue().peers().wide());
   }
 
   public int slots() {
@@ -185,7 +164,7 @@ public final class Taker {
     if (Boolean.TRUE.equals(request.hasOtherSources())) {
       worker.noteOtherSources();
     }
-    slots = request.slots() - (request.foreign() == null ? 0 : request.foreign().slotsFilled());
+    slots = request.slots();
     leaseMillis = request.leaseMillis();
   }
 

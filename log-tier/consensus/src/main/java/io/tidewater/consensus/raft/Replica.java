@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -547,12 +546,6 @@ public final class Replica implements Group {
   @Override
   public long heldTerm() {
     return follower.heldTerm();
-  }
-
-  @Override
-  public boolean logHasProposal() {
-    return LongStream.rangeClosed(log.base() + 1, log.last())
-        .anyMatch(index -> log.kindAt(index) == Entry.Kind.PROPOSAL);
   }
 
   @Override

@@ -40,11 +40,6 @@ final class ReplicaRecovery {
   private boolean settledSinceStart;
   private boolean asking;
   private boolean lossLogged;
-
-  /** A settled learner asks only to learn whether it must found the group anew. */
-  private boolean asksToFound;
-
-  private long epochUsedBefore;
   private long nonce;
   private long sinceMillis;
   private long askAtMillis;
@@ -72,8 +67,7 @@ final class ReplicaRecovery {
   }
 
   void tick() {
-    asksToFound &= isLeaderlessLearner();
-    if (isAtEase() && !asksToFound) {
+    if (isSettled() && (replica.leader() != 0 || !isBelowFloor())) {
       asking = false;
       sinceMillis = host.now();
       return;
@@ -152,25 +146,9 @@ final class ReplicaRecovery {
   }
 
   void acceptRisk(long epochUsed) {
-    if (!isAtEase()) {
-      goOnAtRisk(epochUsed);
-    } else if (isLeaderlessLearner()) {
-      // Voters that are all empty leave it to the longest log, which may be this one.
-      asksToFound = true;
-      epochUsedBefore = epochUsed;
-      restart();
+    if (isSettled() && (replica.leader() != 0 || !isBelowFloor())) {
+      return;
     }
-  }
-
-  private boolean isAtEase() {
-    return isSettled() && (replica.leader() != 0 || !isBelowFloor());
-  }
-
-  private boolean isLeaderlessLearner() {
-    return isAtEase() && replica.leader() == 0 && !store.log().membership().isVoter(host.self());
-  }
-
-  private void goOnAtRisk(long epochUsed) {
     RecoveryResponses heard = heard();
     boolean founds = !heard.hasVoter();
     if (founds && (heard.mostAdvanced() != host.self() || !awaited().isEmpty())) {
@@ -235,14 +213,6 @@ final class ReplicaRecovery {
     RecoveryResponses heard = heard();
     SortedSet<Integer> named = heard.latestMembership().named();
     if (named.isEmpty() || !awaited().isEmpty()) {
-      return;
-    }
-    if (asksToFound) {
-      if (isLeaderlessLearner() && !heard.hasVoter()) {
-        goOnAtRisk(epochUsedBefore);
-      }
-      asksToFound = false;
-      asking = false;
       return;
     }
     if (!heard.lostMajority().isEmpty()) {

@@ -52,7 +52,7 @@ final class Sweeps {
     this.lookups = lookups;
     this.stepBytes = stepBytes;
     proposals = leader.proposals;
-    resends = leader.resends;
+    resends = new Resends(leader);
   }
 
   void step(Call call, Sweep request) {

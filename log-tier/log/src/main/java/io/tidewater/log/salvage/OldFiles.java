@@ -2,7 +2,6 @@ package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.log.store.Refill.PastTicks;
-import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
@@ -41,19 +40,13 @@ final class OldFiles {
     movingAtStart = aside.moving();
     shards.addAll(Remains.shardsIn(aside, log));
     shards.removeAll(aside.done());
-    lacksFirstEntries = anyLacksFirstEntries();
+    lacksFirstEntries =
+        shards.stream()
+            .anyMatch(shard ->
+                log.neededCheckpoint(shard) > 0 && Remains.lacksFirstEntries(log, index(), shard));
     if (shards.isEmpty()) {
       aside.delete();
     }
-  }
-
-  private boolean anyLacksFirstEntries() throws IOException {
-    for (int shard : shards) {
-      if (log.neededCheckpoint(shard) > 0 && Remains.lacksFirstEntries(log, index(), shard)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   String name() {
@@ -124,17 +117,17 @@ final class OldFiles {
     }
   }
 
-  private synchronized @Nullable Index index() throws IOException {
+  private synchronized @Nullable Index index() {
     if (!triedIndex && !logOnly) {
+      triedIndex = true;
       try {
         index = aside.openIndex();
-      } catch (DamagedIndexException e) {
+      } catch (IOException e) {
         LOG.warn(
             "Finished jobs in {} may run again, as its index does not open: {}",
             name(),
             e.getMessage());
       }
-      triedIndex = true;
     }
     return index;
   }

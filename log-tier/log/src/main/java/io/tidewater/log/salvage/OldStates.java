@@ -9,12 +9,10 @@ import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
-import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a set-aside log and index can still tell of how one shard's jobs stood. Either may be
- * damaged or behind, so a job counts as finished only if one of them says so. A read that merely
- * fails is thrown. Blocking.
+ * damaged or behind, so a job counts as finished only if one of them says so. Blocking.
  */
 final class OldStates {
   private static final Logger LOG = LoggerFactory.getLogger(OldStates.class);
@@ -61,7 +58,7 @@ final class OldStates {
   private Changes.@Nullable Range loggedRange;
   private long lastEnqueuedAtMillis;
 
-  OldStates(@Nullable Index oldIndex, int shard) throws IOException {
+  OldStates(@Nullable Index oldIndex, int shard) {
     index = oldIndex == null ? null : new ShardIndex(oldIndex, shard);
     try {
       if (index != null) {
@@ -78,7 +75,7 @@ final class OldStates {
         index.slots().recover(filesByFirst.values());
         knowsPlaces = true;
       }
-    } catch (DamagedIndexException e) {
+    } catch (IOException e) {
       LOG.warn("Finished jobs of shard {} may run again: {}", shard, e.getMessage());
     }
   }
@@ -144,10 +141,8 @@ final class OldStates {
       List<Rows.Stored> rows =
           index != null && knowsPlaces ? index.slots().locate(new long[] {sequence}) : List.of();
       return rows.isEmpty() ? null : rows.getFirst().slot();
-    } catch (DamagedIndexException _) {
+    } catch (IOException _) {
       return null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
@@ -244,10 +239,8 @@ final class OldStates {
     try {
       Rows.Stored row = index == null ? null : index.readStatus(sequence);
       return row == null ? null : row.status();
-    } catch (DamagedIndexException _) {
+    } catch (IOException _) {
       return null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -7,14 +7,12 @@ import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.EntryBuilder;
-import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.index.SpillNames;
-import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Index;
@@ -109,13 +107,12 @@ public final class Remains {
   }
 
   /** Whether the index shows that the log starts too late. */
-  static boolean lacksFirstEntries(OldLog log, @Nullable Index index, int shard)
-      throws IOException {
+  static boolean lacksFirstEntries(OldLog log, @Nullable Index index, int shard) {
     try {
       Rows.Shard row = index == null ? null : new ShardIndex(index, shard).readShard();
       return index != null
           && (row == null ? 0 : row.checkpoint().index()) < log.neededCheckpoint(shard);
-    } catch (DamagedIndexException _) {
+    } catch (IOException _) {
       return false;
     }
   }
@@ -273,7 +270,7 @@ public final class Remains {
           case FORGED -> null;
         };
     if (status != null) {
-      jobs.add(status.viewOf(key, record.job()).expiringFrom(ExpiryClock.of(status)));
+      jobs.add(status.viewOf(key, record.job()));
     }
   }
 

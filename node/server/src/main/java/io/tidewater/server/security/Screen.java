@@ -38,8 +38,7 @@ final class Screen {
         seals.seal(delivery.lease(), delivery.job().queue()),
         delivery.job(),
         delivery.leaseMillis(),
-        delivery.maxRunMillis(),
-        delivery.turnMillis());
+        delivery.maxRunMillis());
   }
 
   private static ShardReply.Page page(Token token, ShardReply.Page page) {

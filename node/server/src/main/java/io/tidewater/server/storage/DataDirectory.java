@@ -167,8 +167,7 @@ public final class DataDirectory implements Disk, Closeable {
 
   @Override
   public Index openOldIndex(String folder) throws IOException {
-    OldRocksIndex index =
-        new OldRocksIndex(root.resolve(folder), new PatientReads(this, folder, Thread::sleep));
+    OldRocksIndex index = new OldRocksIndex(root.resolve(folder));
     oldIndexes.put(folder, index);
     return index;
   }

@@ -33,11 +33,7 @@ final class EditAudit {
 
   /** The payload that a lease runs, which for any other kind of job is its first. */
   Submission of(LeaseToken lease, Submission first) {
-    Submission edit = edits.get(Version.of(lease));
-    Check.PAYLOAD_INTACT.require(
-        edit != null || (first.kind != Kind.EDITED && lease.version() == null),
-        () -> "a lease names a payload that was never seen: " + Version.of(lease));
-    return edit != null ? edit : first;
+    return edits.getOrDefault(Version.of(lease), first);
   }
 
   /** A worker has completed it, or it is a dead letter. */

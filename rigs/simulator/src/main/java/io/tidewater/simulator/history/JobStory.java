@@ -21,9 +21,6 @@ final class JobStory {
 
     boolean releaseConfirmed;
 
-    /** Whether a node has heard its worker extend it. */
-    boolean renewed;
-
     /** Whether its handler has started. */
     boolean started;
 

@@ -1,26 +1,10 @@
 package io.tidewater.log.store.entry;
 
-import io.tidewater.protocol.wire.Extension;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one.
- *
- * @param standInBytes the part of the bytes that has a {@link StandInMark}; null for none
- */
-public record Tally(
-    long plain,
-    long timed,
-    long leased,
-    long dead,
-    long remembered,
-    long bytes,
-    @Extension(230) @Nullable Long standInBytes) {
+/** Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one. */
+public record Tally(long plain, long timed, long leased, long dead, long remembered, long bytes) {
   public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0);
-
-  public Tally(long plain, long timed, long leased, long dead, long remembered, long bytes) {
-    this(plain, timed, leased, dead, remembered, bytes, null);
-  }
 
   Tally plus(@Nullable Status status, int length, int sign) {
     Status.State state = status == null ? null : status.state();
@@ -30,8 +14,7 @@ public record Tally(
         leased + (state == Status.State.LEASED ? sign : 0),
         dead + (state == Status.State.DEAD ? sign : 0),
         remembered + (state == Status.State.REMEMBERED ? sign : 0),
-        bytes + (long) sign * length,
-        standInBytesPlus(StandInMark.isOn(status) ? (long) sign * length : 0));
+        bytes + (long) sign * length);
   }
 
   public Tally plus(Tally other) {
@@ -41,8 +24,7 @@ public record Tally(
         leased + other.leased,
         dead + other.dead,
         remembered + other.remembered,
-        bytes + other.bytes,
-        standInBytesPlus(other.bytes - other.jobBytes()));
+        bytes + other.bytes);
   }
 
   public Tally minus(Tally other) {
@@ -52,18 +34,7 @@ public record Tally(
         leased - other.leased,
         dead - other.dead,
         remembered - other.remembered,
-        bytes - other.bytes,
-        standInBytesPlus(other.jobBytes() - other.bytes));
-  }
-
-  private @Nullable Long standInBytesPlus(long more) {
-    long sum = bytes - jobBytes() + more;
-    return sum == 0 ? null : sum;
-  }
-
-  /** What counts against a queue's quota. */
-  public long jobBytes() {
-    return standInBytes == null ? bytes : bytes - standInBytes;
+        bytes - other.bytes);
   }
 
   public long unfinished() {
