@@ -153,7 +153,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 ## Bugs
 
-Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
+Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues). More are open, and [their fixes are set aside](fixes-set-aside.md).
 
 - [A backup missed messages that moved to their dead-letter queue](bug-backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
