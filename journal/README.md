@@ -153,7 +153,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 ## Bugs
 
-Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues). More are open, and [their fixes are set aside](fixes-set-aside.md).
+Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
 
 - [A backup missed messages that moved to their dead-letter queue](bug-backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
@@ -164,7 +164,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A returning node ran out of heap as it caught up](bug-catch-up-out-of-memory.md)
 - [Room that was kept for a compaction stopped the log for good](bug-compaction-claim-stops-log.md)
 - [Concurrent listings ran the node out of heap](bug-concurrent-listings.md)
-- [Hundreds of different writes of one policy at once time out](bug-contended-policy-writes-time-out.md)
+- [Hundreds of different writes of one policy at once timed out](bug-contended-policy-writes-time-out.md)
 - [A copy of a data directory could take its node's place](bug-copy-takes-its-nodes-place.md)
 - [A job was charged, and died, for another job's crash](bug-crash-kills-innocent-job.md)
 - [A step beside a weekday ticks on days that Vixie cron would not](bug-cron-unlike-unix.md)
@@ -187,6 +187,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A clock that went wrong in small steps was followed for good](bug-drifting-clock.md)
 - [An old payload ran long after it was replaced](bug-edit-between-rounds.md)
 - [A job that was edited often never started](bug-edited-job-starves.md)
+- [An embedded node outlived `close()` on an interrupted thread](bug-embedded-node-outlives-close.md)
 - [With `remember_ms`, an empty queue stays at its quota](bug-empty-queue-at-quota.md)
 - [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](bug-enqueue-misreads-lines.md)
 - [An extension cut a long lease short once its dispatcher had died](bug-extend-shortens-after-failover.md)
@@ -211,6 +212,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A concurrency that was set later missed running jobs](bug-late-limit-misses-leases.md)
 - [A late edit undid a pause, and brought back a schedule](bug-late-policy-undoes-newer.md)
 - [A late purge removed jobs that were saved after it had returned](bug-late-purge-deletes-new-jobs.md)
+- [The launcher changed variables of the commands that `work` ran](bug-launcher-changes-variables.md)
 - [Listings that ran at the same time ran the node out of heap](bug-listings-kill-node.md)
 - [Damage in the only log undid every later completion](bug-log-damage-undoes-completions.md)
 - [A look-up missed a job that was being redriven](bug-lookup-during-redrive.md)
@@ -219,7 +221,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Finishing a restore that was cut short ran finished jobs again](bug-merge-reruns-finished-jobs.md)
 - [A merge ran a finished job again if its payload had been replaced](bug-merge-reruns-replaced-job.md)
 - [`/metrics` said `no_workers` for every healthy queue that had a job](bug-metrics-false-no-workers.md)
-- [`tidewater_jobs_running` lacks the leases that outlived their dispatcher](bug-metrics-forget-running-jobs.md)
+- [`tidewater_jobs_running` lacked the leases that outlived their dispatcher](bug-metrics-forget-running-jobs.md)
 - [Two nodes that moved at one restart never found each other](bug-moved-together.md)
 - [A file system with no inodes left stopped enqueues and completions](bug-no-inodes-stops-draining.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](bug-node-batch-starves-renewals.md)

@@ -1,12 +1,16 @@
-# Open: a job that is cancelled while it runs frees its slot at once
+# A job that was cancelled while it ran freed its slot at once
 
 **Found by** reading the caveats of [limits.md](../docs/limits.md).
 
 **How it shows.** Under a `concurrency` of 1, a second job starts while the cancelled one's handler, which learns of it at its next renewal, still runs.
 
-**Cause.** A limit counts the leases in the log, and a cancellation removes the job with its lease.
+**Cause.** A limit counts the leases in the log, and a cancellation removes the job with its lease. So do a purge, and the late completion of an earlier lease.
 
-**Weighed, not built.** The dispatcher could keep the slot, but any new count would free it. A record that stays in the log until the lease ends would be exact, and is a new kind of stored job.
-A wide queue's brief excess over its rate was not looked at.
+**Fix.** From cluster format 4 the shard first notes the lease in the queue's `Fence`, and counts it until its worker reports an end or it would have run out. The dispatcher could not keep the slot, as any new count would free it.
+A stand-in would have been a new kind of stored job, which a count could only find by reading all the others.
 
-**Test.** `LimitFailoverTest.aJobThatIsCancelledWhileItRunsKeepsItsSlotUntilItsWorkerKnows`, expected to fail.
+**Cost.** A worker that drops a cancelled job without a report holds the slot for the rest of the lease. Past 128 such leases in one shard and queue they are merged by type, and held until the last has run out.
+
+**Test.** `LimitFailoverTest.aJobThatIsCancelledWhileItRunsKeepsItsSlotUntilItsWorkerKnows`, and those after it.
+
+**Open.** A purge in a queue that remembers no IDs does not yet note the lease: `Sweeps.remove` must call `KeptSlots.keep`. `LimitFailoverTest.soIsAPurgedOnes` is expected to fail.

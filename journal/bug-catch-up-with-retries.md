@@ -1,7 +1,11 @@
-# A returning node ran out of heap while jobs were failing
+# A returning node fetched every status when a few had changed
 
-**Found by** an independent, model-run test of 5226a23d. With 1,000,000 delayed jobs and 139 failures while it was away, a node ran out of heap in three of three starts.
+**Found by** an independent, model-run test of real nodes.
 
-**Cause and fix.** The crash ended with e39f1ec7, as in [catch-up-out-of-memory](bug-catch-up-out-of-memory.md), whose tests are the only ones for it. The reproduction then passed, with the node ready in 21 s.
+**How it showed.** A million delayed jobs waited, and some 140 failed while a node of 512 MB was away for ten seconds. It then ran out of heap at every start.
 
-**What is left.** A catch-up still [sends too many statuses](bug-split-with-retries.md).
+**Cause.** It was sent the status of every job, as in [the split that never ended](bug-split-with-retries.md), and [did not count them](bug-restart-replays-errors.md) against its memory.
+
+**Fix and cost.** See those two. Counting them ended the crash, and the node was ready in 21 s. With only the changes sent, it was ready in 8 s. Each figure is from one run.
+
+**Test.** `ChangedStatusesTest.aReturningReplicaFetchesTheFewThatFailed`.

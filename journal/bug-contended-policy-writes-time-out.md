@@ -1,9 +1,18 @@
-# Hundreds of different writes of one policy at once time out
+# Hundreds of different writes of one policy at once timed out
 
-**Open.** **Found by** an independent, model-run attempt to break [the fence against late edits](bug-late-policy-undoes-newer.md), which causes it. Of 500 at once, 361 and 386 ended as `unknown` after 15 s. 30 took 2 to 6 s. None had a wrong answer.
+**Found by** an independent, model-run attempt to break [the fence against late edits](bug-late-policy-undoes-newer.md), which caused it. Of 500 at once, 361 and 386 ended as `unknown` after 15 s. None had a wrong answer.
 
-**Cause.** The leader takes one edit of a policy for each version of the map, as it cannot tell another that names the same version from a late copy. The rest fetch the map and try again.
+**Cause.** The leader took one edit of a policy for each version of the map, and sent every refusal through its log, 32 to an entry.
 
-The fence stays, since a late edit undid confirmed pauses. Queueing a client's own edits would not help, as each turn still takes a round of the map. A sender and a serial for each edit would, and has not been built.
+**Fix.** A stale edit is refused at once. Edits that go into one version do not fence each other, as none of them is confirmed yet.
 
-**Test.** `LateEditTest.editsOfOnePolicyThatAreMadeAtOnceNeedNoSecondTry`, which is expected to fail. It shows the refusal, not the timeout.
+| Three bursts of 500, three nodes on four shared cores | Seconds | Failed |
+|---|---|---|
+| 84eb874e | 16.1, 15.6, 11.7 | 315, 28, 0 |
+| Refusing at once | 8.7, 3.7, 3.3 | 0 |
+| Both changes | 2.7, 1.2, 1.4 | 0 |
+
+**Wrong guesses.** We first held that only a name for each call could help. That would let in the late copy of a call that had ended as unknown, which the fence stops.
+The first test wanted an edit to pass whose map was older than a confirmed change. That is just what a late copy looks like, so it was replaced.
+
+**Tests.** `LateEditTest.aStaleEditTakesNoTurnInTheLog` and `editsThatGoIntoOneVersionOfTheMapDoNotFenceEachOther`.

@@ -8,4 +8,6 @@ The rule here is that of POSIX, which has no steps: where both day fields are re
 **Decision: the rule stays, and the manual states it.** Changing it would take ticks away from stored schedules in silence. Changing it for new schedules alone was considered. It needs a stored mark that a backup
 must carry, and would make one expression mean two things in one cluster, so that renaming a schedule moved its ticks. The second half of the reproduction, which expects Vixie's rule, is held to be wrong, and still fails.
 
+A later test found that the library reads `*/1` as `*`, which the manual now says.
+
 **Test.** `CronTicksTest.aStepRestrictsItsDayFieldLikeAList` pins the rule for every hour of a year.

@@ -10,6 +10,5 @@
 since that one may have heard the shard to the last. A new leader waits likewise for the dispatchers that it inherits. A fixed wait of 600 ms was the first idea, but a deposed leader on the dispatcher's own node keeps it going for longer.
 
 **Cost.** One round trip to the dispatcher for a job that is there, and about two seconds while a dispatcher is being lost. One of the last release confirms nothing, so beside it each such reply takes 700 ms.
-A completion in time does not wait, so a job that is rerun after its dispatcher's loss may still start as its first run completes.
 
 **Test.** `RemovedJobTest`.

@@ -1,9 +1,12 @@
-# With `remember_ms`, an empty queue stays at its quota
+# With `remember_ms`, an empty queue stayed at its quota
 
-**Open. Found by** an independent, model-run test. With no job left, every enqueue was refused until the remembered IDs expired.
+**Found by** an independent, model-run test. With no job left, every enqueue was refused until the remembered IDs expired.
 
-**Cause.** A queue's quota sums `Tally.bytes`, which includes the stand-ins of remembered IDs.
+**Cause.** A queue's quota summed `Tally.bytes`, which includes the stand-ins of remembered IDs.
 
-**What a fix needs.** The index stores that sum for each type, and the stand-ins' share cannot be worked out from it, as IDs differ in length. It needs a stored sum of its own, and a recount of old data. Leaving out types with no jobs was considered, but one delayed job would undo that.
+**Fix.** From cluster format 4 a stand-in has a mark, and each type's tally keeps the bytes of those apart. The quota leaves them out. They still count against the node's disk, and in a type's `bytes`.
 
-**Test.** `OutOfRoomTest.rememberedIdsDoNotFillAQueuesQuota`, expected to fail.
+**What it leaves.** IDs that were remembered before `raise-format` count until they expire. The stored sums lack them, and their share cannot be worked out, as IDs differ in length.
+A recount would read every status at a start. Summing without a mark would go wrong as the old ones expire. Leaving out types with no jobs would be undone by one delayed job.
+
+**Tests.** `QueueQuotaTest.rememberedIdsDoNotFillAQueuesQuota` and `jobsGetTheWholeQuotaBesideRememberedIdsThatWereSpilled`. For what is left, `idsRememberedBeforeFormatFourDoNotFillAQueuesQuota`, expected to fail.

@@ -8,4 +8,7 @@
 
 **Tried.** The verdict now waits for the other lease's fate, but only while that one is under a second old. Waiting for any lease would hold a retry, and the answer `stale`, for up to 12 hours. Charging in doubt would kill good jobs, which is worse.
 
+No rule can do both. In the test, the dispatcher hears two polls and then nothing. It hears just the same if the long job kills the process, and then the other must not be charged.
+Only the long lease's next report tells them apart, by when the spared job has run again. A poller that gives each process a name and renews its leases is not affected, as its leases expire only when it dies.
+
 **Test.** `CrashSuspectsTest.aJobThatHangsBesideALongOneAtItsAddressIsCharged`, expected to fail.

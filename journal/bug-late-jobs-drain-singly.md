@@ -12,8 +12,9 @@
 
 **Test.** `CrashSuspectsTest.jobsThatWereOnlyLateDrainInWholeBatches`. `SuspectPollsTest` needed three times the suspects, as they now ran out before its last step.
 
-## Still open: jobs that are late every time
+## Jobs that are late every time
 
 In `chaos --seed 862787 --rate 750` on four shared cores, the last few hundred jobs drained at one to three a second, for about ten minutes. They were probably the kind that outlasts its lease at nearly every first attempt.
-Such jobs are spared at a busy address, reach their fourth loss, and then take turns there, and their groups keep being lost. A late report shows that its worker lived, and could clear a job. That has not been tried.
-`CrashSuspectsTest.jobsThatAreLateEveryTimeDoNotQueueUpAtTheirAddress` is expected to fail.
+Such jobs are spared at a busy address, reach their fourth loss, and then take turns there, and their groups keep being lost.
+A late report shows that its worker lived, so `LateJobs` lets that job's next run skip the turns. Clearing it for good would let it follow a culprit up the count, and resetting its losses would let it be late for ever.
+A job whose worker never reports cannot be told from a culprit, and still takes turns. The test is `CrashSuspectsTest.jobsThatAreLateEveryTimeDoNotQueueUpAtTheirAddress`.

@@ -1,8 +1,11 @@
-# `tidewater_jobs_running` lacks the leases that outlived their dispatcher
+# `tidewater_jobs_running` lacked the leases that outlived their dispatcher
 
-**Open.** It is what is left of [stats-forget-running-jobs](bug-stats-forget-running-jobs.md).
+**Found** while fixing [stats-forget-running-jobs](bug-stats-forget-running-jobs.md).
 
-The statistics take the larger of two counts, one from leaders and one from dispatchers. A scrape is one node's share, and shares are summed, so that does not carry over.
-It needs a count that does not overlap: dispatchers would report only the leases that are not yet on record, and leaders the rest. That has not been built.
+**Cause.** Only dispatchers counted. The statistics take the larger of two counts, but a scrape is one node's share, and shares are summed.
 
-**Test.** `RestartedStatsTest.soDoTheMetrics`, which is expected to fail.
+**Fix.** The two counts no longer overlap: a node reports the recorded leases of the shards that it leads, and its dispatcher's unrecorded ones.
+
+**Cost.** A dispatcher walks its leases for each request for statistics.
+
+**Test.** `RestartedStatsTest.theMetricsCountEachLeaseOnce`.

@@ -1,13 +1,24 @@
-# After a restart, a hung type takes the reserved slots
+# After a restart, a hung type took the reserved slots
 
-**Open.**
+**Fixed for Java workers, and open for pollers.**
 
 **Found by** an independent, model-run test that recorded workers' shares.
 
-**How it shows.** A hung type holds 30 of a worker's 32 slots. After a rolling restart it holds all, and healthy types stop until its jobs end.
+**How it showed.** A hung type held 30 of a worker's 32 slots. After a rolling restart it held all, and healthy types stopped until its jobs ended.
 
-**Cause.** The new dispatcher knows the running jobs only as strays, with no type or age. The hung type is untried there and seems alone, so `Headroom` keeps nothing free.
+**Cause.** The next dispatcher knew nothing of the running jobs' types. A standby was offered all 32 slots, and a restarted dispatcher saw a pool of two. The hung type was untried there and seemed alone, so nothing was kept free.
 
-**Considered, not built.** Keeping the reserve from old backlogs while strays fill a pool. A healthy type whose jobs waited through the failover looks the same, and would be shut out for good. The worker has to name each running job's type and age when it subscribes, and the slot controller has to count them as runs.
+**Fix.** A worker tells each dispatcher the types of its jobs that have run for a second and that this one did not start, or may have forgotten. The slot policy *adopts* them as running jobs, and keeps the reserve while it has any.
+A type counts as slow if it holds over an eighth of the pool in this way, or has an old backlog too. A few stragglers do not condemn a healthy type.
 
-**Test.** `MovedHangTest`, which is expected to fail.
+Cancelling the hung jobs lost the reserve in the same way, with no restart, so a dropped lease of over a second is adopted too.
+
+**Wrong guesses.** That the jobs arrive as strays. That is so only at the same node, and the standby, which is subscribed all along, must be told before it is needed.
+And keeping the reserve from every old backlog: a healthy type whose jobs waited through the failover would be shut out for good.
+
+**Cost.** Up to two small messages to the standby for each job of over a second, and 128 bytes there. A type that is alone leaves a sixteenth of the slots free until the adopted jobs have ended.
+
+**Still open.** A poll says nothing of running jobs, and a poller that hangs sends none, so the next dispatcher takes the pollers that were being kept free for the whole pool. The shards know the leases by type, but not whose they are.
+A hang that began less than a second before the failover, and a worker of an earlier release, are not covered either.
+
+**Tests.** `InheritedHangTest`, `MovedHangTest` and `SubscriptionTest`. `MovedHangTest.pollersKeepTheirReserveAtTheNextDispatcher` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** A replica that does not lead stops applying while the node is over its budget, or while errors wait for the index. Statuses and long IDs count, and tight memory starts a checkpoint of the statuses at once.
 
-It waits only for memory that its own checkpoints can free. Waiting whenever memory is short could deadlock a full disk, where a spill needs the completions that come later in the log. So a replica that cannot spill, or cannot write its index, still applies without a bound.
+It waits only for memory that its own checkpoints can free. Waiting whenever memory is short could deadlock a full disk, where a spill needs the completions that come later in the log. A replica that cannot spill, or cannot write its index, has [a higher bound](bug-full-disk-fills-memory.md).
 
 **Wrong guess.** The first test of errors restarted a replica that had already applied them, and passed without the fix. The test now has it miss them.
 

@@ -2,6 +2,6 @@
 
 **Found by** an independent, model-run test of storage: 1,618 of 40,000 jobs. The scan took a window that failed for zeros, and the file was deleted afterwards.
 
-It has the cause and the fix of [failed-read-erases-jobs](bug-failed-read-erases-jobs.md). Reads of the old index are also tried again, as one that failed would bring finished jobs back.
+It has the cause and the fix of [failed-read-erases-jobs](bug-failed-read-erases-jobs.md). The old index had [the same fault](bug-salvage-gives-up-on-index.md).
 
-**Test.** `FailingReadsTest.readsThatFailInASalvageCostNoJob`. The retries in the old index have none.
+**Test.** `FailingReadsTest.readsThatFailInASalvageCostNoJob`.

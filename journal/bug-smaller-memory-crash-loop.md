@@ -1,7 +1,11 @@
-# A node that was restarted with less memory crashed at each start
+# A node crashed at every start after its memory was lowered
 
-**Found by** an independent, model-run test of 5226a23d. With 1,500,000 jobs waiting, three starts in a row crashed.
+**Found by** an independent, model-run test of real nodes.
 
-**Cause and fix.** The reproduction passes since e39f1ec7, by which a replica waits for memory as it replays its log. See [restart-replays-errors](bug-restart-replays-errors.md).
+**How it showed.** A node took 1.5 million jobs with `--memory 3GB`, and stopped cleanly. With 384 MB, three starts in a row ran out of heap.
 
-**Test.** Its own test, in `FullDiskMemoryTest`, is among [the commits that are set aside](fixes-set-aside.md).
+**Cause.** The log held as many hot jobs as the old memory allowed, and the replay never waited for spills.
+
+**Fix and cost.** See [the restart that replayed errors](bug-restart-replays-errors.md), after which the same run had no crash. [A full disk](bug-full-disk-fills-memory.md) needed more.
+
+**Test.** `FullDiskMemoryTest.aBacklogDrainsAfterARestartWithLessMemory` and `aBacklogDrainsThoughItIsOverANewQuotaAndANewMemory`.

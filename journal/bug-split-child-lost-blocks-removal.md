@@ -1,11 +1,15 @@
-# Two new nodes that die during a split cannot be removed
+# Two new nodes that died during a split could not be removed
 
-**Open. Found by** an independent, model-run test of the core. The child of a split lost two of its three nodes for good. No job was lost, but `node remove` never ended, and the cluster did not balance meanwhile.
+**Found by** an independent, model-run test of the core. The child of a split lost two of its three nodes for good. No job was lost, but `node remove` never ended, and the cluster did not balance meanwhile.
 
-**Cause.** A child is dropped only before its split starts.
+**Cause.** A child was dropped only before its split started. The control group cannot tell whether the parent has given up the range, and if it has, the child may have jobs of its own.
 
-**Why not simply drop it.** The control group cannot tell whether the parent has given up the range. If it has, the child may already have taken jobs of its own. A safe way was designed and not built: take the split out of the map, wait until every voter of the parent knows that and its leader reports a whole range, and only then drop the child.
+**Fix.** The parent decides, in its own log. If most of the child's nodes are down and it still has the whole range, it commits that this child will get nothing, and answers it no more. Its heartbeat then lets the control group drop the child for a fresh one.
 
-**What an operator can do.** Start empty nodes under the dead IDs, and accept the child's loss. A child that has not taken over fetches everything from its parent again.
+The first design took the split out of the map, and waited for every voter of the parent to know. That needed all of them up, and trusted a leader's report of a state that could still change.
 
-**Tests.** `SplitFaultsTest.nodesThatDieWithMostOfANewShardAreRemoved` is expected to fail. The test after it shows the way out.
+**What is left.** This needs cluster format 4. A child that has taken over is a shard like any other, and waits for its nodes or for `accept-risk`. So does one whose split began before an `accept-risk 0`.
+
+**Cost.** A split that is called off copies its jobs again.
+
+**Tests.** `SplitFaultsTest.nodesThatDieWithMostOfANewShardAreRemoved` and `aChildThatReturnsAfterItsSplitWasCalledOffTakesNothing`.

@@ -1,7 +1,15 @@
-# Open: a split does not end while jobs keep failing
+# A split never ended while a few delayed jobs failed
 
-**Found by** an independent, model-run test of 5226a23d. With 1,500,000 delayed jobs and a few thousand failures, no split had ended 150 s after a node joined.
+**Found by** an independent, model-run test of real nodes.
 
-**Cause.** `Sequences.changedSince` sends far more statuses again than have changed.
+**How it showed.** Three nodes of 512 MB held 1.5 million delayed jobs, and about 20 a second failed. A fourth joined, and a healthy member ran out of heap. Once [replicas waited for memory](bug-restart-replays-errors.md) none died, but no split had ended after 150 s.
 
-**Fix, set aside.** With 5adcfa88 both splits ended in 28 s, at 1 to 8 MB of heap for each replica. It and its tests, `ChangedStatusesTest` and `StatusHistoryTest`, are [not in the tree](fixes-set-aside.md). No test shows the bug today.
+**Cause.** A spill knew only the log index of its last changed status. One change made a pass resend the status of every job in that spill, so no pass was shorter than the one before. The last, during which the range takes no jobs, was as long.
+
+**Fix.** `StatusHistory` remembers which cold jobs changed, in runs that grow with their age, so a pass gets at most about twice what has changed. Hot jobs already had an index each, which is now used. Nothing that is stored or sent has changed. The same run now ends both splits in 39 s.
+
+**Not chosen.** An index in each status row would be exact, but a pass would still read every row, so the last one would still grow with the backlog.
+
+**Cost.** Each replica takes up to an eighth of a spill file's size in heap: about 1 MB on the smallest node, and 8 MB at most. A pass from before what the history reaches, or from before the source's own start, resends whole spills as before. So does the first pass of a child's new leader.
+
+**Test.** `ChangedStatusesTest`: after 50 failures a split was sent 1,047 statuses, and a catch-up 2,000. `StatusHistoryTest` has the bounds.

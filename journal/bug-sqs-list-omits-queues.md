@@ -6,6 +6,8 @@
 
 **Fix.** It waits for every shard, as `GetQueueAttributes` does.
 
-**Cost.** It answers 503 while a shard has no leader.
+Reading had also shown that it left out queues past the 50,000 or so types that statistics list. With 18,001 types of long names it answered with no queue at all. It now refuses.
 
-**Test.** `MissingShardsTest.aListOfQueuesIsWholeOrRefused`.
+**Cost.** It answers 503 while a shard has no leader, and `OverLimit` while that many types have jobs.
+
+**Test.** `MissingShardsTest`.

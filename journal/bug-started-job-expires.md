@@ -1,10 +1,16 @@
-# Expiry: late starts of limited jobs, and a begun job that expires (open)
+# Expiry: late starts of limited jobs, and a begun job that expired
 
 **Found by** reading, after `chaos` seed 385413 and a model-run test had seen jobs start about 0.6 s after their expiry.
 
 **Fixed.** A dispatcher checks the expiry when it sends a job, but one under a `concurrency` starts only once its lease is recorded, which a failover puts off. The shard now refuses to record it past the deadline.
 `ExpiryTest.aLimitedJobWhoseLeaseComesToBeRecordedTooLateNeverStarts` shows it. The late jobs that were seen had no limit, so this does not explain them.
 
-**Open.** A job that was begun, and is cut short past its deadline at no cost in attempts, becomes an `expired` dead letter, half done. It can be redriven.
-The shard cannot tell it from a job that went down with a connection, which must expire. A worker's own renewal would prove a start, but not for a job that is cut short before its first, and [expiry.md](expiry.md) chose the rule that users can see.
-No code was tried. `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed` is expected to fail.
+**How the second showed.** A job that was begun, and was cut short past its deadline at no cost in attempts, became an `expired` dead letter, half done.
+
+**Cause.** The shard could not tell it from a job that went down with a connection, which must expire.
+
+**Fix.** A worker's own renewal proves a start, and from cluster format 4 the job's status keeps that. The extension that records a limited lease precedes the start, and does not count. A newer payload can expire again.
+
+**What no fix can tell.** A job that is lost before the cluster has heard from its worker looks just like one that never arrived. The clients first renew after a third of the lease.
+
+**Test.** `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed`, and the three after it.

@@ -5,7 +5,7 @@
 **Cause.** Only dispatchers counted running jobs, and a recorded lease outlives its dispatcher.
 
 **Fix.** Leaders report each type's recorded leases, which they already tally, and `running` is the larger of the two counts. That is exact at rest. Under load it may lack the jobs that began in the last second.
-[The metrics still lack them](bug-metrics-forget-running-jobs.md).
+The metrics [needed another count](bug-metrics-forget-running-jobs.md).
 
 **Cost.** A few bytes for each type with a long lease, in a field that older programs skip.
 

@@ -82,11 +82,8 @@ export class Batcher {
     let open = await this.#try(batch);
     for (let failures = 1; open.length > 0; failures++) {
       await sleep(pauseMs(failures));
-      if (this.#fence) {
-        open = open.filter((item) => !this.#giveUpIfLate(item));
-        // New jobs cannot go ahead of these, so they go with them.
-        if (!this.#fill(open)) return;
-      }
+      // New jobs cannot go ahead of these, so they go with them.
+      if (this.#fence) this.#fill(open);
       const count = open.length;
       open = await this.#try(open);
       if (open.length < count) failures = 0;
@@ -117,7 +114,9 @@ export class Batcher {
   }
 
   /** Returns the items that are to be sent again. */
-  async #try(batch: Item[]): Promise<Item[]> {
+  async #try(items: Item[]): Promise<Item[]> {
+    const batch = this.#fence ? items.filter((item) => !this.#giveUpIfLate(item)) : items;
+    if (batch.length === 0) return [];
     const sentAt = Date.now();
     let verdicts: (Result | TidewaterError)[];
     try {
@@ -144,7 +143,8 @@ export class Batcher {
 
   async #post(batch: Item[]): Promise<(Result | TidewaterError)[]> {
     const body = `{"${this.field}":[${batch.map(({ json }) => json)}]}`;
-    const headers = this.#fence?.headersFor(batch.map(({ serial }) => serial));
+    const serials = batch.map(({ serial }) => serial);
+    const headers = this.#fence?.headersFor(serials, batch.map(({ mayBeDone }) => mayBeDone).lastIndexOf(true) + 1);
     const { results } = await this.nodes.post(`/v1/${this.field}`, body, undefined, {
       headers,
       heard: (reply) => this.#fence?.learn(reply['tidewater-time']),
@@ -161,6 +161,7 @@ export class Batcher {
     }
     if (verdict instanceof Unknown) {
       item.mayBeDone = true;
+      if (this.#fence) this.#fence.inDoubt = true;
       item.resendUntil = Math.min(item.resendUntil, sentAt + RESEND_MS_MAX);
     }
     if (!mayPass(verdict)) {

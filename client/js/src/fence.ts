@@ -7,15 +7,18 @@ export const RESEND_MS_MAX = 180_000;
 export class Fence {
   readonly #sender = randomBytes(8).toString('hex');
   #clockOffsetMs = Date.now() - performance.now();
+  /** Whether any try has had no definite answer. */
+  inDoubt = false;
 
-  /** The serials ascend, and no lower one awaits its result. */
-  headersFor(serials: number[]): Record<string, string> {
+  /** The serials ascend, and no lower one awaits its result. Any of the first `resent` may have been saved. */
+  headersFor(serials: number[], resent: number): Record<string, string> {
     const steps = serials.map((serial, i) => serial - (serials[i - 1] ?? 0));
     while (steps.length > 1 && steps.at(-1) === 1) steps.pop();
     return {
       'tidewater-sender': this.#sender,
       'tidewater-serials': steps.join(),
       'tidewater-time': String(Math.round(performance.now() + this.#clockOffsetMs)),
+      ...(this.inDoubt && { 'tidewater-resent': String(resent) }),
     };
   }
 

@@ -11,6 +11,9 @@ const BLOCKED_MS_MAX = 100;
 const REPORTS_MS_MAX = 500;
 const OWN_NAME = `${process.pid}@${hostname()}`.slice(0, 64);
 
+/** A job of any of these may crash the process, so the cluster must not blame one queue's alone. */
+const queues = new Set<string>();
+
 export interface WorkerOptions {
   queue?: string;
   /** For the list of workers. The default is the process's ID and its host. */
@@ -46,6 +49,7 @@ export class Worker {
   ) {
     this.#slots = options.slots ?? 16;
     if (!(this.#slots >= 1)) throw new NotDone('invalid', `slots must be at least 1, got ${this.#slots}`);
+    queues.add(options.queue ?? 'default');
     this.#warn = options.onWarning ?? ((error) => console.warn(`tidewater: ${error.message}`));
     this.closed = this.#takeJobs()
       .finally(() => this.#finishJobs())
@@ -84,7 +88,8 @@ export class Worker {
     const { queue, leaseMs, name = OWN_NAME } = this.options;
     const types = typeof this.handlers === 'function' ? undefined : Object.keys(this.handlers);
     const request = { queue, worker: name, types, max: this.#slots - this.#runs.size, wait_ms: WAIT_MS, lease_ms: leaseMs };
-    const { jobs = [] } = await this.nodes.post('/v1/leases', JSON.stringify(request), this.#closing.signal);
+    const headers = { 'tidewater-queues': String(queues.size) };
+    const { jobs = [] } = await this.nodes.post('/v1/leases', JSON.stringify(request), this.#closing.signal, { headers });
     return jobs as Delivery[];
   }
 

@@ -103,9 +103,7 @@ class Batcher:
         while again := self._try(batch):
             failures = 1 if len(again) < len(batch) else failures + 1
             time.sleep(pause_s(failures))
-            batch = self._without_late(again) if self._fence else again
-            if not batch:
-                return
+            batch = again
             if self._fence:
                 # New jobs cannot go ahead of these, so they go with them.
                 self._fill(batch)
@@ -132,6 +130,9 @@ class Batcher:
 
     def _try(self, batch: list[_Item]) -> list[_Item]:
         """Returns the items that are to be sent again."""
+        batch = self._without_late(batch) if self._fence else batch
+        if not batch:
+            return []
         sent_at = time.time()
         try:
             verdicts = self._post(batch)
@@ -164,7 +165,8 @@ class Batcher:
 
     def _post(self, batch: list[_Item]) -> list[Verdict]:
         body = b'{"%s":[%s]}' % (self._field.encode(), b",".join(item.text for item in batch))
-        headers = self._fence.headers_for([item.serial for item in batch]) if self._fence else None
+        resent = max((i + 1 for i, item in enumerate(batch) if item.may_be_done), default=0)
+        headers = self._fence.headers_for([item.serial for item in batch], resent) if self._fence else None
         heard = self._fence.learn if self._fence else None
         results = self._nodes.post(f"/v1/{self._field}", body, headers=headers, heard=heard)["results"]
         if len(results) != len(batch):
@@ -177,6 +179,8 @@ class Batcher:
             return verdict
         if isinstance(verdict, Unknown):
             item.may_be_done = True
+            if self._fence:
+                self._fence.in_doubt = True
             item.resend_until = min(item.resend_until, sent_at + RESEND_S_MAX)
         if not verdict.may_pass():
             kind = Unknown if item.may_be_done and verdict.code != "invalid" else NotDone

@@ -15,9 +15,11 @@ class Fence:
     def __init__(self) -> None:
         self._sender = secrets.token_hex(8)
         self._clock_offset = time.time() - time.monotonic()
+        # Whether any try has had no definite answer.
+        self.in_doubt = False
 
-    def headers_for(self, serials: Sequence[int]) -> dict[str, str]:
-        """The serials ascend, and no lower one awaits its result."""
+    def headers_for(self, serials: Sequence[int], resent: int) -> dict[str, str]:
+        """The serials ascend, and no lower one awaits its result. Any of the first `resent` may have been saved."""
         steps = [serial - before for serial, before in zip(serials, [0, *serials])]
         while len(steps) > 1 and steps[-1] == 1:
             steps.pop()
@@ -25,6 +27,7 @@ class Fence:
             "Tidewater-Sender": self._sender,
             "Tidewater-Serials": ",".join(map(str, steps)),
             "Tidewater-Time": str(round((time.monotonic() + self._clock_offset) * 1000)),
+            **({"Tidewater-Resent": str(resent)} if self.in_doubt else {}),
         }
 
     def learn(self, headers: Message) -> None:

@@ -15,6 +15,9 @@ from ._signals import on_stop_signals
 
 WAIT_MS = 15_000
 
+# A job of any of these may crash the process, so the cluster must not blame one queue's alone.
+_queues: set[str] = set()
+
 
 class Worker:
     """Takes jobs while it has free slots, and runs each handler on a thread."""
@@ -30,6 +33,7 @@ class Worker:
     ) -> None:
         if slots < 1:
             raise NotDone("invalid", f"slots must be at least 1, got {slots}")
+        _queues.add(demand["queue"])
         self._nodes = nodes
         self._outcomes = outcomes
         self._handlers = handlers
@@ -95,7 +99,9 @@ class Worker:
             if self._stopping.is_set():
                 return
             try:
-                for delivery in self._nodes.post("/v1/leases", request, self._stopping)["jobs"]:
+                headers = {"Tidewater-Queues": str(len(_queues))}
+                reply = self._nodes.post("/v1/leases", request, self._stopping, headers=headers)
+                for delivery in reply["jobs"]:
                     self._start(Run(delivery, self._outcomes, self._forget))
                 failures = 0
             except TidewaterError as error:

@@ -61,7 +61,8 @@ final class BackupFile {
       int attempts,
       long atMillis,
       String lastError,
-      @Extension(123) @Nullable Long heldUntilMillis) {
+      @Extension(123) @Nullable Long heldUntilMillis,
+      @Extension(204) @Nullable Long expiresFromMillis) {
     static Kept of(JobView view, boolean inFormat2) {
       return new Kept(
           view.job(),
@@ -69,7 +70,8 @@ final class BackupFile {
           view.attempts(),
           view.atMillis(),
           view.lastError(),
-          inFormat2 ? view.heldUntilMillis() : null);
+          inFormat2 ? view.heldUntilMillis() : null,
+          inFormat2 ? view.expiresFromMillis() : null);
     }
 
     JobView toView() {
@@ -77,7 +79,14 @@ final class BackupFile {
       // A version's number means nothing in another cluster, whose older nodes would act on it.
       Job plain = job.asVersion(null);
       return new JobView(
-          key, plain, JobView.State.valueOf(state), attempts, atMillis, lastError, heldUntilMillis);
+          key,
+          plain,
+          JobView.State.valueOf(state),
+          attempts,
+          atMillis,
+          lastError,
+          heldUntilMillis,
+          expiresFromMillis);
     }
   }
 

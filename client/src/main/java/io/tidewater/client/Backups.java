@@ -8,8 +8,10 @@ import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,9 +25,12 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +103,10 @@ public final class Backups {
     readLast.stream().sorted().forEach(targets::add);
     for (String queue : targets) {
       export.add(Selections.queue(queue), Set.of());
+    }
+    if (!inFormat2 && admin.topology().map().hasFormat(4)) {
+      // Jobs may since have got waits that this file cannot hold.
+      throw new IOException("the cluster's format was raised during the backup; take it again");
     }
     BackupFile.write(out, new BackupFile.End(export.written));
     return new Summary(export.written, export.damaged);
@@ -174,13 +183,6 @@ public final class Backups {
     BackupFile.Start start = BackupFile.readStart(in);
     checkTarget(start, merge);
 
-    // These come first, so that no job runs outside its limits.
-    start.limits().forEach(admin::putLimit);
-    start
-        .policies()
-        .forEach((name, policy) ->
-            admin.changePolicy(name.queue(), name.type(), PolicyChange.restoring(policy)));
-
     long sender = new SecureRandom().nextLong();
     Restores restores =
         engine.await(
@@ -193,6 +195,11 @@ public final class Backups {
           jobs -> {
             String digest = digestSoFar(in);
             if (!done.covers(digest)) {
+              // Settings come first, so that no job runs outside its limits. A merge that goes on
+              // from a later part leaves them as they have been set since.
+              if (done.isAtStart()) {
+                restoreSettings(start);
+              }
               engine.await(() -> engine.call(core -> restores.save(jobs)));
             }
             done.reached(digest);
@@ -200,6 +207,9 @@ public final class Backups {
             progress.accept(restored[0]);
           });
       done.checkEnd();
+      if (done.isAtStart()) {
+        restoreSettings(start);
+      }
       start.schedules().forEach(admin::putSchedule);
     } catch (IOException | RuntimeException e) {
       try {
@@ -211,6 +221,51 @@ public final class Backups {
     }
     done.clear();
     return restored[0];
+  }
+
+  private void restoreSettings(BackupFile.Start start) {
+    start.limits().forEach(admin::putLimit);
+    Map<TypeName, Policy> present = admin.policies();
+    // Those that shrink make room for the others.
+    keepingPauses(start.policies(), present).entrySet().stream()
+        .sorted(Comparator.comparingLong(each -> growthOf(each, present)))
+        .forEachOrdered(each ->
+            admin.changePolicy(
+                each.getKey().queue(),
+                each.getKey().type(),
+                PolicyChange.restoring(each.getValue())));
+  }
+
+  private static Map<TypeName, Policy> keepingPauses(
+      Map<TypeName, Policy> restored, Map<TypeName, Policy> present) {
+    Map<TypeName, Policy> kept = new HashMap<>(restored);
+    kept.replaceAll((name, policy) ->
+        Boolean.TRUE.equals(present.getOrDefault(name, Policy.EMPTY).paused())
+            ? policy.withPaused(true)
+            : policy);
+    return kept;
+  }
+
+  private static long growthOf(
+      Map.Entry<TypeName, Policy> restored, Map<TypeName, Policy> present) {
+    TypeName name = restored.getKey();
+    return PolicyChange.bytesOf(name, restored.getValue())
+        - PolicyChange.bytesOf(name, present.getOrDefault(name, Policy.EMPTY));
+  }
+
+  private void checkRoomFor(Map<TypeName, Policy> restored) {
+    Map<TypeName, Policy> merged = new HashMap<>(admin.policies());
+    merged.putAll(keepingPauses(restored, merged));
+    long bytes =
+        merged.entrySet().stream()
+            .filter(each -> !each.getKey().queue().equals(PolicyChange.RESTORE_QUEUE))
+            .mapToLong(each -> PolicyChange.bytesOf(each.getKey(), each.getValue()))
+            .sum();
+    if (bytes > PolicyChange.POLICY_BYTES_MAX) {
+      throw refusal(
+          "the cluster's policies and the backup's would take %d bytes of at most %d; delete some"
+              .formatted(bytes, PolicyChange.POLICY_BYTES_MAX));
+    }
   }
 
   private static MessageDigest sha256() {
@@ -244,6 +299,7 @@ public final class Backups {
             throw refusal("the policy for " + name.queue() + "/" + name.type() + ": " + problem);
           }
         });
+    checkRoomFor(start.policies());
     if (!start.limits().isEmpty()
         || !start.schedules().isEmpty()
         || start.policies().values().stream().anyMatch(set -> set.expiresInMillis() != null)) {

@@ -72,7 +72,13 @@ public final class BulkOperation {
 
   /** The future gives the number of jobs, once it has ended or been stopped. */
   public CompletableFuture<Long> start() {
-    if (started.compareAndSet(false, true)) {
+    if (!started.compareAndSet(false, true)) {
+      return result;
+    }
+    boolean deletes = operation == Operation.PURGE || operation == Operation.DELETE_DEAD;
+    if (deletes && !dryRun) {
+      RestoreProgress.forgetAll(new AsyncAdmin(engine)).thenRun(() -> engine.run(this::step));
+    } else {
       engine.run(this::step);
     }
     return result;

@@ -79,7 +79,8 @@ final class Compression {
           view.attempts(),
           view.atMillis(),
           view.lastError(),
-          view.heldUntilMillis());
+          view.heldUntilMillis(),
+          view.expiresFromMillis());
     } catch (JobFailure e) {
       return view;
     }

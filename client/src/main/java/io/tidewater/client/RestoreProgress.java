@@ -5,6 +5,7 @@ import io.tidewater.protocol.PolicyChange;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -44,6 +45,22 @@ final class RestoreProgress {
     earlier = Objects.requireNonNullElse(admin.policy(QUEUE, source).own().labels(), Map.of());
   }
 
+  /**
+   * For a purge, after which a merge must not take the jobs that are gone for finished. A client
+   * that may not do this, or cannot just now, still purges.
+   */
+  static CompletableFuture<?> forgetAll(AsyncAdmin admin) {
+    return admin
+        .policies()
+        .thenCompose(policies ->
+            CompletableFuture.allOf(
+                policies.keySet().stream()
+                    .filter(name -> name.queue().equals(QUEUE))
+                    .map(name -> admin.changePolicy(QUEUE, name.type(), PolicyChange.DELETE))
+                    .toArray(CompletableFuture<?>[]::new)))
+        .handle((done, failure) -> true);
+  }
+
   /** Whether the next part, which ends with this digest, has been restored before. */
   boolean covers(String digest) throws OtherBackupException {
     if (parts == 0 && digest.equals(earlier.get("first"))) {
@@ -54,6 +71,10 @@ final class RestoreProgress {
       throw new OtherBackupException();
     }
     return parts < partsToSkip;
+  }
+
+  boolean isAtStart() {
+    return parts == 0;
   }
 
   /** The cluster has, or has had, every job up to here. */

@@ -81,7 +81,10 @@ final class Run {
   /** What becomes of the job, now that its handler has returned. Null if it is complete. */
   @Nullable JobFailure failureOfReturn() {
     // A handler that was told to stop may return with its work half done.
-    return reason() != null || job.wasToldLost() ? failureOf(JobFailure.retry(OVERRAN)) : null;
+    if (reason() != null || job.wasToldLost()) {
+      return failureOf(JobFailure.retry(OVERRAN));
+    }
+    return leftInterrupted() ? JobFailure.retry("the handler returned while interrupted") : null;
   }
 
   /** What becomes of the job, now that its handler has thrown this. */

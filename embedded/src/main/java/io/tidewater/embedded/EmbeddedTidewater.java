@@ -77,13 +77,19 @@ public final class EmbeddedTidewater implements AutoCloseable {
   /** Stops the node and deletes its data. */
   @Override
   public synchronized void close() {
-    client.abort();
-    client.close();
-    server.close();
+    // A test that has timed out is interrupted, and must still leave no node behind.
+    boolean interrupted = Thread.interrupted();
     try {
+      client.abort();
+      client.close();
+      server.close();
       Folders.delete(config.data());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

@@ -88,6 +88,16 @@ final class HandlersTest {
   }
 
   @Test
+  void anInterruptFromElsewhereFailsTheAttempt() throws Exception {
+    enqueue("returns");
+    var threads = Executors.newCachedThreadPool();
+    worker().executor(task -> threads.execute(task)).onAny(this::returnWhenInterrupted).start();
+    take(ran, 1);
+    threads.shutdownNow();
+    assertThat(confirmed.take()).isEqualTo("FAIL OK");
+  }
+
+  @Test
   void aHandlerThatReturnsWhenItOverrunsFailsItsJob() throws Exception {
     limitRuns();
     String id = enqueue("hangs");

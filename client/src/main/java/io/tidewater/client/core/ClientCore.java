@@ -48,6 +48,7 @@ public final class ClientCore {
 
   private final Scheduler scheduler;
   private final Cluster cluster;
+  private final RunningSuspects suspects = new RunningSuspects();
   private final Enqueues enqueues;
   private final Settlements workerOutcomes;
   private final Settlements timedOutcomes;
@@ -130,7 +131,8 @@ public final class ClientCore {
 
   /** Starts a worker. The demand must pass its own check. */
   public Subscription subscribe(Demand demand, Subscription.Listener listener) {
-    Subscription subscription = new Subscription(cluster, workerOutcomes, demand, listener);
+    Subscription subscription =
+        new Subscription(cluster, workerOutcomes, suspects, demand, listener);
     parts.removeIf(part -> part instanceof Subscription old && old.hasEnded());
     parts.add(0, subscription);
     mapWatch.keepFresh();

@@ -147,7 +147,7 @@ final class Cluster {
     }
     return rankings.computeIfAbsent(
         new Place(queue, Math.floorMod(spread, topology.widthOf(queue))),
-        place -> topology.dispatchersOf(queue, place.spread()));
+        place -> topology.withLastResorts(topology.dispatchersOf(queue, place.spread())));
   }
 
   /** A gateway may be asked for any number of queues. */

@@ -82,7 +82,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   }
 
   String newIdFor(NewJob job) {
-    return homes.nextId(ClientCore.bytesOf(job));
+    return homes.nextId(job.queue(), ClientCore.bytesOf(job));
   }
 
   private void enqueue(

@@ -8,6 +8,7 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.protocol.message.WorkerRequest.LongJobs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Feeds {
   private static final long RETRY_MILLIS = 200;
   private static final long RETRY_WHEN_FULL_MILLIS = 5_000;
-  private static final long LULL_MILLIS = 1_000;
+  private static final long LULL_MILLIS = LongRuns.MILLIS_MIN;
   private static final long RATION_MILLIS = 1_000;
   private static final long RATION_REVIEW_MILLIS = 10;
 
@@ -49,6 +50,8 @@ final class Feeds {
 
     /** The slots in use that this dispatcher knows nothing of. */
     int busyUnknownTo(int dispatcher);
+
+    LongRuns longRuns();
   }
 
   private final Cluster cluster;
@@ -127,7 +130,7 @@ final class Feeds {
     for (Feed feed : feeds) {
       // A silent dispatcher keeps its subscription: it is most likely just pausing.
       if (!wanted.contains(feed.peer) && (stopping || feed.peer.health() == Peer.Health.UP)) {
-        feed.resize(0);
+        feed.cancel();
       }
     }
     boolean regrouped = !wanted.equals(lastWanted);
@@ -138,18 +141,27 @@ final class Feeds {
       wanted.forEach(peer -> ration(peer.id));
     }
     rationed.keySet().removeIf(node -> owner.busyUnknownTo(node) == 0);
+    LongRuns longRuns = owner.longRuns();
     for (Peer peer : wanted) {
       int free =
           demand.count() - (rationed.containsKey(peer.id) ? owner.busyUnknownTo(peer.id) : 0);
       int share = shares ? (demand.count() + wanted.indexOf(peer)) / wanted.size() : demand.count();
-      int slots = Math.min(free, share);
       Feed feed =
           feeds.stream().filter(f -> f.slots > 0 && f.peer.equals(peer)).findAny().orElse(null);
+      int allowance = shares && feed != null ? towards(feed, share) : share;
+      int slots = Math.max(Math.min(free, allowance), 0);
+      List<Lease> foreign =
+          longRuns.foreignTo(
+              peer.id,
+              demand.count() - allowance,
+              shares ? wanted.size() : 1,
+              node -> lastWanted.stream().noneMatch(other -> other.id == node));
+      LongJobs longJobs = LongRuns.describe(foreign, allowance - slots);
       if (feed != null) {
-        feed.allowance = shares ? towards(feed, share) : demand.count();
-        feed.resize(Math.max(Math.min(free, feed.allowance), 0));
+        feed.allowance = allowance;
+        feed.resize(slots, longJobs);
       } else if (slots > 0 && !refusing.contains(peer.id)) {
-        open(peer, slots);
+        open(new Feed(peer, slots, longJobs));
       }
     }
     shared = shares;
@@ -193,8 +205,14 @@ final class Feeds {
     return !announcement.deadline.isSet();
   }
 
-  /** When jobs stop coming, one probe tells an empty queue from a way that has been cut. */
+  /**
+   * When jobs stop coming, one probe tells an empty queue from a way that has been cut. This runs
+   * within a lull's length of every delivery, so it also finds the jobs that have become long.
+   */
   private void checkLull() {
+    if (!owner.longRuns().leases().isEmpty()) {
+      reconcile();
+    }
     if (cluster.scheduler.now() < deliveredAtMillis + LULL_MILLIS) {
       lull.ringBy(deliveredAtMillis + LULL_MILLIS);
     } else {
@@ -208,8 +226,8 @@ final class Feeds {
     rationed.put(dispatcher, cluster.scheduler.now() + RATION_MILLIS);
   }
 
-  void slotFreed() {
-    if (shrinking || !rationed.isEmpty()) {
+  void slotFreed(Lease lease) {
+    if (shrinking || !rationed.isEmpty() || lease.isLong(cluster.scheduler.now())) {
       rationReview.ringWithin(RATION_REVIEW_MILLIS);
     }
   }
@@ -234,8 +252,8 @@ final class Feeds {
     feeds.clear();
   }
 
-  private void open(Peer peer, int slots) {
-    Feed feed = new Feed(peer, slots);
+  private void open(Feed feed) {
+    Peer peer = feed.peer;
     feeds.add(feed);
     peer.start(feed);
     // A subscription has no reply, but one to the next request shows that it has been read.
@@ -296,30 +314,38 @@ final class Feeds {
     /** Its slots, but for a ration. */
     private int allowance;
 
+    private LongJobs foreign;
     private boolean resized;
     private boolean hasDelivered;
     private boolean toldOfOtherSources;
 
-    Feed(Peer peer, int slots) {
+    Feed(Peer peer, int slots, LongJobs foreign) {
       super(Kind.STREAM);
+      this.foreign = foreign;
       this.peer = peer;
       this.slots = slots;
       allowance = slots;
     }
 
-    void resize(int newSlots) {
+    void cancel() {
+      resize(0, LongJobs.NONE);
+    }
+
+    void resize(int newSlots, LongJobs newForeign) {
       // A queue that widens changes the slots anyway, once a second dispatcher has jobs.
       boolean hasNews = !toldOfOtherSources && cluster.worksOnSeveralQueues();
-      if (slots != 0 && (slots != newSlots || hasNews)) {
+      if (slots != 0 && (slots != newSlots || hasNews || !foreign.equals(newForeign))) {
         slots = newSlots;
+        foreign = newForeign;
         resized = true;
-        followUp(subscribe(id(), List.of(), List.of()));
+        followUp(subscribe(id(), List.of(), List.of(), Map.of()));
       }
     }
 
     @Override
     Message request(long requestId) {
-      return subscribe(requestId, demand.types(), owner.busyAt(peer.id));
+      return subscribe(
+          requestId, demand.types(), owner.busyAt(peer.id), owner.longRuns().startedBy(peer.id));
     }
 
     @Override
@@ -350,7 +376,7 @@ final class Feeds {
       boolean wanted = slots > 0;
       if (resized) {
         // A resize that crossed this reply has opened the subscription again, for every type.
-        resize(0);
+        cancel();
       }
       forget();
       if (!feeds.remove(this)) {
@@ -385,7 +411,8 @@ final class Feeds {
       }
     }
 
-    private Message subscribe(long number, List<String> types, List<LeaseToken> busy) {
+    private Message subscribe(
+        long number, List<String> types, List<LeaseToken> busy, Map<Long, String> busyTypes) {
       toldOfOtherSources = hasOtherSources;
       return new WorkerRequest.Subscribe(
           number,
@@ -395,7 +422,9 @@ final class Feeds {
           demand.leaseMillis(),
           busy,
           demand.tag(),
-          hasOtherSources ? true : null);
+          hasOtherSources ? true : null,
+          busyTypes.isEmpty() ? null : busyTypes,
+          foreign.equals(LongJobs.NONE) ? null : foreign);
     }
   }
 }

@@ -2,6 +2,8 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.UUID;
@@ -32,6 +34,9 @@ final class HomeShards {
   /** Even among ten thousand shards, this many tries next to never all miss. */
   private static final int TRIES_MAX = 1 << 18;
 
+  /** 2^64 over the golden ratio. Any run of its multiples covers the hashes evenly. */
+  private static final long GOLDEN_STEP = 0x9E3779B97F4A7C15L;
+
   private static final class Home {
     final int shard;
     final long sinceMillis;
@@ -51,6 +56,7 @@ final class HomeShards {
   private final ArrayDeque<Home> homes = new ArrayDeque<>();
 
   private int runBytes;
+  private long spread;
 
   /** The salt keeps two clients apart even if their generators overlap. */
   HomeShards(Cluster cluster, long salt, IntToLongFunction delayMillis) {
@@ -60,7 +66,12 @@ final class HomeShards {
   }
 
   /** A version 4 UUID, for a job of this size. */
-  String nextId(int bytes) {
+  String nextId(String queue, int bytes) {
+    Topology topology = cluster.topology();
+    if (!topology.map().policies().isEmpty()
+        && topology.policyOf(queue, TypeName.ANY).queueQuotaBytes() > 0) {
+      return spreadId();
+    }
     if (runBytes == 0 || runBytes >= RUN_BYTES || homes.isEmpty()) {
       beginRun();
     }
@@ -82,6 +93,17 @@ final class HomeShards {
   /** For a shard that has refused a job, which another might have taken. */
   void leave(int shard) {
     homes.removeIf(home -> home.shard == shard);
+  }
+
+  /** Each shard holds only its share of a queue's quota, which a stay at one home could use up. */
+  private String spreadId() {
+    for (int choice = 1; choice <= CHOICES_MAX; choice++) {
+      ClusterMap.Shard shard = cluster.topology().shardOf((salt + ++spread * GOLDEN_STEP) >>> 1);
+      if (shard != null && leaderOf(shard) != null) {
+        return idOn(shard);
+      }
+    }
+    return anyId();
   }
 
   private void beginRun() {

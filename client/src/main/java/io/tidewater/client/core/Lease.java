@@ -70,6 +70,10 @@ public final class Lease {
     return receivedAtMillis;
   }
 
+  boolean isLong(long nowMillis) {
+    return nowMillis - receivedAtMillis >= LongRuns.MILLIS_MIN;
+  }
+
   /** Until then its completion may wait for others to share a message with. */
   long slackEndsAtMillis() {
     return slackEndsAtMillis;

@@ -151,7 +151,9 @@ final class Settlements extends Batcher<Settlements.Pending> {
     for (Pending pending : fresh) {
       Peer dispatcher = cluster.peer(pending.outcome.lease().dispatcher());
       // A dispatcher is told while its connection lasts, even a silent one: only that frees a slot.
-      if (dispatcher == null || !(dispatcher.isUsable() || dispatcher.isConnected())) {
+      // A subscription that is still connecting may have named the lease as busy.
+      if (dispatcher == null
+          || !(dispatcher.isUsable() || dispatcher.isConnected() || dispatcher.hasSubscription())) {
         carry(pending);
         continue;
       }

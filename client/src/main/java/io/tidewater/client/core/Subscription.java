@@ -41,6 +41,7 @@ public final class Subscription implements Part {
 
   private final Scheduler scheduler;
   private final Settlements settlements;
+  private final RunningSuspects suspects;
   private final int slots;
   private final Listener listener;
   private final Feeds feeds;
@@ -55,7 +56,13 @@ public final class Subscription implements Part {
   private @Nullable Failure stopCause;
   private boolean ended;
 
-  Subscription(Cluster cluster, Settlements settlements, Demand demand, Listener listener) {
+  Subscription(
+      Cluster cluster,
+      Settlements settlements,
+      RunningSuspects suspects,
+      Demand demand,
+      Listener listener) {
+    this.suspects = suspects;
     this.settlements = settlements;
     this.listener = listener;
     scheduler = cluster.scheduler;
@@ -78,9 +85,10 @@ public final class Subscription implements Part {
   /** Frees the slot and reports the outcome, as often as it takes. Repeats are ignored. */
   public void finish(Lease lease, Outcome.Action action, String error, long millis) {
     if (running.remove(lease)) {
+      suspects.ended(lease);
       held.add(lease, new Outcome(lease.delivery().lease(), action, error, millis), running);
       startExcess();
-      feeds.slotFreed();
+      feeds.slotFreed(lease);
     }
   }
 
@@ -114,6 +122,7 @@ public final class Subscription implements Part {
     if (!ended) {
       stop();
       running.forEach(Lease::lose);
+      running.forEach(suspects::ended);
       running.clear();
       end(new Failure(code, reason, false));
     }
@@ -158,6 +167,10 @@ public final class Subscription implements Part {
   private void startExcess() {
     while (running.size() < slots && !excess.isEmpty()) {
       Lease lease = excess.remove();
+      if (!suspects.admit(lease, scheduler.now())) {
+        release(lease);
+        continue;
+      }
       running.add(lease);
       if (lease.delivery().lease().epoch() == null) {
         start(lease);
@@ -304,6 +317,12 @@ public final class Subscription implements Part {
     @Override
     public int busyUnknownTo(int dispatcher) {
       return (int) running.stream().filter(lease -> lease.dispatcher() != dispatcher).count();
+    }
+
+    @Override
+    public LongRuns longRuns() {
+      long now = scheduler.now();
+      return new LongRuns(running.stream().takeWhile(lease -> lease.isLong(now)).toList());
     }
   }
 }

@@ -7,6 +7,8 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
@@ -268,6 +270,25 @@ final class EnqueuesTest {
     for (int shard = 1; shard <= 6; shard++) {
       assertThat(Collections.frequency(shards, shard)).isBetween(350, 650);
     }
+  }
+
+  @Test
+  void aBurstOfGeneratedIdsFillsEveryShardsShareOfAQueuesQuotaAlike() {
+    cluster.grow(10);
+    cluster.policies =
+        Map.of(
+            new TypeName(FakeCluster.QUEUE, TypeName.ANY), Policy.EMPTY.withQueueQuota(5L << 20));
+    cluster.publish(10, Map.of());
+    enqueue("first", 10);
+    answer(cluster.expect(Enqueue.class, 10), EnqueueResult.SAVED);
+    IntStream.range(0, 400).forEach(i -> enqueue("", 100));
+    cluster.run(20);
+    int[] jobsByShard = new int[10];
+    for (Arrival<Enqueue> batch : cluster.take(Enqueue.class)) {
+      jobsByShard[batch.message().shard() - 1] += batch.message().jobs().size();
+    }
+    assertThat(IntStream.of(jobsByShard).boxed().toList())
+        .allMatch(jobs -> Math.abs(jobs - 40) <= 3);
   }
 
   private List<Integer> shardsOfJobs(int count, int bytes, int slowShard) {

@@ -8,7 +8,9 @@ import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
@@ -101,6 +103,9 @@ final class FakeCluster implements Dialer, Clock {
   private int nodes = 3;
   private long nowMillis = -5_000;
 
+  /** For maps that are published from now on. */
+  Map<TypeName, Policy> policies = Map.of();
+
   /** One shard, led by node 1. */
   FakeCluster() {
     publish(1, Map.of());
@@ -135,7 +140,7 @@ final class FakeCluster implements Dialer, Clock {
             members,
             List.of(1),
             shards,
-            Map.of(),
+            policies,
             widths,
             List.of(),
             List.of(),

@@ -277,6 +277,33 @@ final class SubscriptionTest implements Subscription.Listener {
         .containsExactlyInAnyOrder("second", "second", FakeCluster.QUEUE, FakeCluster.QUEUE);
   }
 
+  @ParameterizedTest(name = "after {0} ms, with the first ended: {1}")
+  @CsvSource({"1,false,1", "1,true,2", "600,false,2"})
+  void aSuspectGoesBackWhileAnotherDispatchersHasItsTurn(long millis, boolean ended, int starts) {
+    subscribe();
+    deliverSuspect(first);
+    cluster.run(millis);
+    if (ended) {
+      complete(started.get(0));
+    }
+    deliverSuspect(standby);
+    cluster.run(10);
+
+    assertThat(started).hasSize(starts);
+    assertThat(cluster.take(Report.class))
+        .flatExtracting(report -> report.message().outcomes())
+        .filteredOn(outcome -> outcome.action() == Action.RELEASE)
+        .hasSize(2 - starts);
+  }
+
+  private void deliverSuspect(int dispatcher) {
+    Delivery job = FakeCluster.delivery(dispatcher, ++delivered);
+    var suspect = new Delivery(job.lease(), job.job(), job.leaseMillis(), job.maxRunMillis(), 500L);
+    Arrival<Subscribe> feed = feeds.get(dispatcher);
+    feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), List.of(suspect)));
+    cluster.run(1);
+  }
+
   @Test
   void aNewConnectionNamesTheLastJobThatTheOldOneBrought() {
     subscribe();
@@ -385,6 +412,46 @@ final class SubscriptionTest implements Subscription.Listener {
     feed.answer(new WorkerReply.Move(feed.message().subscription(), other));
     Arrival<Subscribe> moved = cluster.expect(Subscribe.class, 5);
     assertThat(List.of(moved.node(), moved.message().slots())).containsExactly(other, 1);
+  }
+
+  @Test
+  void aStandbyIsToldOfLongJobsAndOfTheirEnds() {
+    subscribe();
+    deliver(first, 1);
+    Arrival<Subscribe> told = cluster.expect(Subscribe.class, 1_100);
+    assertThat(told.node()).isEqualTo(standby);
+    assertThat(told.message().foreign()).isEqualTo(new WorkerRequest.LongJobs(Map.of("t", 1), 1));
+
+    complete(started.get(0));
+    assertThat(cluster.expect(Subscribe.class, 20).message().foreign()).isNull();
+  }
+
+  @Test
+  void aJobThatEndsWhileASubscriptionIsConnectingFreesItsSlotThere() {
+    cluster.publish(1, Map.of(FakeCluster.QUEUE, 3));
+    subscribe();
+    Arrival<Subscribe> feed = feeds.values().iterator().next();
+    Delivery job = FakeCluster.delivery(feed.node(), 1);
+    long number = feed.message().subscription();
+    feed.answer(
+        new WorkerReply.Deliveries(
+            number, List.of(new Delivery(job.lease(), job.job(), 600_000, 600_000))));
+    feed.answer(new WorkerReply.Move(number, feed.node() % 3 + 1));
+    // The connection that it has left is closed meanwhile.
+    cluster.run(5_000);
+    Arrival<Subscribe> away = cluster.take(Subscribe.class).get(0);
+
+    cluster.paused.add(feed.node());
+    away.answer(new WorkerReply.Move(away.message().subscription(), feed.node()));
+    cluster.run(1_000);
+    complete(started.get(0));
+    cluster.run(10);
+    cluster.paused.clear();
+    cluster.run(10);
+
+    assertThat(cluster.take(Subscribe.class))
+        .anyMatch(back -> back.node() == feed.node() && !back.message().busy().isEmpty());
+    assertThat(cluster.take(Report.class)).extracting(Arrival::node).containsExactly(feed.node());
   }
 
   @Test

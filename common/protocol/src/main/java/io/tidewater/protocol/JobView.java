@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param atMillis when it is due, its recorded lease ends, it died, or its ID is forgotten
  * @param heldUntilMillis only for a restore: the end of a snooze or a backoff, which the delay of a
  *     later payload may outlast
+ * @param expiresFromMillis only for a restore: what its expiry counts from, if not {@code atMillis}
  */
 public record JobView(
     JobKey key,
@@ -18,9 +19,25 @@ public record JobView(
     int attempts,
     long atMillis,
     String lastError,
-    @Extension(value = 122, advisory = true) @Nullable Long heldUntilMillis) {
+    @Extension(value = 122, advisory = true) @Nullable Long heldUntilMillis,
+    @Extension(value = 203, advisory = true) @Nullable Long expiresFromMillis) {
   public JobView(JobKey key, Job job, State state, int attempts, long atMillis, String lastError) {
-    this(key, job, state, attempts, atMillis, lastError, null);
+    this(key, job, state, attempts, atMillis, lastError, null, null);
+  }
+
+  public JobView(
+      JobKey key,
+      Job job,
+      State state,
+      int attempts,
+      long atMillis,
+      String lastError,
+      @Nullable Long heldUntilMillis) {
+    this(key, job, state, attempts, atMillis, lastError, heldUntilMillis, null);
+  }
+
+  public JobView expiringFrom(@Nullable Long millis) {
+    return new JobView(key, job, state, attempts, atMillis, lastError, heldUntilMillis, millis);
   }
 
   /** A job in its first second of running still shows as {@code DISPATCHED}. */

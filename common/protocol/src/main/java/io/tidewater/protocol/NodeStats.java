@@ -150,6 +150,7 @@ public record NodeStats(
    * A type as a dispatcher sees it.
    *
    * @param oldestDueAtMillis of the buffered jobs; 0 if there is none
+   * @param recorded those of the running jobs that their leaders count too, in one node's figures
    */
   public record DispatchType(
       TypeName name,
@@ -157,7 +158,22 @@ public record NodeStats(
       int running,
       long meanRunMicros,
       long oldestDueAtMillis,
-      Cause cause) {}
+      Cause cause,
+      @Extension(value = 161, advisory = true) @Nullable Integer recorded) {
+    public DispatchType(
+        TypeName name,
+        int buffered,
+        int running,
+        long meanRunMicros,
+        long oldestDueAtMillis,
+        Cause cause) {
+      this(name, buffered, running, meanRunMicros, oldestDueAtMillis, cause, null);
+    }
+
+    public int unrecordedLeases() {
+      return recorded == null ? running : running - recorded;
+    }
+  }
 
   /** Why a type's jobs are waiting. */
   public enum Cause {

@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Extension;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +25,17 @@ public record PolicyChange(
   /** An unfinished restore keeps its place in a policy of this queue. */
   public static final String RESTORE_QUEUE = "tidewater.restore";
 
+  /** All policies together, so that the map fits in a frame. Those of that queue count apart. */
+  public static final long POLICY_BYTES_MAX = 3 << 20;
+
   public static final PolicyChange DELETE = new PolicyChange(Policy.EMPTY, List.of(Field.values()));
 
   private static final int RETRIES_MAX = 1_000;
   private static final int LABEL_CHARS_MAX = 32 << 10;
+
+  private static final Codec<NamedPolicy> POLICIES = Codec.of(NamedPolicy.class);
+
+  private record NamedPolicy(TypeName name, Policy policy) {}
 
   /** The fields of a {@link Policy}. */
   public enum Field {
@@ -56,6 +64,11 @@ public record PolicyChange(
   /** Sets a policy to just what a backup has. */
   public static PolicyChange restoring(Policy policy) {
     return new PolicyChange(policy, DELETE.clear, null, true);
+  }
+
+  /** What a policy counts toward {@link #POLICY_BYTES_MAX}. */
+  public static long bytesOf(TypeName name, Policy policy) {
+    return policy.equals(Policy.EMPTY) ? 0 : POLICIES.encode(new NamedPolicy(name, policy)).length;
   }
 
   /** A compare-and-set. */

@@ -256,6 +256,18 @@ public final class Topology {
     return ranked;
   }
 
+  /**
+   * Adds the nodes that are draining or slow to the end of a ranking of dispatchers. Jobs go there
+   * only while no other answers, as the map takes long to say that a node is down.
+   */
+  public List<Integer> withLastResorts(List<Integer> ranked) {
+    List<Integer> all = new ArrayList<>(ranked);
+    map.members().stream()
+        .filter(member -> member.dispatch() && !member.down() && !dispatchers.contains(member.id()))
+        .forEach(member -> all.add(member.id()));
+    return all;
+  }
+
   private Seats seatsOf(String queue) {
     return widthOf(queue) == 1 ? seat(queue) : wideQueues.computeIfAbsent(queue, this::seat);
   }

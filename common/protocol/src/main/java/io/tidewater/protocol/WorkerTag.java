@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +10,23 @@ import org.jspecify.annotations.Nullable;
  * @param name may be empty
  * @param address empty, unless a gateway speaks for the worker
  * @param slots all that it has, however it divides them among dispatchers
+ * @param queues how many its process works on. Only a poller that renews all its leases says so
  */
-public record WorkerTag(long id, String name, String address, int slots) {
+public record WorkerTag(
+    long id,
+    String name,
+    String address,
+    int slots,
+    @Extension(value = 212, advisory = true) @Nullable Integer queues) {
   private static final int CHARS_MAX = 64;
+
+  public WorkerTag(long id, String name, String address, int slots) {
+    this(id, name, address, slots, null);
+  }
+
+  public WorkerTag withQueues(@Nullable Integer count) {
+    return new WorkerTag(id, name, address, slots, count);
+  }
 
   /** A poller has no connection of its own, so those of one name at one address count as one. */
   public static WorkerTag ofPoller(String queue, String name, String address, int max) {

@@ -6,6 +6,7 @@ import io.tidewater.dispatch.catalog.Catalog;
 import io.tidewater.dispatch.catalog.Listings;
 import io.tidewater.dispatch.feed.Intake;
 import io.tidewater.dispatch.feed.Sessions;
+import io.tidewater.dispatch.lease.EarlierLeases;
 import io.tidewater.dispatch.lease.Leases;
 import io.tidewater.dispatch.lease.Outbox;
 import io.tidewater.dispatch.lease.Strays;
@@ -33,6 +34,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,7 @@ public final class Dispatcher implements Component {
   private final Gossip gossip;
   private final Expiries expiries;
   private final Leases leases;
+  private final EarlierLeases earlierLeases;
   private final Outbox outbox;
   private final Scheduler scheduler;
   private final Intake intake;
@@ -86,6 +89,7 @@ public final class Dispatcher implements Component {
     long firstLeaseId = platform.random().nextLong(1L << 62);
     gossip = new Gossip(platform.self(), platform.network(), catalog, agenda);
     leases = new Leases(platform.self(), clock, firstLeaseId, memory, agenda, strays);
+    earlierLeases = new EarlierLeases(leases);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher, expiries);
@@ -97,6 +101,7 @@ public final class Dispatcher implements Component {
 
   public void topologyChanged(Topology topology) {
     catalog.topologyChanged(topology, now());
+    earlierLeases.topologyChanged();
     gossip.topologyChanged(now());
   }
 
@@ -138,6 +143,7 @@ public final class Dispatcher implements Component {
     tickedAt = now;
     sessions.tick(now);
     leases.tick(now);
+    earlierLeases.tick();
     workers.tick(now);
     catalog.tick(now);
     listings.tick();
@@ -201,7 +207,13 @@ public final class Dispatcher implements Component {
   public List<NodeStats.DispatchType> typeStats() {
     long now = now();
     List<NodeStats.DispatchType> stats = new ArrayList<>();
-    catalog.forEachType(type -> stats.add(TypeStats.of(type, now)));
+    Map<JobType, Integer> recorded = new HashMap<>();
+    leases.forEachRunning(lease -> {
+      if (lease.recorded()) {
+        recorded.merge(lease.type(), 1, Integer::sum);
+      }
+    });
+    catalog.forEachType(type -> stats.add(TypeStats.of(type, recorded.get(type), now)));
     return stats;
   }
 

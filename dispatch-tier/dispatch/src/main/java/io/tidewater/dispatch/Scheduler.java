@@ -38,7 +38,7 @@ final class Scheduler {
     this.leases = leases;
     this.outbox = outbox;
     this.prefetcher = prefetcher;
-    suspects = new Suspects(this::startSuspect);
+    suspects = new Suspects(this::startSuspect, leases);
   }
 
   void tick() {

@@ -7,12 +7,13 @@ import io.tidewater.dispatch.state.JobType;
 import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a type to an operator. */
 final class TypeStats {
   private TypeStats() {}
 
-  static DispatchType of(JobType type, long now) {
+  static DispatchType of(JobType type, @Nullable Integer recorded, long now) {
     double runTime = 0;
     for (Claim claim : type.claims()) {
       runTime = Math.max(runTime, claim.flow().meanRun());
@@ -24,7 +25,8 @@ final class TypeStats {
         type.running(),
         (long) (runTime / 1_000),
         oldest == null ? 0 : oldest.relayed().dueAtMillis(),
-        causeOf(type, now));
+        causeOf(type, now),
+        recorded);
   }
 
   private static Cause causeOf(JobType type, long now) {

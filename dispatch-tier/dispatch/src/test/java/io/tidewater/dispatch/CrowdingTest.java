@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hundreds of shards, and more queues, workers or types than dispatch memory has records for. */
 class CrowdingTest {
@@ -86,6 +87,21 @@ class CrowdingTest {
 
     assertThat(jobs).allMatch(job -> job.finished && job.starts == 1);
     assertThat(rig.node(1).peakBytes).isLessThanOrEqualTo(4 * MEMORY);
+  }
+
+  @Test
+  @ExpectedToFail(value = "workers-beyond-memory-take-turns", withExceptions = AssertionError.class)
+  void everyQueueIsServedWithinASecondThoughTheirWorkersDoNotAllFit() {
+    var rig = new Rig(1, 4 * MEMORY, 1, 0);
+    for (int i = 0; i < 100; i++) {
+      new FakeWorker(rig, "queue" + i, List.of(), 2, false, FakeWorker.sleeping(rig, 1));
+      addShard(rig, "queue" + i);
+    }
+    rig.runMillis(10_000);
+    List<FakeJob> jobs = rig.shards.stream().map(shard -> shard.enqueue("mail", 100, 0)).toList();
+    rig.runMillis(1_000);
+
+    assertThat(jobs).allMatch(job -> job.finished);
   }
 
   @ParameterizedTest(name = "{0} slots")

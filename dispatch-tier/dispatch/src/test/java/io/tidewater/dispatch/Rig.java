@@ -65,6 +65,7 @@ final class Rig implements Clock {
   private final IssuerHost issuer = new IssuerHost(this);
   private Definitions definitions = Definitions.NONE;
   private int width;
+  private int drained;
   private long eventsMade;
 
   Rig(long seed, long memoryBytes, int width, int shardCount) {
@@ -109,6 +110,12 @@ final class Rig implements Clock {
     List.copyOf(shards).forEach(FakeShard::followMap);
   }
 
+  /** The node is no longer a dispatcher. */
+  void drain(int node) {
+    drained = node;
+    setWidth(width);
+  }
+
   void setLimit(String name, Limit limit) {
     definitions = new Definitions(Map.of(name, limit), Map.of());
     publishTopology();
@@ -145,7 +152,7 @@ final class Rig implements Clock {
   private void publishTopology() {
     List<ClusterMap.Member> members =
         nodes.stream()
-            .map(node -> new ClusterMap.Member(node.id, "", "", "", false, true))
+            .map(node -> new ClusterMap.Member(node.id, "", "", "", false, node.id != drained))
             .toList();
     topology =
         new Topology(

@@ -54,6 +54,7 @@ record Scenario(
                 of("mixed-sizes"),
                 of("retry-storm"),
                 of("burst"),
+                of("delays"),
                 isolation("any-fleet-few-types").at(0.002),
                 isolation("any-fleet-few-types").at(0.008),
                 isolation("any-fleet-few-types").at(0.03),

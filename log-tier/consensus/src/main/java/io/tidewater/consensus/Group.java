@@ -88,6 +88,9 @@ public interface Group {
    */
   long heldTerm();
 
+  /** Whether the log, from where it now starts, has an entry for the machine. */
+  boolean logHasProposal();
+
   /** Whether an operator has let the group go on at a risk since that term, as far as is known. */
   boolean acceptedLossSince(long term);
 

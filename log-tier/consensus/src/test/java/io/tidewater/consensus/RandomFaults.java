@@ -55,7 +55,8 @@ final class RandomFaults {
       // It will not cut a damaged log that it cannot copy, and must recover once it has room.
       cluster
           .host(node)
-          .mayStopOn(failure -> failure.getCause() instanceof SetAside.NoRoomException);
+          .mayStopOn(failure ->
+              failure.getCause() instanceof SetAside.NoRoomException && !hasRoomToCopyLog(node));
       // A sync that failed in a storm may stop its node only after the calm has begun.
       cluster
           .host(node)
@@ -74,6 +75,13 @@ final class RandomFaults {
       }
       calm();
     }
+  }
+
+  private boolean hasRoomToCopyLog(int node) {
+    Drive drive = cluster.host(node).drive();
+    long logBytes =
+        drive.fileSizes().subMap("wal", "wam").values().stream().mapToLong(s -> s).sum();
+    return drive.usableBytes() >= logBytes;
   }
 
   private void strike(int node) {

@@ -31,6 +31,17 @@ class RandomFaultsTest {
     assertThat(one.world().fingerprint()).isEqualTo(other.world().fingerprint());
   }
 
+  @Test
+  void theRunsMeetDisksThatReallyAreFull() {
+    assertThat(LongStream.rangeClosed(1, 150).anyMatch(RandomFaultsTest::meetsAFullDisk)).isTrue();
+  }
+
+  private static boolean meetsAFullDisk(long seed) {
+    RandomFaults run = new RandomFaults(seed);
+    run.run();
+    return run.world().counts().containsKey("write refused by a full disk");
+  }
+
   static @Nullable String failureOf(long seed) {
     try {
       RandomFaults run = new RandomFaults(seed);

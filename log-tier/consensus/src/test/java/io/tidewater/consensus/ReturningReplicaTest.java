@@ -236,6 +236,40 @@ class ReturningReplicaTest {
   }
 
   @Seeds
+  void aRestartedReplicaNeverSeemsCaughtUpBeforeItIs(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.commit(1, 500, 4_000);
+    cluster.host(C).crash();
+    cluster.commit(1, 500, 4_000);
+    cluster.host(C).start();
+
+    assertSeemsBehindUntilLevel(cluster);
+  }
+
+  @Seeds
+  void aReplicaThatWasCutOffNeverSeemsCaughtUpBeforeItIs(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.commit(1, 5, 100);
+    cluster.world.network().cut(A, C);
+    cluster.world.network().cut(B, C);
+    cluster.commit(1, 500, 4_000);
+    cluster.await("C misses its leader", () -> cluster.replica(C).leader() == 0, 5_000);
+    cluster.world.network().heal();
+
+    assertSeemsBehindUntilLevel(cluster);
+  }
+
+  private static void assertSeemsBehindUntilLevel(Cluster cluster) {
+    long missed = cluster.replica(A).applied().index();
+    cluster.await(
+        "C reports no trouble",
+        () -> cluster.host(C).isUp() && cluster.replica(C).trouble().isEmpty(),
+        5_000);
+    // The last window of the 500 entries that it missed may still be on its way to the disk.
+    assertThat(cluster.replica(C).applied().index()).isGreaterThan(missed - 100);
+  }
+
+  @Seeds
   void aKilledReplicaWaitsForThePeerThatIsDown(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     cluster.host(C).crash();

@@ -6,6 +6,7 @@ import io.tidewater.consensus.Room;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageDetours;
+import io.tidewater.log.lead.HashRange;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.Departures;
@@ -39,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -136,7 +138,8 @@ public final class LogTier implements Component {
 
   /** Whether an open replica that the map does not list here is known to be needed no longer. */
   public boolean mayRemove(int shard) {
-    return departures.isReleased(shard, Objects.requireNonNull(groups.get(shard)));
+    boolean storesJobs = Objects.requireNonNull(replicas.get(shard)).storedBelow() > 1;
+    return departures.isReleased(shard, Objects.requireNonNull(groups.get(shard)), storesJobs);
   }
 
   /** Deletes a replica that has left its group for good. */
@@ -207,12 +210,33 @@ public final class LogTier implements Component {
         .toList();
   }
 
+  /** The children that the shards led here will never give a range to. */
+  public List<Integer> calledOffSplits() {
+    return policies.topology().map().splits().stream()
+        .filter(split -> rangeLed(split.parent()).filter(range -> range.isRidOf(split)).isPresent())
+        .map(ClusterMap.Split::child)
+        .toList();
+  }
+
+  private Optional<HashRange> rangeLed(int shard) {
+    return Optional.ofNullable(replicas.get(shard))
+        .flatMap(Replica::openLeader)
+        .map(ShardLeader::hashRange);
+  }
+
   public void topologyChanged(Topology topology) {
     policies = new Policies(topology);
     salvage.beforeOpening();
   }
 
   public void receive(int from, LogMessage message) {
+    if (message instanceof LogMessage.PageRequest request
+        && request.asker() != request.shard()
+        && rangeLed(request.shard())
+            .filter(range -> range.hasCalledOff(request.asker()))
+            .isPresent()) {
+      return;
+    }
     if (message instanceof LogMessage.Page page && detours.passOn(page)) {
       return;
     }

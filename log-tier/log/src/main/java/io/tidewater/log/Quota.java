@@ -61,6 +61,7 @@ final class Quota implements Space, SpaceAdmission {
   private long freeBytes;
   private boolean full;
   private boolean hasMemory;
+  private boolean overrun;
   private boolean worthCompacting;
 
   Quota(
@@ -225,7 +226,8 @@ final class Quota implements Space, SpaceAdmission {
         worthCompacting
             && used.garbageBytes() > -freeBytes
             && sizes.fileBytes() <= writableBytes(used);
-    if (used.hotMemoryBytes() > 2 * sizes.memoryBytes() && !full) {
+    overrun = used.hotMemoryBytes() > 2 * sizes.memoryBytes();
+    if (overrun && !full) {
       room = Room.OVERRUN;
     } else if (full) {
       room = reclaimable || releasedBytes() > -freeBytes ? Room.RECLAIMING : Room.EXHAUSTED;
@@ -260,6 +262,11 @@ final class Quota implements Space, SpaceAdmission {
     return hasMemory;
   }
 
+  /** Memory is so far over its budget that the heap has little more to give. */
+  boolean isOverrun() {
+    return overrun;
+  }
+
   /** For more jobs. Garbage counts once it is worth reclaiming, as enqueues then wait for it. */
   long roomBytes() {
     return room == Room.EXHAUSTED
@@ -289,7 +296,8 @@ final class Quota implements Space, SpaceAdmission {
   @Override
   public long writableBytes() {
     Usage used = usage.get();
-    return writableBytes(used) - used.writingBytes();
+    // Only outcomes and compaction can bring an overdrawn node within its quota, and both write.
+    return (overdrawn ? writableOnFileSystem(used) : writableBytes(used)) - used.writingBytes();
   }
 
   /** A kept file takes its room only when the log comes round to it, and needs a new one. */
@@ -307,17 +315,21 @@ final class Quota implements Space, SpaceAdmission {
 
   @Override
   public boolean canSpill(long bytes, boolean freesLog) {
-    if (overdrawn && freesLog) {
+    // A node that is overrun applies nothing more, so its log waits for this spill too.
+    boolean logWaits = freesLog || overrun;
+    if (overdrawn && logWaits) {
       // Only outcomes can bring the node within its quota, and they need the log.
-      Usage used = usage.get();
-      return bytes <= writableOnFileSystem(used) - used.writingBytes();
+      return canWrite(bytes);
+    }
+    if (overdrawn && bytes > leftOfQuota(usage.get()) - usage.get().writingBytes()) {
+      return false;
     }
     if (pinched) {
-      return canWrite(bytes + (freesLog ? 0 : consensus.walSegmentBytes()));
+      return canWrite(bytes + (logWaits ? 0 : consensus.walSegmentBytes()));
     }
     // Compaction has the first claim on the last room, since only it gives room back.
     // Where that room is too little for it, the claim would stop the log for good.
-    boolean yields = needsCompaction() && (!freesLog || canWrite(sizes.fileBytes()));
+    boolean yields = needsCompaction() && (!logWaits || canWrite(sizes.fileBytes()));
     return canWrite(bytes + (yields ? sizes.fileBytes() : 0));
   }
 

@@ -108,17 +108,28 @@ final class Replica implements StateMachine {
   }
 
   /**
-   * A leader waits before it proposes. Any other replica waits here, but only for memory that its
-   * own checkpoints can free: on a full disk, a spill may need the completions that come next.
+   * A leader that serves waits before it proposes. Any other replica waits here, at first only for
+   * memory that its own checkpoints can free: on a full disk, a spill may need the completions that
+   * come next. Once the node is overrun every replica waits, for room on the disk if need be.
    */
   @Override
   public boolean waitsForMemory() {
-    if (leader != null || checkpointer.isFailing()) {
+    if (overrunsMemory()) {
+      return true;
+    }
+    if (leadsOpenShard() || checkpointer.isFailing()) {
       return false;
     }
     return store.isBehindOnErrors()
-        || (!context.quota().hasMemory()
-            && checkpointer.freeableBytes() > context.sizes().memoryBytes() / SMALL_SHARE_PARTS);
+        || (!context.quota().hasMemory() && isLargeShare(checkpointer.freeableBytes()));
+  }
+
+  private boolean overrunsMemory() {
+    return context.quota().isOverrun() && isLargeShare(checkpointer.heldBytes());
+  }
+
+  private boolean isLargeShare(long bytes) {
+    return bytes > context.sizes().memoryBytes() / SMALL_SHARE_PARTS;
   }
 
   @Override
@@ -137,6 +148,7 @@ final class Replica implements StateMachine {
             platform,
             context.policies(),
             context.sizes().entryBytes(),
+            context.sizes().senders(),
             context.enqueueTimes(),
             lastFollowed);
     lastFollowed = 0;
@@ -183,7 +195,7 @@ final class Replica implements StateMachine {
         context.quota().update();
       }
       case LogMessage.Fetch fetch -> repair.serve(from, fetch);
-      case LogMessage.Fetched fetched -> repair.receive(fetched);
+      case LogMessage.Fetched fetched -> repair.receive(from, fetched);
       case LogMessage.Salvaged jobs ->
           receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
       case LogMessage.LossQuery query -> answer(from, query);
@@ -227,7 +239,7 @@ final class Replica implements StateMachine {
     // A split's page becomes one log entry of the child.
     int pageBytes =
         request.asker() == shard ? context.sizes().pageBytes() : 2 * context.sizes().entryBytes();
-    new PageSource(store, group)
+    new PageSource(store, group, topology().map().hasFormat(4))
         .serve(request, pageBytes, page -> platform.network().send(from, page));
   }
 
@@ -292,7 +304,9 @@ final class Replica implements StateMachine {
   }
 
   NodeStats.Replica stats(String salvage) {
-    String trouble = group.trouble();
+    boolean stuck = overrunsMemory() && (checkpointer.isFailing() || checkpointer.isOutOfSpace());
+    String trouble =
+        stuck ? "its memory is full, and its disk has no room to free it" : group.trouble();
     if (trouble.isEmpty()) {
       trouble = repair.trouble();
     }

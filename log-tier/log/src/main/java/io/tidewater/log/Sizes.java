@@ -21,6 +21,11 @@ record Sizes(
     return Math.min(quotaBytes / 8, 2_000_000_000L);
   }
 
+  /** How many senders a shard remembers before it spares the room. Each takes some 150 bytes. */
+  int senders() {
+    return Math.clamp(memoryBytes / 8_192, 1_024, 65_536);
+  }
+
   static Sizes of(long quotaBytes, long memoryBytes) {
     long walBytes = walBytesFor(quotaBytes);
     long reserveBytes = Math.min(quotaBytes / 6, 2_000_000_000L);

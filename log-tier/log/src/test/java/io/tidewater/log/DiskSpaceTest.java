@@ -173,6 +173,20 @@ class DiskSpaceTest {
     assertThat(cluster.host(2).drive().usedBytes()).isLessThanOrEqualTo(quotaBytes);
   }
 
+  @Test
+  void enqueuesResumeAfterTheQuotaIsLoweredThoughAFewJobsStayInEveryFile() {
+    long quotaBytes = QUOTA_BYTES / 2;
+    cluster.hosts.forEach(host -> host.drive().refusePunches());
+    List<String> ids = fill();
+    restartWith(quotaBytes);
+    IntStream.range(0, ids.size())
+        .filter(i -> i % 10 != 0)
+        .forEach(i -> cluster.cancel(ids.get(i)));
+    cluster.world.runFor(15_000);
+    assertThat(cluster.enqueue("again")).isEqualTo(EnqueueResult.Status.SAVED);
+    assertThat(cluster.host(2).drive().usedBytes()).isLessThanOrEqualTo(quotaBytes);
+  }
+
   @ParameterizedTest(name = "to {0} bytes")
   @ValueSource(longs = {3_000_000, 6_000_000, 16_000_000})
   void aBacklogDrainsAfterTheQuotaIsChangedOnAFullFileSystem(long quotaBytes) {

@@ -56,6 +56,8 @@ final class LogCluster {
   /** For nodes that start from now on. */
   long quotaBytes;
 
+  long memoryBytes = LogNode.MEMORY_BYTES;
+
   LogCluster(long seed, long quotaBytes) {
     this(seed, quotaBytes, List.of(1, 2, 3));
   }
@@ -65,7 +67,9 @@ final class LogCluster {
     this.quotaBytes = quotaBytes;
     world = new World(seed);
     for (int id : nodes) {
-      hosts.add(world.addHost(id, platform -> start(new LogNode(platform, this.quotaBytes))));
+      hosts.add(
+          world.addHost(
+              id, platform -> start(new LogNode(platform, this.quotaBytes, memoryBytes))));
       hosts.getLast().start();
     }
     publish(List.of(shard(1, 0, Long.MAX_VALUE)), List.of());

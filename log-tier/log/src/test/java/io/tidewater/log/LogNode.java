@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node with only consensus and the log tier, whose relay takes nothing. */
 final class LogNode implements Program {
+  static final long MEMORY_BYTES = 200_000;
+
   final Ballast ballast;
   final Consensus consensus;
   final LogTier log;
@@ -31,11 +33,15 @@ final class LogNode implements Program {
   @Nullable ShardLeader leader;
 
   LogNode(Platform bare, long quotaBytes) throws IOException {
+    this(bare, quotaBytes, MEMORY_BYTES);
+  }
+
+  LogNode(Platform bare, long quotaBytes, long memoryBytes) throws IOException {
     bare.disk().syncAll();
     ballast = new Ballast(bare, quotaBytes);
     Platform platform = ballast.platform();
     consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(quotaBytes));
-    log = new LogTier(platform, consensus, ballast, quotaBytes, 200_000, this::attach);
+    log = new LogTier(platform, consensus, ballast, quotaBytes, memoryBytes, this::attach);
   }
 
   private ShardLeader.Listener attach(ShardLeader attached) {

@@ -5,13 +5,17 @@ import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.Refusal;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored or salvaged job meets others with its ID, and none is dropped. */
 class MergeTest {
@@ -49,6 +53,27 @@ class MergeTest {
     assertThat(target.contents()).containsExactlyInAnyOrder("earlier DEAD", "later WAITING");
     assertThat(target.sweep(Operation.LIST_DEAD, ALL).getFirst().lastError())
         .contains("a later job with this ID");
+  }
+
+  @ParameterizedTest(name = "replaced: {0}")
+  @ValueSource(booleans = {false, true})
+  void aJobKeepsItsDeadline(boolean replaced) {
+    NewJob expiring = new NewJob("doc", "q", "rare", 0, 0, Map.of(), new byte[1]);
+    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
+    source.cluster.enqueue(expiring.withOptions(replaced ? 0 : 20_000, false));
+    LeaseToken lease = source.lease("doc");
+    source.report(lease, Action.EXTEND, 60_000);
+    if (replaced) {
+      source.cluster.enqueue(expiring.withOptions(20_000, true));
+    }
+    List.of(source, target).forEach(user -> user.cluster.world.runFor(12_000));
+    source.report(lease, replaced ? Action.COMPLETE : Action.RELEASE, 0);
+
+    bring(false, backUp());
+    target.cluster.world.runFor(3_000);
+    assertThat(target.show("doc").state()).isNotEqualTo(JobView.State.DEAD);
+    target.cluster.world.runFor(9_000);
+    assertThat(target.show("doc").lastError()).startsWith("expired");
   }
 
   @Test

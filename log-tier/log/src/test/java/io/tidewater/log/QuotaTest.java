@@ -36,6 +36,17 @@ class QuotaTest {
     assertThat(quota.canSpill(40_000, /* freesLog= */ true)).isFalse();
   }
 
+  @Test
+  void aNodeOverItsQuotaSpillsOnceItsMemoryIsOverrun() {
+    Quota quota = start();
+    used = new Usage(300_000, 0, 0, 2 * QUOTA_BYTES, 0, 0, 0, 0, 0);
+    quota.update();
+    assertThat(quota.canSpill(100, /* freesLog= */ false)).isFalse();
+    used = new Usage(500_000, 0, 0, 2 * QUOTA_BYTES, 0, 0, 0, 0, 0);
+    quota.update();
+    assertThat(quota.canSpill(100, /* freesLog= */ false)).isTrue();
+  }
+
   private Quota start() {
     List<Quota> quotas = new ArrayList<>();
     new World(1)

@@ -175,6 +175,21 @@ class ReplacedJobTest {
     assertThat(user.contents()).containsExactly("new WAITING", "snoozed DELAYED");
   }
 
+  @ParameterizedTest(name = "and has a new payload: {0}")
+  @CsvSource({"false", "true"})
+  void retryNowLeavesTheSnoozeOfAJobThatOnceFailed(boolean edited) {
+    user.cluster.setFormat(4);
+    user.enqueue("doc", "text");
+    user.report(user.lease("doc"), Action.FAIL, 0);
+    user.report(user.lease("doc"), Action.RELEASE, HOUR);
+    if (edited) {
+      user.edit("doc", "text", 0);
+    }
+
+    assertThat(user.pages(Operation.RETRY_NOW, ALL).getFirst().count()).isZero();
+    assertThat(user.contents()).containsExactly("text DELAYED");
+  }
+
   @ParameterizedTest(name = "a backoff of {0} ms in format {1}, restored: {2}")
   @CsvSource({"1, 4, false", "1, 3, false", "7200000, 4, false", "7200000, 4, true"})
   void retryNowKeepsToTheDelayOfTheNewestPayload(long backoff, int format, boolean restored) {

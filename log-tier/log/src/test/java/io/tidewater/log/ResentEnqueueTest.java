@@ -1,5 +1,9 @@
 package io.tidewater.log;
 
+import static io.tidewater.protocol.Origin.Doubt.NOTHING;
+import static io.tidewater.protocol.Origin.Doubt.OTHER_JOBS;
+import static io.tidewater.protocol.Origin.Doubt.THIS_JOB;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.EnqueueResult;
@@ -11,6 +15,7 @@ import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,12 +53,60 @@ class ResentEnqueueTest {
   @ValueSource(ints = {3, 4})
   void aCopyThatAnotherGatewayPassesOnChangesNothing(int format) {
     cluster.setFormat(format);
-    passOn(20, new Origin(9, 1, 1), 1);
-    passOn(20, new Origin(9, 1, 2), 2);
-    assertThat(passOn(21, new Origin(9, 1, 1), 1)).isEqualTo(EnqueueResult.Status.SAVED);
-    passOn(20, new Origin(9, 4, 4), 4);
-    assertThat(passOn(21, new Origin(9, 3, 3), 3)).isEqualTo(EnqueueResult.Status.INVALID);
+    passOn(20, new Origin(9, 1, 1, NOTHING), 1);
+    passOn(20, new Origin(9, 1, 2, NOTHING), 2);
+    assertThat(passOn(21, new Origin(9, 1, 1, NOTHING), 1)).isEqualTo(EnqueueResult.Status.SAVED);
+    passOn(20, new Origin(9, 4, 4, NOTHING), 4);
+    assertThat(passOn(21, new Origin(9, 3, 3, NOTHING), 3)).isEqualTo(EnqueueResult.Status.INVALID);
     assertThat(cluster.lookUp("doc").getFirst().job().payload()).containsExactly(4);
+  }
+
+  @Test
+  void aCrowdOfNewClientsIsServedInBoundedMemoryAndNoResendDoublesAJob() {
+    cluster.setFormat(4);
+    assertThat(crowd(3_000, NOTHING)).containsOnly(EnqueueResult.Status.SAVED);
+    assertThat(marks()).isLessThan(1_100);
+
+    assertThat(passOn(20, new Origin(9, 1, 1, NOTHING), 1)).isEqualTo(EnqueueResult.Status.SAVED);
+    cluster.cancel("doc");
+    cluster.host(2).crash();
+    cluster.host(2).start();
+    cluster.lead(2);
+    cluster.lead(1);
+    assertThat(passOn(21, new Origin(9, 1, 1, THIS_JOB), 1))
+        .isEqualTo(EnqueueResult.Status.UNKNOWN);
+    assertThat(cluster.lookUp("doc")).isEmpty();
+
+    passOn(21, new Origin(9, 2, 2, OTHER_JOBS), 2);
+    assertThat(passOn(22, new Origin(9, 1, 1, NOTHING), 1)).isEqualTo(EnqueueResult.Status.INVALID);
+    assertThat(cluster.lookUp("doc").getFirst().job().payload()).containsExactly(2);
+  }
+
+  @Test
+  void sendersThatNeedAMarkWaitForRoom() {
+    cluster.setFormat(4);
+    assertThat(crowd(3_000, OTHER_JOBS))
+        .containsOnly(EnqueueResult.Status.SAVED, EnqueueResult.Status.UNKNOWN);
+    assertThat(marks()).isEqualTo(2_048);
+    cluster.world.runFor(340_000);
+    assertThat(passOn(20, new Origin(9, 1, 1, THIS_JOB), 1)).isEqualTo(EnqueueResult.Status.SAVED);
+  }
+
+  private int marks() {
+    return requireNonNull(cluster.host(1).program().leader).store().marks().size();
+  }
+
+  /** One job from each of so many clients, through one gateway. */
+  private List<EnqueueResult.Status> crowd(int clients, Origin.Doubt doubt) {
+    List<EnqueueResult.Status> statuses = new ArrayList<>();
+    for (long first = 100; first < 100 + clients; first += 100) {
+      long[] serials = LongStream.range(first, first + 100).toArray();
+      var jobs = LongStream.of(serials).mapToObj(i -> job("t", 0, false).withId("j" + i)).toList();
+      var origins = LongStream.of(serials).mapToObj(i -> new Origin(i, 1, 1, doubt)).toList();
+      ask(1, new Enqueue(first, 1, 19, first, serials, jobs, origins))
+          .forEach(result -> statuses.add(result.status()));
+    }
+    return statuses;
   }
 
   private EnqueueResult.Status passOn(long gateway, Origin origin, int payload) {

@@ -9,6 +9,7 @@ import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -495,10 +496,14 @@ class SalvageTest {
   }
 
   private static void garbleInLog(Host<LogNode> host, String text) throws IOException {
-    for (String name : host.drive().list("wal")) {
-      int at = textOf(host, "wal/" + name).indexOf(text);
+    garbleIn("wal", host, text);
+  }
+
+  private static void garbleIn(String folder, Host<LogNode> host, String text) throws IOException {
+    for (String name : host.drive().list(folder)) {
+      int at = textOf(host, folder + "/" + name).indexOf(text);
       if (at >= 0) {
-        host.drive().garble("wal/" + name, at);
+        host.drive().garble(folder + "/" + name, at);
       }
     }
   }
@@ -564,6 +569,58 @@ class SalvageTest {
     checkWhole(cluster);
   }
 
+  /** Returns a copy of a lost disk, on which the job is whole. */
+  private Drive.Snapshot acceptLossWithDamaged(LogCluster cluster, String id, boolean behind)
+      throws IOException {
+    cluster.setFormat(4);
+    cluster.hosts.forEach(host -> host.drive().refuseLinks());
+    load(cluster, "a", 600);
+    cluster.enqueueBacklog("a-job-of-two-kilobytes-", 600);
+    IntStream.range(0, 600)
+        .mapToObj(i -> "a-job-of-two-kilobytes-" + i)
+        .forEach(each -> expected.put(each, lookUp(cluster, each)));
+    cluster.world.runFor(2_000);
+    if (behind) {
+      cluster.host(3).crash();
+      load(cluster, "b", 100);
+    }
+    cluster.hosts.forEach(Host::crash);
+    Drive.Snapshot lost = cluster.host(1).drive().snapshot();
+    cluster.host(1).drive().wipe();
+    cluster.host(2).drive().wipe();
+    garbleIn("spill", cluster.host(3), (id + "|").repeat(3));
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    cluster.world.runFor(5_000);
+    return lost;
+  }
+
+  @Test
+  void aDamagedJobOfTheOnlySurvivorHoldsUpNoOther() throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    acceptLossWithDamaged(cluster, "a300", false);
+
+    assertThat(cluster.enqueue("later")).isEqualTo(EnqueueResult.Status.SAVED);
+    assertThat(lookUp(cluster, "a300").getFirst().error()).startsWith("damaged");
+    expected.remove("a300");
+    expected.forEach((id, seen) -> assertThat(lookUp(cluster, id)).as(id).isEqualTo(seen));
+  }
+
+  @ParameterizedTest(name = "which was behind: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDiskThatTurnsUpBringsBackTheJobThatWasDamagedOnTheSurvivor(boolean behind)
+      throws IOException {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    Drive.Snapshot lost = acceptLossWithDamaged(cluster, "a300", behind);
+
+    cluster.host(1).crash();
+    cluster.host(1).drive().rollBackTo(lost);
+    cluster.host(1).start();
+    cluster.world.runFor(20_000);
+    checkWhole(cluster);
+  }
+
   @Test
   void norDoesADiskThatWasAwayThroughTwoLosses() {
     LogCluster cluster = cluster(1, 1, 2, 3);
@@ -594,6 +651,45 @@ class SalvageTest {
     cluster.host(1).start();
     cluster.world.await("it sets its replica aside", () -> hasSetAside(cluster.host(1)), 10_000);
     checkWhole(cluster);
+  }
+
+  @Test
+  @ExpectedToFail(value = "salvage-reruns-below-format-4", withExceptions = AssertionError.class)
+  void norDoesADiskThatTurnsUpBelowClusterFormatFour() {
+    LogCluster cluster = cluster(1, 1, 2, 3);
+    load(cluster, "a", 100);
+    cluster.world.runFor(1_000);
+    cluster.host(3).crash();
+    load(cluster, "b", 100);
+    cluster.hosts.forEach(Host::crash);
+    var kept = cluster.host(1).drive().snapshot();
+    cluster.host(1).drive().wipe();
+    cluster.host(2).drive().wipe();
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(3_000);
+    acceptRisk(cluster);
+    cluster.complete("a50");
+
+    cluster.host(1).crash();
+    cluster.host(1).drive().rollBackTo(kept);
+    cluster.host(1).start();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.lookUp("a50")).as("a finished job").isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "salvage-lacks-every-finish", withExceptions = AssertionError.class)
+  void aFinishedJobStaysSoThoughEveryRecordOfThatIsLost() {
+    LogCluster cluster = cluster(1, 1);
+    cluster.setFormat(4);
+    cluster.enqueueBacklog("a-job-of-two-kilobytes-", 1_000);
+    cluster.complete("a-job-of-two-kilobytes-50");
+    cluster.enqueueBacklog("a-later-job-of-two-kb-", 2_000);
+    cluster.host(1).drive().index().damage();
+    loseIndex(cluster.host(1));
+    cluster.host(1).start();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.lookUp("a-job-of-two-kilobytes-50")).as("a finished job").isEmpty();
   }
 
   @Test

@@ -5,7 +5,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Whether a dispatcher may still start a job that has left the shard, and who waits for that. */
+/**
+ * Whether a dispatcher may still start a job that has left the shard, or a payload that has been
+ * replaced, and who waits for that.
+ */
 final class Drops {
   /** A dispatcher that hears nothing for this long has stopped starting the shard's jobs. */
   static final long LAPSE_MILLIS = RelayMessage.SILENCE_MILLIS + RelayMessage.HEARTBEAT_MILLIS;
@@ -22,6 +25,9 @@ final class Drops {
   /** Earlier releases do not say which feeds they have taken. */
   private boolean confirms;
 
+  /** Whether it is yet to be read which of the jobs that it kept have been replaced. */
+  private boolean checking;
+
   Drops(boolean inherited) {
     lastFeed = inherited ? NEXT_ROUND : 0;
   }
@@ -31,22 +37,37 @@ final class Drops {
   }
 
   boolean areOwed() {
-    return lastFeed > feedsTaken;
+    return checking || lastFeed > feedsTaken;
   }
 
   /** Runs the action once the drops so far have been taken. */
   void await(Runnable action, long nowMillis) {
     if (areOwed()) {
-      waiters.add(new Waiter(lastFeed, nowMillis, action));
+      waiters.add(new Waiter(checking ? NEXT_ROUND : lastFeed, nowMillis, action));
     } else {
       action.run();
     }
   }
 
-  /** All that is owed now goes in this feed of another round, or is void for 0. */
+  /** A round has opened. Its drops go in this feed, and {@link #checked} follows. */
+  void opened(long feed, long nowMillis) {
+    checking = areOwed();
+    moveTo(feed, nowMillis);
+  }
+
+  void checked(long nowMillis) {
+    checking = false;
+    awaitAgain(nowMillis);
+  }
+
+  /** All that is owed now goes in this feed, perhaps of another round, or is void for 0. */
   void moveTo(long feed, long nowMillis) {
     lastFeed = feed;
     feedsTaken = 0;
+    awaitAgain(nowMillis);
+  }
+
+  private void awaitAgain(long nowMillis) {
     takeWaiters().forEach(action -> await(action, nowMillis));
   }
 

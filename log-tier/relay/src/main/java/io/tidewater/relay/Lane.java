@@ -5,6 +5,7 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.StoreReads.Stretch;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Position;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.resend.SortedLongs;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeName;
@@ -12,6 +13,7 @@ import io.tidewater.protocol.message.RelayMessage.Waiting;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where one type's undispatched jobs wait in one shard. Resident jobs are listed. Cold ones are
- * only two cursors into the index, so a lane's memory does not grow with its backlog.
+ * only cursors into the index, so a lane's memory does not grow with its backlog.
  */
 final class Lane {
   /** No waiting cold job of its kind lies before {@code from}. */
@@ -52,9 +54,19 @@ final class Lane {
   private final ShardStore store;
   private final Consumer<Lane> onChange;
   private final SortedLongs residentPlain = new SortedLongs();
-  private final TreeSet<JobRef> residentTimed = new TreeSet<>(JobRef.BY_DUE_TIME);
+  private final TreeSet<JobRef> residentDelayed = new TreeSet<>(JobRef.BY_DUE_TIME);
+
+  /** Leases too, which may become retries. */
+  private final TreeSet<JobRef> residentRetries = new TreeSet<>(JobRef.BY_DUE_TIME);
+
   private final Cursor coldPlain = new Cursor();
   private final Cursor coldTimed = new Cursor();
+
+  /** Runs ahead of the timed cursor, past the delayed jobs that a dispatcher does not want yet. */
+  private final Cursor coldRetries = new Cursor();
+
+  /** Whether the read in progress began ahead of the timed cursor. */
+  private boolean readsAhead;
 
   /** The read in progress, which is the first, and those that wait for it. */
   private final ArrayDeque<Runnable> reads = new ArrayDeque<>(1);
@@ -104,7 +116,7 @@ final class Lane {
     if (job.status() == null) {
       residentPlain.add(job.sequence());
     } else {
-      residentTimed.add(job);
+      residentLike(job).add(job);
     }
     if (!announced || job.status() != null || residentPlain.first() == job.sequence()) {
       changed();
@@ -119,7 +131,18 @@ final class Lane {
 
   /** Like {@link #remove}, within a read. */
   boolean take(JobRef job) {
-    return job.status() == null ? residentPlain.remove(job.sequence()) : residentTimed.remove(job);
+    return job.status() == null
+        ? residentPlain.remove(job.sequence())
+        : residentLike(job).remove(job);
+  }
+
+  /** For a job with a status: whether it waits for its first attempt. */
+  static boolean isDelayed(JobRef job) {
+    return job.statusOrInitial().attempts() == 0 && job.state() != Status.State.LEASED;
+  }
+
+  private Set<JobRef> residentLike(JobRef job) {
+    return isDelayed(job) ? residentDelayed : residentRetries;
   }
 
   @Nullable JobRef firstResidentPlain() {
@@ -128,8 +151,18 @@ final class Lane {
         : Objects.requireNonNull(store.resident(residentPlain.first()));
   }
 
-  @Nullable JobRef firstResidentTimed() {
-    return residentTimed.isEmpty() ? null : residentTimed.first();
+  @Nullable JobRef firstResidentDelayed() {
+    return residentDelayed.isEmpty() ? null : residentDelayed.first();
+  }
+
+  @Nullable JobRef firstResidentRetry() {
+    return residentRetries.isEmpty() ? null : residentRetries.first();
+  }
+
+  private long firstResidentTimedAtMillis() {
+    return Math.min(
+        residentDelayed.isEmpty() ? Long.MAX_VALUE : residentDelayed.first().atMillis(),
+        residentRetries.isEmpty() ? Long.MAX_VALUE : residentRetries.first().atMillis());
   }
 
   /** The job waits, and only the index describes it. */
@@ -140,6 +173,9 @@ final class Lane {
       coldPlainDueAtMillis = job.atMillis();
     }
     (job.status() == null ? coldPlain : coldTimed).rewind(position);
+    if (job.status() != null && !isDelayed(job)) {
+      coldRetries.rewind(position);
+    }
     changed();
   }
 
@@ -158,6 +194,7 @@ final class Lane {
 
   void rewindTimed(Position to) {
     coldTimed.rewind(to);
+    coldRetries.rewind(to);
     changed();
   }
 
@@ -190,15 +227,29 @@ final class Lane {
   void scan(
       StoreReads disk,
       int count,
-      boolean timedAlways,
+      boolean retriesOnly,
       long nowMillis,
       BiConsumer<Stretch, Stretch> done) {
     Invariant.check(!reads.isEmpty(), "a lane is read only in its turn", name);
     readAtMillis = nowMillis;
+    Position timedFrom = coldTimed.beginRead();
+    Position retriesFrom = coldRetries.beginRead();
+    readsAhead = retriesOnly && retriesFrom.compareTo(timedFrom) > 0;
     disk.scan(
         name,
-        new StoreReads.Scan(coldPlain.beginRead(), coldTimed.beginRead(), count, timedAlways),
+        new StoreReads.Scan(
+            coldPlain.beginRead(), readsAhead ? retriesFrom : timedFrom, count, retriesOnly),
         done);
+  }
+
+  /**
+   * Ends a read for retries only, and returns how far the timed cursor may follow it.
+   *
+   * @param firstPassed the place of the first delayed job that it passed over
+   */
+  Position advanceRetriesTo(Position next, Position firstPassed) {
+    coldRetries.endRead(next);
+    return readsAhead ? coldTimed.from : next.min(firstPassed);
   }
 
   /** {@code nextPlain} is the job at the plain cursor, or the one before it. */
@@ -260,9 +311,7 @@ final class Lane {
   }
 
   long nextTimedAtMillis() {
-    return Math.min(
-        coldTimed.from.atMillis(),
-        residentTimed.isEmpty() ? Long.MAX_VALUE : residentTimed.first().atMillis());
+    return Math.min(coldTimed.from.atMillis(), firstResidentTimedAtMillis());
   }
 
   /** 0 if no job is due, or if the lane has not been read yet. */
@@ -276,9 +325,7 @@ final class Lane {
     if (coldTimed.from.atMillis() > 0) {
       oldest = Math.min(oldest, coldTimed.from.atMillis());
     }
-    if (!residentTimed.isEmpty()) {
-      oldest = Math.min(oldest, residentTimed.first().atMillis());
-    }
+    oldest = Math.min(oldest, firstResidentTimedAtMillis());
     return oldest <= nowMillis ? oldest : 0;
   }
 
@@ -328,7 +375,8 @@ final class Lane {
   /** Whether the index has all that it knows. */
   boolean isForgettable() {
     return residentPlain.isEmpty()
-        && residentTimed.isEmpty()
+        && residentDelayed.isEmpty()
+        && residentRetries.isEmpty()
         && reads.isEmpty()
         && loading == 0
         && !fetching;

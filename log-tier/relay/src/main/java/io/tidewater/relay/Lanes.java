@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lanes {
   /** A lane with its entries in sets, and a queue of its own. */
-  private static final int BYTES_PER_LANE = 700;
+  private static final int BYTES_PER_LANE = 800;
 
   /** Spreads out the work of a change that concerns every lane. */
   private static final int REVIEWS_PER_FLUSH = 4_096;

@@ -52,6 +52,10 @@ final class Outbox {
     replaced.add(sequence);
   }
 
+  boolean hasReplaced() {
+    return !replaced.isEmpty();
+  }
+
   void addEmptied(TypeName type) {
     emptied.add(type);
   }

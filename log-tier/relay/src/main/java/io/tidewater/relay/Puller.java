@@ -31,7 +31,7 @@ final class Puller {
   private static final long METERED_WAIT_MILLIS_MIN = 500;
 
   /**
-   * One of a lane's four ordered lists of jobs. {@code cutShort}: more follow that were not read.
+   * One of a lane's five ordered lists of jobs. {@code cutShort}: more follow that were not read.
    */
   private static final class Source {
     final Supplier<@Nullable JobRef> next;
@@ -166,17 +166,19 @@ final class Puller {
         Source.cold(
             jobs.subList(0, ready), unfetched != null || !plain.next().equals(Position.END));
     Source coldTimed = Source.cold(timed.jobs(), timed.next().atMillis() <= now);
-    Source residentTimed = new Source(lane::firstResidentTimed, lane::take, false);
+    Source residentRetries = new Source(lane::firstResidentRetry, lane::take, false);
     List<Source> sources =
         pull.retriesOnly()
-            ? List.of(coldTimed, residentTimed)
+            ? List.of(coldTimed, residentRetries)
             : List.of(
                 coldPlain,
                 coldTimed,
                 new Source(lane::firstResidentPlain, lane::take, false),
-                residentTimed);
+                new Source(lane::firstResidentDelayed, lane::take, false),
+                residentRetries);
     int jobsMax = isWanted() ? pull.jobsMax() : 0;
     long bytesLeft = pull.bytesMax();
+    Position firstPassed = Position.END;
     boolean unread;
     while (true) {
       Source oldest = oldestDue(sources, now);
@@ -193,11 +195,9 @@ final class Puller {
         if (!relay.leader().expiry().tryExpire(job)) {
           break;
         }
+      } else if (free && pull.retriesOnly() && Lane.isDelayed(job)) {
+        firstPassed = firstPassed.min(Position.of(job));
       } else if (free) {
-        if (pull.retriesOnly() && job.statusOrInitial().attempts() == 0) {
-          // A delayed job stands in the same list, which can only be read in order.
-          break;
-        }
         // A later payload's size may be known only in `load`.
         int bytes = job.version() == null ? estimatedWeight(job) : 0;
         if (chosen.size() >= jobsMax || bytes > bytesLeft) {
@@ -211,9 +211,10 @@ final class Puller {
       oldest.advance();
     }
     JobRef nextPlain = coldPlain.head != null ? coldPlain.head : unfetched;
+    Position nextTimed = coldTimed.head != null ? Position.of(coldTimed.head) : timed.next();
     lane.advanceTo(
         nextPlain != null ? Position.of(nextPlain) : plain.next(),
-        coldTimed.head != null ? Position.of(coldTimed.head) : timed.next(),
+        pull.retriesOnly() ? lane.advanceRetriesTo(nextTimed, firstPassed) : nextTimed,
         nextPlain != null || jobs.isEmpty() ? nextPlain : jobs.getLast());
     if (coldPlain.head == null && unfetched != null) {
       boolean areLast = plain.next().equals(Position.END);

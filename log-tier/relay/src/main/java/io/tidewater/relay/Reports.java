@@ -8,16 +8,19 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 
 /** Takes one dispatcher's reports to the shard, and queues the verdicts on them. */
 final class Reports {
   private final Session session;
+  private final Sessions sessions;
   private final ShardLeader leader;
   private final InFlight inFlight;
   private final LongPredicate holds;
 
-  Reports(Session session, ShardLeader leader, InFlight inFlight) {
+  Reports(Session session, Sessions sessions, ShardLeader leader, InFlight inFlight) {
+    this.sessions = sessions;
     this.session = session;
     this.leader = leader;
     this.inFlight = inFlight;
@@ -28,19 +31,26 @@ final class Reports {
     long reportRound = session.round();
     List<RelayMessage.Verdict> completions = new ArrayList<>(reports.size());
     for (Report report : reports) {
-      Dispatched out = inFlight.heldBy(session, report.outcome().lease().key().sequence());
-      if (out != null && report.outcome().action() == Outcome.Action.COMPLETE) {
+      long sequence = report.outcome().lease().key().sequence();
+      boolean completes = report.outcome().action() == Outcome.Action.COMPLETE;
+      boolean doubled = completes && sessions.mayBeDoubled(sequence);
+      Dispatched out = inFlight.heldBy(session, sequence);
+      if (out != null && completes) {
         out.markCompleting();
         JobRef job = out.job();
-        if (job != null && leader.settlement().tryComplete(job)) {
+        if (job != null && !doubled && leader.settlement().tryComplete(job)) {
           completions.add(new RelayMessage.Verdict(report.id(), Outcome.Status.OK));
           continue;
         }
       }
       var source = Settlement.Source.dispatcher(holds, report);
+      Executor wait = doubled ? sessions::afterDrops : Runnable::run;
       leader
           .settlement()
-          .settle(report.outcome(), source, status -> settled(reportRound, report, status));
+          .settle(
+              report.outcome(),
+              source,
+              status -> wait.execute(() -> settled(reportRound, report, status)));
     }
     if (!completions.isEmpty()) {
       leader.afterCommit(() -> {

@@ -60,7 +60,7 @@ final class Session {
     leader = relay.leader();
     platform = relay.platform();
     inFlight = relay.inFlight();
-    reports = new Reports(this, leader, inFlight);
+    reports = new Reports(this, relay.sessions(), leader, inFlight);
     credit = new Credit(this, platform.clock(), inFlight, outbox);
     drops = new Drops(inherited);
     hasUnknownJobs = inherited;
@@ -130,7 +130,7 @@ final class Session {
       }
     }
     holdsOnly(kept);
-    drops.moveTo(kept.size() < opened.held().size() ? sent + 1 : 0, now());
+    drops.opened(kept.size() < opened.held().size() ? sent + 1 : 0, now());
     relay.sessions().changed();
     referrals.forEach(this::sendReferral);
     reportReplaced(kept.stream().mapToLong(Long::longValue).sorted().toArray());
@@ -145,11 +145,15 @@ final class Session {
         .findChanged(
             held,
             found -> {
+              if (round != opened) {
+                return;
+              }
               for (JobRef job : found.values()) {
-                if ((job.version() != null || !job.isUnfinished()) && round == opened) {
+                if (job.version() != null || !job.isUnfinished()) {
                   jobReplaced(job.sequence());
                 }
               }
+              drops.checked(now());
             });
   }
 
@@ -255,7 +259,7 @@ final class Session {
     jobs--;
     busy = true;
     if (tellDispatcher) {
-      drops.sentIn(phase == Phase.OPEN ? sent + 1 : Drops.NEXT_ROUND);
+      oweDrop();
     }
     if (tellDispatcher && phase == Phase.OPEN) {
       credit.refund(outbox.drop(sequence));
@@ -264,9 +268,14 @@ final class Session {
 
   /** The dispatcher is to give the job back, unless it has started. */
   void jobReplaced(long sequence) {
+    oweDrop();
     if (phase == Phase.OPEN) {
       outbox.addReplaced(sequence);
     }
+  }
+
+  private void oweDrop() {
+    drops.sentIn(phase == Phase.OPEN ? sent + 1 : Drops.NEXT_ROUND);
   }
 
   /** A recall lasts for its round, so a new round follows, whose opening shows what is left. */
@@ -281,6 +290,10 @@ final class Session {
   void flush() {
     while (phase == Phase.OPEN && !outbox.isEmpty()) {
       send(outbox.take(leader.shard(), round, ++sent));
+      if (outbox.hasReplaced()) {
+        // They follow the jobs that they may concern, which filled this feed.
+        drops.moveTo(sent + 1, now());
+      }
     }
   }
 

@@ -74,6 +74,11 @@ final class Sessions {
   private boolean changed;
   private boolean hasUnknownJobs;
 
+  /** A job with a lower number may also wait at a dispatcher that is not known to have it. */
+  private long doubledBelow;
+
+  private long doubts;
+
   Sessions(ShardLeader leader, Platform platform, Supplier<Topology> topology, Factory factory) {
     this.leader = leader;
     this.platform = platform;
@@ -92,6 +97,8 @@ final class Sessions {
         oldLists.add(list.queue());
       }
     }
+    // The last leader may have given up on one of them, and passed its jobs on.
+    doubtOlderJobs();
     changed();
   }
 
@@ -140,11 +147,26 @@ final class Sessions {
     }
   }
 
+  /** Whether a dispatcher other than the one that has this job could still start it. */
+  boolean mayBeDoubled(long sequence) {
+    return sequence < doubledBelow;
+  }
+
+  private void doubtOlderJobs() {
+    long doubt = ++doubts;
+    doubledBelow = leader.store().nextSequence();
+    afterDrops(() -> doubledBelow = doubt == doubts ? 0 : doubledBelow);
+  }
+
   boolean hasUnknownJobs() {
     return hasUnknownJobs;
   }
 
   List<Integer> dispatchersOf(String queue) {
+    return topology.get().withLastResorts(usualDispatchersOf(queue));
+  }
+
+  private List<Integer> usualDispatchersOf(String queue) {
     return topology.get().dispatchersFedBy(queue, leader.shard(), platform.self());
   }
 
@@ -176,7 +198,7 @@ final class Sessions {
 
   /** Any dispatcher may have workers for a queue that this shard has forgotten. */
   void haveAllRelist() {
-    dispatchersOf(ALL_QUEUES).forEach(this::reach);
+    usualDispatchersOf(ALL_QUEUES).forEach(this::reach);
     byNode.values().forEach(Session::relist);
   }
 
@@ -276,6 +298,7 @@ final class Sessions {
     if (session.mayHoldJobs() || session.drops().areOwed()) {
       lapsesAtMillis = now() + Drops.LAPSE_MILLIS;
       awaitingLapse.addAll(session.drops().takeWaiters());
+      doubtOlderJobs();
     }
     session.close();
     recordHolders();

@@ -55,6 +55,8 @@ final class StatusCommand extends ClientCommand {
             topology.map().members().size(),
             topology.map().shards().size(),
             topology.map().copies()));
+    List<String> unowned = unownedHashes(stats, topology);
+    sections.add(String.join("\n", unowned));
     sections.add(troubles(stats));
     sections.add(nodes(stats, topology));
     sections.add(
@@ -67,7 +69,27 @@ final class StatusCommand extends ClientCommand {
     output.print(
         StatsForms.of(stats, topology).and(StatsForms.typesOf(types, now)),
         String.join("\n\n", sections));
-    return stats.shardsMissing().isEmpty() && Refusals.describe(stats) == null;
+    return unowned.isEmpty() && stats.shardsMissing().isEmpty() && Refusals.describe(stats) == null;
+  }
+
+  /** The figures cover only the shards that the map lists as owners. */
+  private static List<String> unownedHashes(ClusterStats stats, Topology topology) {
+    if (!topology.map().coversAllHashes()) {
+      return List.of("The first shards have yet to form, so jobs are not taken.");
+    }
+    return topology.map().splits().stream()
+        .filter(split -> !hasLeader(split.child(), stats))
+        .map(split ->
+            "Shard %d has no leader, and may already have taken over part of shard %d."
+                .formatted(split.child(), split.parent()))
+        .toList();
+  }
+
+  private static boolean hasLeader(int shard, ClusterStats stats) {
+    return stats.nodes().stream()
+        .anyMatch(node ->
+            node.replicas().stream()
+                .anyMatch(replica -> replica.shard() == shard && replica.leader() == node.id()));
   }
 
   private static String troubles(ClusterStats stats) {

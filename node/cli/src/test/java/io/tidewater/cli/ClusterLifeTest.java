@@ -1,11 +1,14 @@
 package io.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Tidewater;
+import io.tidewater.server.Founder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,6 +132,37 @@ class ClusterLifeTest {
     }
     try (LocalCluster reopened = LocalCluster.start(settings().nodes(2))) {
       Run.on(reopened, "", "enqueue", "-t", "t", "-p", "x").ok();
+    }
+  }
+
+  @Test
+  void aDrainThatHasNowhereToGoDoesNotWaitForEver() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(settings())) {
+      Process drain =
+          Run.command(cluster, "node", "drain", "2", "--wait").redirectErrorStream(true).start();
+      try {
+        assertThat(drain.waitFor(30, TimeUnit.SECONDS)).as("it ends").isTrue();
+        assertThat(drain.exitValue()).isOne();
+        assertThat(drain.getInputStream()).asString(UTF_8).contains("add a node");
+      } finally {
+        drain.destroy();
+      }
+    }
+  }
+
+  @Test
+  void statusFailsWhileHashesHaveNoShard() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(settings().nodes(1))) {
+      cluster.kill(1);
+      Files.move(Path.of(cluster.nodes().getFirst().data()), folder.resolve("former"));
+      cluster.restart(1);
+      try (Founder founder = cluster.access().founder()) {
+        // The first shards wait for two more nodes.
+        founder.found(cluster.addresses().getFirst(), 1, 3, Instant.now().plusSeconds(60));
+      }
+      Run status = Run.on(cluster, "", "status");
+      assertThat(status.exitCode()).as(status.out()).isOne();
+      assertThat(status.out()).contains("have yet to form");
     }
   }
 

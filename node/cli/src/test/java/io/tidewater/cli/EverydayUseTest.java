@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -201,6 +202,18 @@ class EverydayUseTest {
     Run run = Run.of(shell, "");
     assertThat(run.out()).isEqualTo("café café café " + (locale.endsWith("=C") ? "C\n" : "\n"));
     run.failedWith("is not UTF-8");
+  }
+
+  @Test
+  void aCommandGetsItsCallersVariablesWhateverTheirNames() throws Exception {
+    run("enqueue", "-q", "variables", "-t", "t", "-p", "x").ok();
+    ProcessBuilder work = Run.command(cluster);
+    String script = "\"$0\" work -q variables --count 1 -- printenv home lib jdk classpath main";
+    work.command("sh", "-c", script, Run.launcher(folder).toString());
+    work.environment().put("TIDEWATER_JAVA_OPTS", "-Xshare:off");
+    List.of("home", "lib", "jdk", "classpath", "main")
+        .forEach(it -> work.environment().put(it, "x"));
+    assertThat(Run.of(work, "").out()).isEqualTo("x\n".repeat(5));
   }
 
   @Test

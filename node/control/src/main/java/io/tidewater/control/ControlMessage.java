@@ -44,7 +44,8 @@ public sealed interface ControlMessage extends Message {
       List<Led> led,
       List<Integer> finishedSplits,
       Load load,
-      @Extension(value = 146, advisory = true) @Nullable Integer shardsKept)
+      @Extension(value = 146, advisory = true) @Nullable Integer shardsKept,
+      @Extension(value = 202, advisory = true) @Nullable List<Integer> calledOffSplits)
       implements Beat {
     int shardsKeptOrNone() {
       return shardsKept == null ? 0 : shardsKept;

@@ -140,7 +140,12 @@ final class Controller {
           && decided.size() < REQUESTS_PER_DELTA_MAX
           && draft.policyBytes() < POLICY_BYTES_PER_DELTA) {
         Asked asked = queued.remove();
-        decided.add(new Decided(asked, decide(asked.forward().request(), draft)));
+        ControlRequest.ForLeader request = asked.forward().request();
+        if (request instanceof ControlRequest.Edit edit && !recentEdits.admit(edit, draft)) {
+          answer(new Decided(asked, _ -> stale(edit)));
+        } else {
+          decided.add(new Decided(asked, operations.decide(request, draft)));
+        }
       }
       if (draft.hasChanges()
           || decided.stream()
@@ -153,13 +158,9 @@ final class Controller {
     }
   }
 
-  private Function<Topology, Reply> decide(ControlRequest.ForLeader request, Draft draft) {
-    if (request instanceof ControlRequest.Edit edit && !recentEdits.admit(edit, draft)) {
-      return _ ->
-          new Refusal.Rejected(
-              edit.requestId(), ControlRequest.Edit.STALE, "the cluster map has changed");
-    }
-    return operations.decide(request, draft);
+  private static Reply stale(ControlRequest.Edit edit) {
+    return new Refusal.Rejected(
+        edit.requestId(), ControlRequest.Edit.STALE, "the cluster map has changed");
   }
 
   private boolean canPropose() {

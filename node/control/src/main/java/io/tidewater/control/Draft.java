@@ -139,6 +139,7 @@ final class Draft {
   /** Another must {@link #form} in the same draft, so that the highest ID is never used again. */
   void abandon(int id) {
     founderBoots.remove(id);
+    splits.removeIf(split -> split.child() == id);
     groups.remove(id);
     changedGroups.remove(id);
     reasons.add("shard " + id + " failed to form");

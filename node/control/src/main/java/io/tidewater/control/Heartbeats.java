@@ -148,6 +148,7 @@ final class Heartbeats {
   }
 
   void sendTo(int node) {
+    List<Integer> calledOff = tiers.calledOffSplits();
     NodeStats stats = tiers.stats(false);
     sentAtMillis = platform.clock().monotonicMillis();
     last =
@@ -166,7 +167,8 @@ final class Heartbeats {
             replicas.led(),
             tiers.finishedSplits(),
             load.read(sentAtMillis),
-            replicas.shardsKept());
+            replicas.shardsKept(),
+            calledOff.isEmpty() ? null : calledOff);
     deputies.send(node, last);
   }
 

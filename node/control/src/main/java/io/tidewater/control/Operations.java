@@ -1,5 +1,8 @@
 package io.tidewater.control;
 
+import static io.tidewater.protocol.PolicyChange.POLICY_BYTES_MAX;
+import static io.tidewater.protocol.PolicyChange.bytesOf;
+
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Duty;
@@ -15,7 +18,6 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
-import io.tidewater.protocol.wire.Codec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,18 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the control group's leader makes of an operator's requests. */
 final class Operations {
-  /** Every node and client holds every policy, and gets them all in one frame. */
-  private static final long POLICY_BYTES_MAX = 3 << 20;
 
   /** The places of restores are counted apart, as a backup's policies may take all of that. */
   private static final long RESTORE_BYTES_MAX = 64 << 10;
 
   /** A node holds a few copies of them. */
   private static final long POLICY_HEAP_BYTES_MAX = 12 << 20;
-
-  private static final Codec<NamedPolicy> POLICIES = Codec.of(NamedPolicy.class);
-
-  private record NamedPolicy(TypeName name, Policy policy) {}
 
   private final int self;
   private final Clock clock;
@@ -271,10 +267,6 @@ final class Operations {
       }
     }
     return new ControlReply.Nodes(requestId, new NodeList(map.formatVersion(), self, views));
-  }
-
-  private static long bytesOf(TypeName name, Policy policy) {
-    return policy.equals(Policy.EMPTY) ? 0 : POLICIES.encode(new NamedPolicy(name, policy)).length;
   }
 
   /** An estimate. Small things cost far more there than when they are sent. */

@@ -7,6 +7,7 @@ import io.tidewater.protocol.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -156,6 +157,7 @@ final class Roster {
     Map<Integer, Long> silentMillis = new TreeMap<>();
     Map<Integer, Report> reports = new HashMap<>();
     Set<Integer> finishedSplits = new TreeSet<>();
+    Set<Integer> calledOffSplits = new TreeSet<>();
     Map<Integer, ControlMessage.Load> loads = new TreeMap<>();
     entries.forEach((node, entry) -> {
       Heartbeat last = entry.last;
@@ -175,6 +177,7 @@ final class Roster {
               last.dispatching(),
               last.shardsKeptOrNone() > 0));
       finishedSplits.addAll(last.finishedSplits());
+      calledOffSplits.addAll(Objects.requireNonNullElse(last.calledOffSplits(), List.of()));
       loads.put(node, last.load());
       for (Led led : last.led()) {
         reports.merge(
@@ -213,6 +216,7 @@ final class Roster {
         settled,
         overdue,
         finishedSplits,
+        calledOffSplits,
         queues.queues(),
         slow,
         loads.values().stream().mapToLong(ControlMessage.Load::intake).sum(),

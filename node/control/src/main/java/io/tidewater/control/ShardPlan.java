@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings new shards into being. A group that is forming owns no hashes and so holds no job of its
- * own. Until its split starts it can be dropped for a fresh one, whatever became of its founder.
+ * own. Until its split starts, or once its parent has called that off, it can be dropped for a
+ * fresh one, whatever became of its founder.
  */
 final class ShardPlan {
 
@@ -104,6 +105,10 @@ final class ShardPlan {
     }
     for (Forming forming : draft.forming()) {
       Shard shard = forming.shard();
+      if (survey.calledOffSplits().contains(shard.id())) {
+        refound(shard);
+        continue;
+      }
       if (started.contains(shard.id()) || draft.isRegrouped(shard.id())) {
         continue;
       }
@@ -232,7 +237,13 @@ final class ShardPlan {
                 && survey.node(founder).boot() != forming.founderBoot())
             || shard.replicas().stream()
                 .anyMatch(node -> survey.silenceOf(node) >= survey.pacing().downMillis() / 3);
-    if (stuck && placement.candidates().size() >= draft.base().copies()) {
+    if (stuck) {
+      refound(shard);
+    }
+  }
+
+  private void refound(Shard shard) {
+    if (placement.candidates().size() >= draft.base().copies()) {
       List<Integer> kept =
           shard.replicas().stream()
               .filter(node -> placement.isAvailable(node) && draft.member(node).log())

@@ -14,6 +14,7 @@ import java.util.Set;
  * @param settled groups whose leader reports just the voters that the map wants
  * @param overdue groups that are unsettled long after they last changed
  * @param finishedSplits children that hold all of their range
+ * @param calledOffSplits children that will never get their range
  * @param queues the busy ones
  * @param slow the nodes that others should lead and dispatch for
  * @param intake jobs a second that the shards take in
@@ -26,6 +27,7 @@ record Survey(
     Set<Integer> settled,
     Set<Integer> overdue,
     Set<Integer> finishedSplits,
+    Set<Integer> calledOffSplits,
     Map<String, Queue> queues,
     Set<Integer> slow,
     double intake,
@@ -54,6 +56,7 @@ record Survey(
         settled,
         overdue,
         finishedSplits,
+        calledOffSplits,
         queues,
         slow,
         intake,

@@ -35,6 +35,9 @@ public interface Tiers {
   /** The children, among the shards led here, that hold all of their range. */
   List<Integer> finishedSplits();
 
+  /** The children whose parents, led here, have committed never to give them a range. */
+  List<Integer> calledOffSplits();
+
   /** What each queue asks of this node's dispatcher. */
   Map<String, QueueLoad> queueLoads();
 

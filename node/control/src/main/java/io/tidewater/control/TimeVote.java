@@ -83,6 +83,13 @@ final class TimeVote {
    * before a time that has passed already, or the later.
    */
   Reading likeliest(long passedOffsetMillis) {
+    Reading chosen = choose(passedOffsetMillis);
+    // A slow round trip can make a peer's clock seem to differ from this one, which is read
+    // exactly.
+    return chosen.agreesWith(machines.getFirst()) ? machines.getFirst() : chosen;
+  }
+
+  private Reading choose(long passedOffsetMillis) {
     if (machines.size() > 2) {
       return median(machines);
     }

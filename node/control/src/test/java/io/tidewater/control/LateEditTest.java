@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of an edit that arrives after a later edit of the same thing does not undo it. */
 class LateEditTest {
@@ -64,12 +63,22 @@ class LateEditTest {
   }
 
   @Test
-  @ExpectedToFail(value = "contended-policy-writes-time-out", withExceptions = AssertionError.class)
-  void editsOfOnePolicyThatAreMadeAtOnceNeedNoSecondTry() {
-    long known = requireNonNull(make(REMEMBER).knownVersion());
-    var change = new PolicyChange(Policy.EMPTY.withRemember(6L), List.of());
-    assertThat(send(4, new ChangePolicy(1, MAIL, change).knowing(known)))
-        .isInstanceOf(ControlReply.class);
+  void aStaleEditTakesNoTurnInTheLog() {
+    Edit copy = make(REMEMBER);
+    make(new ChangePolicy(1, MAIL, PolicyChange.DELETE));
+    long version = cluster.map().version();
+    assertStale(send(4, copy));
+    assertThat(cluster.map().version()).isEqualTo(version);
+  }
+
+  @Test
+  void editsThatGoIntoOneVersionOfTheMapDoNotFenceEachOther() {
+    RecentEdits edits = new RecentEdits();
+    Draft draft = new Draft(cluster.map());
+    Edit edit = REMEMBER.knowing(cluster.map().version());
+    assertThat(List.of(edits.admit(edit, draft), edits.admit(edit, draft))).containsOnly(true);
+    make(new PutLimit(1, "a", new Limit(0, 1)));
+    assertThat(edits.admit(edit, new Draft(cluster.map()))).isFalse();
   }
 
   /** Returns the copy that took effect. */

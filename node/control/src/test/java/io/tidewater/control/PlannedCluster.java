@@ -136,6 +136,7 @@ final class PlannedCluster {
             settled,
             Set.of(),
             finished,
+            Set.of(),
             queues,
             slow,
             intake,

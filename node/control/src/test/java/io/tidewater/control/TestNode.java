@@ -203,6 +203,11 @@ final class TestNode implements Program, Tiers {
   }
 
   @Override
+  public List<Integer> calledOffSplits() {
+    return List.of();
+  }
+
+  @Override
   public List<Integer> finishedSplits() {
     return map().splits().stream()
         .map(ClusterMap.Split::child)

@@ -269,7 +269,7 @@ class BackupTest {
       byte[] whole = backUp(old);
       assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
           .hasMessageContaining("cut short");
-      long finished = after.purge(Selections.all()).run();
+      long finished = completeAll(fresh);
       assertThat(finished).isBetween(8_000L, jobs - 1L);
 
       if (same) {
@@ -281,6 +281,95 @@ class BackupTest {
 
       assertThat(after.purge(Selections.all()).run()).isEqualTo(same ? jobs - finished : jobs);
       assertThat(after.policies()).isEmpty();
+    }
+  }
+
+  private static long completeAll(DatedNode node) {
+    long count = node.client().admin().stats(false).unfinished();
+    for (long left = count; left > 0; ) {
+      List<Outcome> outcomes =
+          node
+              .client()
+              .leases()
+              .lease("default", List.of(), 1_000, 60_000, 1_000)
+              .jobs()
+              .join()
+              .stream()
+              .map(job -> Outcome.of(job.lease(), Outcome.Action.COMPLETE))
+              .toList();
+      node.client().leases().report(outcomes).join();
+      left -= outcomes.size();
+    }
+    return count;
+  }
+
+  @Test
+  void aMergeUndoesNoPauseNorWhatWasSetSinceTheRestoreThatItFinishes() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      label(old, "default", 1, 1);
+      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
+      byte[] whole = backUp(old);
+      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
+          .hasMessageContaining("cut short");
+      Policy since = Policy.EMPTY.withPaused(true).withLease(7_000L);
+      after.changePolicy("default", "t0", PolicyChange.restoring(since));
+
+      restore(fresh, whole, true);
+      assertThat(after.policy("default", "t0").own()).isEqualTo(since);
+      restore(fresh, whole, true);
+      assertThat(after.policy("default", "t0").own().paused()).isTrue();
+    }
+  }
+
+  @Test
+  void aMergeBringsBackTheJobsOfAPartialRestoreThatWerePurged() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
+      byte[] whole = backUp(old);
+      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
+          .hasMessageContaining("cut short");
+      assertThat(after.purge(Selections.all()).run()).isPositive();
+
+      restore(fresh, whole, true);
+
+      assertThat(after.stats(false).unfinished()).isEqualTo(14_000);
+    }
+  }
+
+  private static void label(DatedNode node, String queue, int types, int chars) {
+    var change = PolicyChange.restoring(Policy.EMPTY.withLabels(Map.of("k", "v".repeat(chars))));
+    IntStream.range(0, types)
+        .forEach(i -> node.client().admin().changePolicy(queue, "t" + i, change));
+  }
+
+  @Test
+  void aMergeIsRefusedOnlyIfThePoliciesDoNotFitInTheEndAndThenChangesNothing() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      label(old, "a", 60, 30_000);
+      label(fresh, "z", 100, 30_000);
+      var before = fresh.client().admin().policies();
+      assertThatThrownBy(() -> restore(fresh, backUp(old), true)).hasMessageContaining("policies");
+      assertThat(fresh.client().admin().policies().keySet()).isEqualTo(before.keySet());
+
+      label(old, "z", 100, 1);
+      restore(fresh, backUp(old), true);
+      assertThat(fresh.client().admin().policies()).hasSize(160);
+    }
+  }
+
+  @Test
+  void aBackupFailsIfTheFormatThatItBeganInIsLeftMeanwhile() throws Exception {
+    try (DatedNode old = startSample()) {
+      Admin admin = old.client().admin();
+      Path file = folder.resolve("backup");
+      assertThatThrownBy(() -> admin.backups().write(file, _ -> admin.raiseFormat(4)))
+          .hasMessageContaining("format was raised");
+      assertThat(admin.backups().write(file, _ -> {}).jobs()).isPositive();
     }
   }
 

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Map;
@@ -37,7 +38,7 @@ final class FaultyProxy implements AutoCloseable {
   }
 
   /** A request, which can reach the node at any time. */
-  record Post(String body, Supplier<Reply> delivery) {
+  record Post(String body, HttpHeaders headers, Supplier<Reply> delivery) {
     Reply deliver() {
       return delivery.get();
     }
@@ -84,7 +85,9 @@ final class FaultyProxy implements AutoCloseable {
         byte[] sent = exchange.getRequestBody().readAllBytes();
         HttpRequest request = requestOf(exchange, sent);
         Fault fault = Objects.requireNonNullElse(faults.poll(), otherwise);
-        reply = fault.strike(new Post(new String(sent, UTF_8), () -> deliver(request)));
+        reply =
+            fault.strike(
+                new Post(new String(sent, UTF_8), request.headers(), () -> deliver(request)));
       }
       if (reply != null) {
         byte[] body = reply.body().getBytes(UTF_8);

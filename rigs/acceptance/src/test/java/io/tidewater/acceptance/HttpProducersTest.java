@@ -12,13 +12,17 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +92,20 @@ class HttpProducersTest {
     assertThat(enqueue(producer, "doc new run_again")).isEqualTo("duplicate doc");
     first.get().deliver();
     assertThat(payloadOf("doc")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aClientSaysWhichJobsItMayHaveSavedAlready(Client client) throws Exception {
+    List<String> said = new CopyOnWriteArrayList<>();
+    proxy.always(post -> {
+      said.add(post.headers().firstValue("Tidewater-Resent").orElse("none"));
+      return said.size() == 1 ? null : post.deliver();
+    });
+    Program producer = start(client);
+    enqueue(producer, "a x");
+    enqueue(producer, "b x");
+    assertThat(said).startsWith("none", "1").contains("0");
   }
 
   @ParameterizedTest
@@ -290,6 +308,25 @@ class HttpProducersTest {
     Program.run(INSTALLED, Map.of(), "sh", "-c", "kill -CONT " + producer.process().pid());
     assertThat(results(producer, 1).getFirst()).startsWith("Unknown");
     api.get(pathOf("late")).error(404);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norDoesItResendThemInHalvesOfARefusedBatch(Client client) throws Exception {
+    AtomicInteger tries = new AtomicInteger();
+    proxy.always(post -> {
+      boolean hasBoth = post.body().indexOf("\"id\"") != post.body().lastIndexOf("\"id\"");
+      if (!hasBoth || tries.incrementAndGet() < 2) {
+        return new Reply(502, "down");
+      }
+      LockSupport.parkNanos(Duration.ofMillis(3_100).toNanos());
+      proxy.always(Post::deliver);
+      return new Reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\"}}");
+    });
+    Program producer = start(client, proxy.address(), 3_000, "plain");
+    send(producer, "a x\nb x");
+    assertThat(results(producer, 2)).allMatch(result -> result.startsWith("Unknown"));
+    api.get(pathOf("a")).error(404);
   }
 
   @Test

@@ -6,10 +6,12 @@ import io.tidewater.cli.LocalCluster;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a node answers while it can reach no leader. */
+/** What a node answers while the statistics leave something out. */
 class MissingShardsTest {
   @Test
   void aListOfQueuesIsWholeOrRefused(@TempDir Path directory) throws Exception {
@@ -25,6 +27,26 @@ class MissingShardsTest {
       cluster.kill(3);
       Api.eventually(() -> api.get("/v1/stats").error(503));
       assertThat(sqs.post("/", "{}").status()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void norDoesItLeaveOutTheQueuesThatTheStatisticsOnlySum(@TempDir Path directory)
+      throws Exception {
+    var settings = new LocalCluster.Settings(directory).nodes(1).memoryBytes(512 << 20);
+    try (LocalCluster cluster = LocalCluster.start(settings.quotaBytes(300 << 20))) {
+      Api api = new Api(cluster);
+      String longName = "x".repeat(120);
+      for (int first = 0; first < 18_000; first += 500) {
+        var jobs =
+            IntStream.range(first, first + 500)
+                .mapToObj(i -> Map.of("queue", longName, "type", longName + i))
+                .toList();
+        assertThat(api.post("/v1/jobs", "{'jobs':%s}", jobs).statuses()).containsOnly("saved");
+      }
+      api.enqueue("zebra", "t", 1);
+      Api.Reply list = api.with("x-amz-target", "AmazonSQS.ListQueues").post("/", "{}");
+      assertThat(list.text()).containsAnyOf("/zebra", "too many types");
     }
   }
 }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** How three leases are counted once they have outlived their dispatcher. */
@@ -55,8 +54,14 @@ class RestartedStatsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "metrics-forget-running-jobs", withExceptions = AssertionError.class)
-  void soDoTheMetrics() {
-    assertThat(api.get("/metrics").text()).contains("tidewater_jobs_running{queue=\"held\"} 3");
+  void theMetricsCountEachLeaseOnce() throws InterruptedException {
+    api.enqueue("new", "t", 2);
+    for (JsonNode job : api.lease("new", 2)) {
+      assertThat(api.report(job, "extend", ",'lease_ms':3600000")).isEqualTo("ok");
+    }
+    Api.eventually(() ->
+        assertThat(api.get("/metrics").text())
+            .contains("tidewater_jobs_running{queue=\"held\"} 3")
+            .contains("tidewater_jobs_running{queue=\"new\"} 2"));
   }
 }

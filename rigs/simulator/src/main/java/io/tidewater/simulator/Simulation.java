@@ -95,20 +95,13 @@ public final class Simulation {
       // Dead letters may fill such disks, and a split rightly waits for room.
       await(Check.EVERY_JOB_FINISHES, this::leadersHaveNoJobs);
       if (!world.runUntil(() -> cluster.map().forming().isEmpty(), 10_000)) {
-        cluster
-            .audits()
-            .quota()
-            .requireFullOfJobs(Check.CLUSTER_RECOVERS, () -> "a split waits" + cluster.describe());
-        world.count("a split needed larger disks");
-        cluster.nodes().forEach(host -> host.drive().setCapacityBytes(2 * scenario.quotaBytes()));
+        enlargeDisks(Check.CLUSTER_RECOVERS, "a split");
       }
     }
     await(Check.CLUSTER_RECOVERS, cluster::isSettled);
     await(Check.EVERY_CALL_ANSWERED, load::isQuiet);
     History history = cluster.audits().history();
-    Check.ONE_JOB_A_TICK.require(
-        holdsInTime(() -> history.ticksMissing().isEmpty()),
-        () -> "no job for " + history.ticksMissing() + cluster.describe());
+    awaitTicks(history);
     load.deleteSchedule();
     await(Check.EVERY_JOB_FINISHES, this::isDrained);
     sendBeacons();
@@ -137,6 +130,28 @@ public final class Simulation {
     world.trace("load starts");
     load.start();
     return load.hosts();
+  }
+
+  /** Ticks wait while dead letters fill a shard's disks, and must all come once there is room. */
+  private void awaitTicks(History history) {
+    BooleanSupplier allCame = () -> history.ticksMissing().isEmpty();
+    boolean came = holdsInTime(allCame);
+    if (!came
+        && scenario.smallFileSystem()
+        && cluster.running().stream()
+            .anyMatch(host -> host.program().node().stats(false).space().exhausted())) {
+      enlargeDisks(Check.ONE_JOB_A_TICK, "a tick");
+      came = holdsInTime(allCame);
+    }
+    Check.ONE_JOB_A_TICK.require(
+        came, () -> "no job for " + history.ticksMissing() + cluster.describe());
+  }
+
+  /** Fails the check unless jobs really fill them. */
+  private void enlargeDisks(Check check, String waiter) {
+    cluster.audits().quota().requireFullOfJobs(check, () -> waiter + " waits" + cluster.describe());
+    world.count(waiter + " needed larger disks");
+    cluster.nodes().forEach(host -> host.drive().setCapacityBytes(2 * scenario.quotaBytes()));
   }
 
   private void awaitDrainOnFullDisks(Schedule faults) {

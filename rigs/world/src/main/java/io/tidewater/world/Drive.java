@@ -89,6 +89,7 @@ public final class Drive implements Disk {
   private boolean links = true;
   private @Nullable String refusedFolder;
   private String unreadableFolder = "";
+  private int readsToPass;
   private int readsToFail;
   private int changesUntilCrash;
   private @Nullable Crash armed;
@@ -186,7 +187,13 @@ public final class Drive implements Disk {
 
   /** The next so many reads in a folder fail, though no byte is damaged. */
   public void failReads(String folder, int count) {
+    failReadsAfter(folder, 0, count);
+  }
+
+  /** The same, once so many have succeeded. */
+  public void failReadsAfter(String folder, int passing, int count) {
     unreadableFolder = folder;
+    readsToPass = passing;
     readsToFail = count;
   }
 
@@ -328,9 +335,18 @@ public final class Drive implements Disk {
   public Index openOldIndex(String folder) throws IOException {
     MemoryIndex old = oldIndexes.get(folder);
     if (old == null) {
-      throw new NoSuchFileException(folder);
+      throw new DamagedIndexException(folder + " is missing");
     }
+    beforeRead(folder);
+    old.liesIn(folder);
     return old;
+  }
+
+  void beforeRead(String folder) throws ReadFailedException {
+    if (readsToFail > 0 && folder.equals(unreadableFolder) && --readsToPass < 0) {
+      readsToFail--;
+      throw new ReadFailedException();
+    }
   }
 
   @Override
@@ -506,10 +522,7 @@ public final class Drive implements Disk {
     @Override
     public void read(long position, ByteBuffer into) throws IOException {
       checkOpen();
-      if (readsToFail > 0 && folderOf(name).equals(unreadableFolder)) {
-        readsToFail--;
-        throw new ReadFailedException();
-      }
+      beforeRead(folderOf(name));
       if (file.hasBadSector(position, into.remaining())) {
         throw new ReadFailedException();
       }

@@ -38,6 +38,7 @@ public final class MemoryIndex implements Index {
   private long largestWriteBytes;
   private long formatOneIdBytes;
   private boolean damaged;
+  private @Nullable String oldFolder;
   private byte @Nullable [] keyWithDamagedEnd;
 
   MemoryIndex(Drive drive) {
@@ -285,7 +286,15 @@ public final class MemoryIndex implements Index {
     }
   }
 
-  private void checkIntact() throws DamagedIndexException {
+  /** Reads of an index that was set aside fail as those of its folder do. */
+  void liesIn(String folder) {
+    oldFolder = folder;
+  }
+
+  private void checkIntact() throws IOException {
+    if (oldFolder != null) {
+      drive.beforeRead(oldFolder);
+    }
     if (damaged) {
       throw new DamagedIndexException("the index failed a checksum");
     }

@@ -7,6 +7,7 @@ import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ public sealed interface WorkerRequest extends Message {
    *
    * @param busy leases from an earlier connection that still occupy slots
    * @param hasOtherSources the process runs other dispatchers' jobs too, and any may crash it
+   * @param busyTypes by lease ID, the types of those in {@code busy} that have run for a second
+   * @param foreign replaces what was said before, and null means none
    */
   @Tag(30)
   record Subscribe(
@@ -31,8 +34,22 @@ public sealed interface WorkerRequest extends Message {
       long leaseMillis,
       List<LeaseToken> busy,
       @Nullable WorkerTag tag,
-      @Extension(value = 153, advisory = true) @Nullable Boolean hasOtherSources)
+      @Extension(value = 153, advisory = true) @Nullable Boolean hasOtherSources,
+      @Extension(value = 240, advisory = true) @Nullable Map<Long, String> busyTypes,
+      @Extension(value = 241, advisory = true) @Nullable LongJobs foreign)
       implements WorkerRequest {
+    public Subscribe(
+        long subscription,
+        String queue,
+        List<String> types,
+        int slots,
+        long leaseMillis,
+        List<LeaseToken> busy,
+        @Nullable WorkerTag tag,
+        @Nullable Boolean hasOtherSources) {
+      this(subscription, queue, types, slots, leaseMillis, busy, tag, hasOtherSources, null, null);
+    }
+
     public Subscribe(
         long subscription,
         String queue,
@@ -53,6 +70,29 @@ public sealed interface WorkerRequest extends Message {
         List<LeaseToken> busy) {
       this(subscription, queue, types, slots, leaseMillis, busy, null);
     }
+
+    public Subscribe withBusy(List<LeaseToken> leases) {
+      return new Subscribe(
+          subscription,
+          queue,
+          types,
+          slots,
+          leaseMillis,
+          leases,
+          tag,
+          hasOtherSources,
+          busyTypes,
+          foreign);
+    }
+  }
+
+  /**
+   * Other dispatchers' jobs that have run at a worker for a second or more.
+   *
+   * @param slotsFilled how many of the subscription's slots they take; the rest are beside those
+   */
+  record LongJobs(Map<String, Integer> byType, int slotsFilled) {
+    public static final LongJobs NONE = new LongJobs(Map.of(), 0);
   }
 
   /**

@@ -33,6 +33,9 @@ public final class Prefetcher {
    */
   private final SequencedSet<JobType> urgent = new LinkedHashSet<>();
 
+  /** Urgent too, but each needs a small pull from every shard, so none waits among large ones. */
+  private final SequencedSet<JobType> thin = new LinkedHashSet<>();
+
   private final SequencedSet<JobType> ordinary = new LinkedHashSet<>();
   private long unblockedAt = Nanos.NEVER;
 
@@ -44,9 +47,13 @@ public final class Prefetcher {
 
   /** Follows any change that may make the type want a pull. */
   public void consider(JobType type, long now) {
-    if (wantsPull(type) && !urgent.contains(type) && !ordinary.contains(type)) {
-      (isUrgent(type, now) ? urgent : ordinary).add(type);
+    if (wantsPull(type) && !isInLine(type)) {
+      (!isUrgent(type, now) ? ordinary : type.backlog().isThin() ? thin : urgent).add(type);
     }
+  }
+
+  private boolean isInLine(JobType type) {
+    return thin.contains(type) || urgent.contains(type) || ordinary.contains(type);
   }
 
   /** Follows a change in the type's policy or pools. */
@@ -62,7 +69,8 @@ public final class Prefetcher {
   }
 
   public void pull(long now) {
-    if (pullFor(urgent, memory.bufferBytesMax(), now)
+    if (pullFor(thin, memory.bufferBytesMax(), now)
+        && pullFor(urgent, memory.bufferBytesMax(), now)
         && pullFor(ordinary, memory.bufferBytesMax() * 3 / 4, now)) {
       return;
     }
@@ -164,6 +172,9 @@ public final class Prefetcher {
         urgent.add(type);
       }
     }
+    // Where even small pulls find no room, all take turns.
+    urgent.addAll(thin);
+    thin.clear();
     long neededBytes = 0;
     boolean workersIdle = false;
     for (JobType type : List.copyOf(urgent).reversed()) {
@@ -240,7 +251,7 @@ public final class Prefetcher {
     }
     if (freed > 0) {
       type.backlog().shrink();
-      if (wantsPull(type) && !urgent.contains(type)) {
+      if (wantsPull(type) && !isInLine(type)) {
         ordinary.add(type);
       }
     }

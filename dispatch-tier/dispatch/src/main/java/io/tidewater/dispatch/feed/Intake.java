@@ -17,6 +17,7 @@ import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.SessionTable;
+import io.tidewater.dispatch.state.Taker;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Feed;
@@ -192,11 +193,21 @@ public final class Intake {
   private void forget(@Nullable HeldJob held, long now) {
     switch (held) {
       case null -> {}
-      case Lease lease -> leases.drop(lease, now);
+      case Lease lease -> drop(lease, now);
       case BufferedJob job -> {
         prefetcher.discard(job);
         prefetcher.consider(job.type(), now);
       }
+    }
+  }
+
+  /** A hung job does not end by being cancelled, so a long one goes on counting as running. */
+  private void drop(Lease lease, long now) {
+    leases.drop(lease, now);
+    long id = lease.token().leaseId();
+    Taker holder = lease.taker().worker().strays().get(id);
+    if (holder != null && now - lease.startedAt() >= Nanos.SECOND) {
+      holder.openAdoptions(memory).addStray(id, lease.type(), now);
     }
   }
 

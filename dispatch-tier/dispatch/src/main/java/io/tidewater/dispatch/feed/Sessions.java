@@ -226,7 +226,7 @@ public final class Sessions {
     } else if (feed.number() > session.feedNumber()) {
       if (!session.takeFeed(feed.number(), now) || !intake.apply(session, feed, now)) {
         endRound(session, now);
-      } else if (feed.dropped().length > 0) {
+      } else if (feed.dropped().length > 0 || !feed.replaced().isEmpty()) {
         session.confirmFeeds();
       } else if (credit.isLow(session)) {
         session.speak();

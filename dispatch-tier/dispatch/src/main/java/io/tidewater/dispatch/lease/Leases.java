@@ -27,7 +27,6 @@ import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Outcome.Status;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Verdict;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
@@ -49,16 +48,15 @@ public final class Leases {
   private final Agenda agenda;
   private final Strays strays;
   private final FaultyWorkers faultyWorkers;
+  private final Dropped dropped;
+  private final LateJobs lateJobs;
   private final Losses losses = new Losses();
   private final Long2ObjectHashMap<Lease> byId = LongMaps.create();
 
   /** Nearly all leases end here, in order of their start, and never need sorting. */
   private final SequencedSet<Lease> young = new LinkedHashSet<>();
 
-  private final TreeSet<Lease> byDeadline =
-      new TreeSet<>(
-          Comparator.<Lease>comparingLong(lease -> lease.deadline())
-              .thenComparingLong(lease -> lease.token().leaseId()));
+  private final TreeSet<Lease> byDeadline = new TreeSet<>(Lease.BY_DEADLINE);
 
   /** Pollers' leases that their shards could judge alone, oldest first. */
   private final SequencedSet<Lease> onRecord = new LinkedHashSet<>();
@@ -78,6 +76,8 @@ public final class Leases {
     this.agenda = agenda;
     this.strays = strays;
     faultyWorkers = new FaultyWorkers(agenda);
+    dropped = new Dropped(memory);
+    lateJobs = new LateJobs(memory);
   }
 
   public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
@@ -109,6 +109,9 @@ public final class Leases {
       lease.endAt(lease.deadline());
     }
     (lease.timed() ? byDeadline : young).add(lease);
+    if (lateJobs.remove(job.key())) {
+      lease.markOnlyLate();
+    }
     taker.fillSlot();
     taker.countLease(lease, 1);
     if (taker.company().size() > 1) {
@@ -134,6 +137,10 @@ public final class Leases {
     }
   }
 
+  public boolean wasOnlyLate(BufferedJob job, long now) {
+    return lateJobs.contains(job.key(), now);
+  }
+
   public NodeStats.LeaseTimes times() {
     return new NodeStats.LeaseTimes(waits.counts(), runs.counts());
   }
@@ -148,6 +155,8 @@ public final class Leases {
       }
     }
     faultyWorkers.tick(now);
+    dropped.tick(now);
+    lateJobs.tick(now);
     while (!byDeadline.isEmpty() && byDeadline.first().deadline() <= now) {
       Lease lease = byDeadline.first();
       // A live worker does not renew a lease that already covers the policy's longest run.
@@ -156,6 +165,7 @@ public final class Leases {
       }
       lease.type().acquittals().expired(lease, now);
       abandon(lease, now);
+      lease.taker().countLease(lease, -1);
       losses.add(lease, now);
     }
     losses.judge(this::reportLoss, now);
@@ -192,6 +202,10 @@ public final class Leases {
   /** Takes a worker's outcome, and sets its status in the answer now or after the verdict. */
   public void receive(Outcome outcome, Answer answer, int index, long now) {
     Lease lease = find(outcome.lease());
+    if ((lease == null || !lease.running()) && outcome.action() != Action.EXTEND) {
+      dropped.reported(outcome.lease());
+      lateJobs.reported(outcome, now);
+    }
     PendingReport report = lease == null ? null : apply(lease, outcome, now);
     if (report == null) {
       answer.set(index, Status.ELSEWHERE);
@@ -237,12 +251,14 @@ public final class Leases {
   public boolean moveTo(Taker taker, LeaseToken token) {
     Lease lease = find(token);
     if (lease == null || !lease.running()) {
+      Lease stray = dropped.find(token);
+      if (stray != null) {
+        stray.moveTo(taker);
+      }
       return false;
     }
     lease.taker().freeSlot();
     agenda.refresh(lease.taker());
-    lease.taker().countLease(lease, -1);
-    taker.countLease(lease, 1);
     lease.moveTo(taker);
     taker.fillSlot();
     return true;
@@ -280,11 +296,15 @@ public final class Leases {
 
   /** The shard has taken the job back, or is no longer listening. */
   public void drop(Lease lease, long now) {
-    if (lease.running()) {
+    boolean ran = lease.running();
+    if (ran) {
       abandon(lease, now);
     }
     losses.forget(lease);
     remove(lease);
+    if (ran) {
+      dropped.add(lease, now);
+    }
   }
 
   private @Nullable Lease find(LeaseToken token) {
@@ -305,6 +325,7 @@ public final class Leases {
     if (outcome.action() == Action.EXTEND) {
       long millis = outcome.millis() == Outcome.BY_POLICY ? lease.lengthMillis() : outcome.millis();
       boolean repeat = lease.extension() != null;
+      lease.markRenewed();
       PendingReport report = extend(lease, now + millis * Nanos.MILLI);
       return repeat ? payForRepeat(report) : report;
     }
@@ -317,6 +338,7 @@ public final class Leases {
     }
     stop(lease, outcome.action() == Action.COMPLETE, now);
     uncount(lease, now);
+    lease.taker().countLease(lease, -1);
     lease.taker().freeSlot();
     agenda.refresh(lease.taker());
     String error = outcome.error();
@@ -410,7 +432,6 @@ public final class Leases {
       onRecord.remove(lease);
     }
     lease.stop();
-    lease.taker().countLease(lease, -1);
     lease.type().leaseStopped(now);
     Pool pool = lease.claim().pool();
     lease.claim().leaseStopped(lease, now);

@@ -4,7 +4,6 @@ import io.tidewater.dispatch.state.Company.Loss;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Taker;
-import io.tidewater.dispatch.state.Worker;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -42,13 +41,17 @@ final class Losses {
       return Loss.OWN;
     }
     Taker taker = lease.taker();
-    Worker worker = taker.worker();
     // A process that has died may have run more than this dispatcher knows of.
     boolean hadUnseenCompany =
-        !taker.pool().key().polled()
-            && worker.isGone()
-            && (worker.hasOtherSources() || !lease.isSuspect());
+        taker.pool().key().polled()
+            ? taker.hasOtherSources()
+            : !workerLives(lease, lostAt) && (taker.hasOtherSources() || !lease.isSuspect());
     return hadUnseenCompany ? Loss.SHARED : taker.company().judge(lease, lostAt, now);
+  }
+
+  /** One that has lost power, or is frozen, closes no connection. */
+  private static boolean workerLives(Lease lease, long lostAt) {
+    return !lease.taker().worker().mayHaveDiedBy(lostAt - lease.tellingSilence());
   }
 
   /** SQS counts every receive, and a live worker gives up a job that has run for too long. */
@@ -56,6 +59,7 @@ final class Losses {
     Taker taker = lease.taker();
     return taker.visibilityTimeouts()
         || (!taker.ended()
+            && workerLives(lease, now)
             && now - lease.startedAt() >= lease.type().policy().maxRunMillis() * Nanos.MILLI);
   }
 }

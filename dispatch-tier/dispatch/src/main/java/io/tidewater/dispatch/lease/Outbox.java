@@ -46,7 +46,8 @@ public final class Outbox {
             lease.token(),
             job.relayed().job(),
             lease.lengthMillis(),
-            job.type().policy().maxRunMillis());
+            job.type().policy().maxRunMillis(),
+            Suspects.turnMillisOf(lease, job, now));
     int bytes = job.weightBytes() - Lease.BYTES;
     memory.move(Use.BUFFER, Use.UNSENT, bytes);
     int jobs = taker.addToOutbox(delivery, bytes, job.type().throttle().isLimited());

@@ -2,10 +2,15 @@ package io.tidewater.dispatch.lease;
 
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
+import io.tidewater.dispatch.state.Adoptions;
 import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
 import io.tidewater.protocol.LeaseToken;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a subscription's slot filled by a lease that is not running here, until it is reported. */
 public final class Strays {
@@ -29,16 +34,40 @@ public final class Strays {
     }
   }
 
-  public void reported(Worker worker, LeaseToken token) {
+  /** Follows {@link #add}, for a job that has run for long. */
+  public void adopt(Taker taker, LeaseToken token, @Nullable JobType type, long now) {
+    if (taker.worker().strays().get(token.leaseId()) == taker) {
+      taker.openAdoptions(memory).addStray(token.leaseId(), type, now);
+    }
+  }
+
+  /** See {@link Adoptions#setForeign}. */
+  public void setForeign(
+      Taker taker,
+      Map<String, Integer> byType,
+      Function<String, @Nullable JobType> types,
+      long now) {
+    if (!byType.isEmpty() || taker.adoptions() != null) {
+      taker.openAdoptions(memory).setForeign(byType, types, now);
+    }
+  }
+
+  public void reported(Worker worker, LeaseToken token, long now) {
     Taker taker = worker.strays().isEmpty() ? null : worker.strays().remove(token.leaseId());
     if (taker != null) {
       memory.free(Use.WORKERS, BYTES);
+      if (taker.adoptions() != null) {
+        taker.adoptions().removeStray(token.leaseId(), now);
+      }
       taker.freeSlot();
       agenda.refresh(taker);
     }
   }
 
-  public void forget(Taker taker) {
+  public void forget(Taker taker, long now) {
+    if (taker.adoptions() != null) {
+      taker.adoptions().clear(now);
+    }
     var strays = taker.worker().strays();
     int before = strays.size();
     if (before > 0 && !taker.pool().key().polled()) {

@@ -2,6 +2,7 @@ package io.tidewater.dispatch.lease;
 
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.Claim;
+import io.tidewater.dispatch.state.Company;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Nanos;
@@ -44,9 +45,11 @@ public final class Suspects {
   }
 
   private final Starter starter;
+  private final Leases leases;
   private final SequencedSet<JobType> waiting = new LinkedHashSet<>();
 
-  public Suspects(Starter starter) {
+  public Suspects(Starter starter, Leases leases) {
+    this.leases = leases;
     this.starter = starter;
   }
 
@@ -120,19 +123,22 @@ public final class Suspects {
     }
   }
 
-  private static int roomFor(BufferedJob job, Taker taker, boolean leftOver, long now) {
+  private int roomFor(BufferedJob job, Taker taker, boolean leftOver, long now) {
     int together = together(job, now);
     boolean isReady =
         taker.pool().key().polled()
             ? taker.busy() == 0
+                && (together > 1
+                    || !taker.hasOtherSources()
+                    || now - job.arrivedAt() >= staggerOf(job.relayed()))
             : together > 1
                 || now - Math.max(job.arrivedAt(), taker.admittedAt())
                     >= waitFor(job, taker, leftOver);
-    return isReady ? taker.company().roomFor(job, together, now) : 0;
+    return isReady ? taker.company().roomFor(job, leases.wasOnlyLate(job, now), together, now) : 0;
   }
 
   private static long waitFor(BufferedJob job, Taker subscription, boolean leftOver) {
-    if (subscription.worker().hasOtherSources()) {
+    if (subscription.hasOtherSources()) {
       return staggerOf(job.relayed());
     }
     return leftOver && subscription.company().size() == 0 ? 0 : WAIT_FOR_IDLE;
@@ -142,11 +148,23 @@ public final class Suspects {
     return job == null ? 1 : job.type().acquittals().groupSize(job.relayed().sharedLosses(), now);
   }
 
-  /** Only chance can part a suspect from those that its worker has from other dispatchers. */
+  /** For the worker, which alone can keep this one from the suspects of other dispatchers. */
+  static @Nullable Long turnMillisOf(Lease lease, BufferedJob job, long now) {
+    return lease.sharedLosses() > Relayed.LOSSES_OF_A_SUSPECT
+            && lease.taker().hasOtherSources()
+            && together(job, now) == 1
+        ? Company.turnOf(lease) / Nanos.MILLI
+        : null;
+  }
+
+  /**
+   * Parts a suspect from those that its worker has from other dispatchers, and lets one wait that
+   * was given back for their sake.
+   */
   private static long staggerOf(Relayed job) {
     long most = STAGGER_STEP * (job.sharedLosses() - Relayed.LOSSES_OF_A_SUSPECT);
     return new SplittableRandom(job.key().hash() + job.dueAtMillis())
-        .nextLong(Math.min(most, STAGGER_MAX) + 1);
+        .nextLong(Math.min(most, WAIT_FOR_IDLE), Math.min(most, STAGGER_MAX) + 1);
   }
 
   private static boolean mayTakeSlot(Pool pool, boolean leftOver) {

@@ -12,11 +12,13 @@ import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
 import io.tidewater.protocol.message.LimitMessage.Want;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One queue's conversation with its issuer, about all of its limits that are in use here. */
@@ -53,6 +55,12 @@ final class QueuePermits {
 
   /** Whether the issuer may believe that something is held here. */
   private boolean onAccount;
+
+  private final List<LongConsumer> awaitingCount = new ArrayList<>();
+  private long awaitedFromRequest;
+
+  /** The issuer had this after they began to wait, so its later counts are new enough. */
+  private @Nullable Epoch tooOld;
 
   QueuePermits(Limiter limiter, String queue, long holder) {
     this.limiter = limiter;
@@ -95,6 +103,25 @@ final class QueuePermits {
   void loseTrack() {
     lostTrack = true;
     askSoon();
+  }
+
+  void afterNextCount(LongConsumer action) {
+    awaitingCount.add(action);
+    awaitedFromRequest = requests + 1;
+    tooOld = null;
+    askSoon();
+  }
+
+  private void followCount(PermitsGranted granted, long now) {
+    Epoch latest = granted.epoch();
+    // Another issuer's count may have begun at any time.
+    if (tooOld == null || tooOld.shard() != latest.shard() || tooOld.term() != latest.term()) {
+      tooOld = latest;
+      loseTrack();
+    } else if (!latest.equals(tooOld) && !granted.counting()) {
+      awaitingCount.forEach(action -> action.accept(now));
+      awaitingCount.clear();
+    }
   }
 
   boolean isUndecided() {
@@ -170,6 +197,9 @@ final class QueuePermits {
       }
       gate.wake(now);
     }
+    if (!awaitingCount.isEmpty() && onAccount && answered.number() >= awaitedFromRequest) {
+      followCount(granted, now);
+    }
     if (hasNews) {
       askSoon();
     }
@@ -182,6 +212,10 @@ final class QueuePermits {
         inUse.remove(gate);
         forgetIfUnused(gate);
       }
+    }
+    if (inUse.isEmpty()) {
+      // No lease counts against a concurrency here.
+      awaitingCount.clear();
     }
     List<Gate> listed = List.copyOf(inUse);
     return new Request(

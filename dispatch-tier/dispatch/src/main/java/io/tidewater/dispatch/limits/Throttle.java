@@ -5,6 +5,7 @@ import io.tidewater.protocol.NodeStats.Cause;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One type's way through its limits: its own, a shared one, both or none. */
@@ -50,6 +51,18 @@ public final class Throttle {
     return !gates.isEmpty();
   }
 
+  public boolean limitsConcurrency() {
+    return gates.stream().anyMatch(Gate::limitsConcurrency);
+  }
+
+  /** Has the issuer count again, and says when it knows of every lease that is recorded by now. */
+  public void afterNextCount(LongConsumer action) {
+    if (permits != null) {
+      gates.forEach(permits::use);
+      permits.afterNextCount(action);
+    }
+  }
+
   /** Whether a job may start now. If not, the type is offered once one may. */
   public boolean allows(long now) {
     if (isOpen(now)) {
@@ -88,14 +101,14 @@ public final class Throttle {
     }
     gates.forEach(gate -> gate.started(this, now));
     turn = Objects.requireNonNull(permits).nextTurn();
-    if (gates.stream().noneMatch(Gate::limitsConcurrency)) {
+    if (!limitsConcurrency()) {
       return null;
     }
     countedInEpoch++;
     return epoch;
   }
 
-  /** The job of a lease with that epoch is known not to run. */
+  /** The job of a lease with that epoch is known not to run, or now counts at the issuer. */
   public void ended(@Nullable Epoch leaseEpoch, long now) {
     if (leaseEpoch == null || leaseEpoch.equals(epoch)) {
       countedInEpoch -= leaseEpoch == null ? 0 : 1;

@@ -185,7 +185,7 @@ public final class Balancer {
   }
 
   private static boolean isHungry(JobType type, long now) {
-    if (type.policy().paused() || (type.buffered() == 0 && type.backlog().isEmpty())) {
+    if (type.policy().paused() || (!type.hasJobs() && type.backlog().isEmpty())) {
       return false;
     }
     if (!type.hasTakers()) {

@@ -11,10 +11,12 @@ final class Classifier {
   /** Past this many times its habit, a collapsing downstream has lost a fifth of its throughput. */
   private static final double SLUGGISH_FACTOR = 1.5;
 
+  private final Shares shares;
   private final Slowdown slowdown;
   private final ConcurrencySearch search;
 
-  Classifier(Slowdown slowdown, ConcurrencySearch search) {
+  Classifier(Shares shares, Slowdown slowdown, ConcurrencySearch search) {
+    this.shares = shares;
     this.slowdown = slowdown;
     this.search = search;
   }
@@ -37,7 +39,11 @@ final class Classifier {
     if ((behind || (conduct.isLong() && waited > LONG_RUN)) && conduct.isOrderly(now)) {
       strikes = 0;
     }
-    if (strikes == STRIKES_MAX) {
+    // A healthy type has stragglers too, but they are few, and it has no old backlog.
+    boolean wasSlowElsewhere =
+        conduct.adoptedInDoubt()
+            > (waited > LASTING ? 0 : Math.max(STRIKES_MAX - 1, shares.assured()));
+    if (strikes == STRIKES_MAX || wasSlowElsewhere) {
       return conduct.isHung(now) ? Tier.HUNG : Tier.SLOW;
     } else if (strikes > 0 && !slowdown.isOvertakenFrom(conduct.onTimeAt(), now)) {
       if (runs) {

@@ -28,6 +28,11 @@ final class Conduct {
   private final Average recentRun = new Average(LASTING);
   private int running;
 
+  /** Those of the running jobs that were started elsewhere, and since when there have been any. */
+  private int adopted;
+
+  private long adoptedSince;
+
   /** How many jobs it may run on the strength of its completions. */
   private double window = 1;
 
@@ -110,7 +115,7 @@ final class Conduct {
   }
 
   long debt(long now) {
-    return debt + running * (now - countedAt);
+    return debt + (running - adopted) * (now - countedAt);
   }
 
   /**
@@ -134,6 +139,17 @@ final class Conduct {
     unconfirmedSince = Math.min(unconfirmedSince, now);
     startedAt = now;
     running++;
+  }
+
+  void countAdopted(int change, long now) {
+    adoptedSince = adopted == 0 ? now : adoptedSince;
+    adopted += change;
+    running += change;
+  }
+
+  /** Its adopted jobs, unless a job that started after they came has been on time. */
+  int adoptedInDoubt() {
+    return onTimeAt < adoptedSince ? adopted : 0;
   }
 
   void finished(long start, long took, boolean onTime, boolean wantsMore, long now) {

@@ -6,6 +6,7 @@ import static io.tidewater.dispatch.policy.Times.LONG_RUN;
 import static io.tidewater.dispatch.policy.Times.NEVER;
 import static io.tidewater.dispatch.policy.Times.NOISE;
 
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,12 @@ public final class SlotController<D extends Demand> {
   private final Slowdown slowdown;
   private final Headroom<D> headroom;
 
+  /** The types on trial as of the last review, less those that have been looked at since. */
+  private final ArrayDeque<Flow<D>> trialsToTry = new ArrayDeque<>(0);
+
   private long flowsMade;
   private long places;
+  private int adopted;
   private boolean leftWaiting;
   private long reviewedAt = NEVER;
   private @Nullable Flow<D> chosenToCatchUp;
@@ -36,7 +41,7 @@ public final class SlotController<D extends Demand> {
     slowdown = new Slowdown(shares, running);
     waiting = new WaitingFlows<>(shares, slowdown);
     headroom = new Headroom<>(shares, running, waiting, slowdown);
-    classifier = new Classifier(slowdown, search);
+    classifier = new Classifier(shares, slowdown, search);
   }
 
   public Flow<D> open(D demand) {
@@ -85,6 +90,8 @@ public final class SlotController<D extends Demand> {
       lateOnTrial += flow.place().tier() == Tier.TRIAL && flow.strikes(now) > 0 ? 1 : 0;
       sluggishWait |= flow.isSluggish() && flow.isWaiting();
     }
+    trialsToTry.clear();
+    trialsToTry.addAll(waiting.in(Tier.TRIAL));
     // A few types have a late job by chance in any busy pool.
     boolean slowWait =
         waiting.countShared() > waiting.countIn(Tier.BACKLOG) || lateOnTrial > shares.floor();
@@ -136,6 +143,10 @@ public final class SlotController<D extends Demand> {
           // Slots must add up for it, and not go to the tiers behind.
           return null;
         }
+        Flow<D> other = tier == Tier.TRIAL ? anyAdmittedTrial(now) : null;
+        if (other != null) {
+          return other;
+        }
       } else if (!tier.isShared()) {
         chosenToCatchUp = tier == Tier.CATCHING_UP ? flow : null;
         return flow;
@@ -144,6 +155,19 @@ public final class SlotController<D extends Demand> {
       }
     }
     return fairest;
+  }
+
+  /** Types on trial leave room by their suspicion, so one that must wait holds up no other. */
+  private @Nullable Flow<D> anyAdmittedTrial(long now) {
+    while (!trialsToTry.isEmpty() && slots.free() > shares.reserve()) {
+      Flow<D> flow = trialsToTry.remove();
+      if (flow.place().tier() == Tier.TRIAL
+          && tierIfReady(flow, now) == Tier.TRIAL
+          && admits(flow, Tier.TRIAL, now)) {
+        return flow;
+      }
+    }
+    return null;
   }
 
   /** Call before the job leaves the flow's demand, and {@link #offer} the flow afterwards. */
@@ -176,6 +200,33 @@ public final class SlotController<D extends Demand> {
     if (flow.isWaiting()) {
       place(flow, tierIfReady(flow, now), now);
     }
+  }
+
+  /** Counts a long job that another dispatcher started, or this one in an earlier life. */
+  public Run<D> adopt(Flow<D> flow, long now) {
+    var run = new Run<>(flow, Tier.SLOW, now, false, 0);
+    countAdopted(flow, 1, now);
+    running.add(run);
+    return run;
+  }
+
+  /** Ends an adopted run. Nothing is learnt from it, as its length and outcome are unknown. */
+  public void disown(Run<D> run, long now) {
+    countAdopted(run.flow(), -1, now);
+    running.remove(run);
+  }
+
+  /** How many slots the adopted runs hold. */
+  public int adopted() {
+    return adopted;
+  }
+
+  private void countAdopted(Flow<D> flow, int change, long now) {
+    // They stand for the types that the other dispatcher knew, and that have yet to show up here.
+    headroom.flowsChanged(Integer.signum(adopted + change) - Integer.signum(adopted));
+    adopted += change;
+    flow.conduct().countAdopted(change, now);
+    search.hold(flow.isSluggish() ? change : 0, now);
   }
 
   /** Takes in how many strikes the flow's type has at another dispatcher. */

@@ -4,6 +4,7 @@ import static io.tidewater.dispatch.policy.Times.BEHIND;
 import static io.tidewater.dispatch.policy.Times.LASTING;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -58,6 +59,10 @@ final class WaitingFlows<D extends Demand> {
 
   @Nullable Flow<D> first(Tier tier) {
     return countIn(tier) == 0 ? null : flowsIn(tier).first();
+  }
+
+  Collection<Flow<D>> in(Tier tier) {
+    return countIn(tier) == 0 ? List.of() : flowsIn(tier);
   }
 
   List<Flow<D>> all() {

@@ -17,6 +17,7 @@ public final class Backlog {
   private static final int WINDOW_JOBS_MAX = 8_192;
   private static final int PULL_JOBS_MIN = 4;
   private static final int PULL_JOBS_MAX = 512;
+  private static final int THIN_PULL_JOBS = 32;
   private static final int RETRY_PULL_JOBS = 32;
   private static final int PULL_BYTES_MAX = 2 << 20;
 
@@ -83,6 +84,11 @@ public final class Backlog {
   /** That of the shard last heard from, which the others are near. */
   public long oldestDueAtMillis() {
     return oldestDueAtMillis;
+  }
+
+  /** Whether its shards have lately had only a few jobs each, as when delayed ones trickle in. */
+  public boolean isThin() {
+    return pullJobs <= THIN_PULL_JOBS;
   }
 
   public boolean wantsPull() {

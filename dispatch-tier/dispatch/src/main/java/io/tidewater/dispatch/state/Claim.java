@@ -43,6 +43,11 @@ public final class Claim implements Demand {
     pool.leaseStopped(now);
   }
 
+  void countAdopted(int change) {
+    running += change;
+    type.countAdopted(change);
+  }
+
   /** How many slots, or polls, its running crash suspects hold. */
   public int suspectSlots() {
     return suspectSlots;

@@ -21,9 +21,6 @@ public final class Company {
   /** A whole fleet's jobs may be lost a few times, and must not queue up at its one address. */
   private static final int LOSSES_TO_TAKE_TURNS = 4;
 
-  /** In a fleet some short job is always open, which says nothing of a crash. */
-  private static final long SILENCE = Nanos.SECOND;
-
   /** How long a running suspect keeps others out. It grows fourfold with each further loss. */
   private static final long TURN = 5 * Nanos.SECOND;
 
@@ -73,37 +70,38 @@ public final class Company {
   }
 
   /** How many suspects like this one may start here now, if so many may run together. */
-  public int roomFor(BufferedJob job, int together, long now) {
+  public int roomFor(BufferedJob job, boolean wasOnlyLate, int together, long now) {
     int losses = job.relayed().sharedLosses();
-    if (!takesTurns(losses)) {
+    if (!takesTurns(losses, wasOnlyLate)) {
       return together;
     }
     int room = together;
     for (var each = suspects.reversed().iterator(); room > 0 && each.hasNext(); ) {
       Lease other = each.next();
-      if (takesTurns(other.sharedLosses()) && isInItsTurn(other, now)) {
+      if (takesTurns(other.sharedLosses(), other.wasOnlyLate())
+          && now - other.startedAt() < turnOf(other)) {
         room = other.type().equals(job.type()) && other.sharedLosses() == losses ? room - 1 : 0;
       }
     }
     return room;
   }
 
-  private boolean takesTurns(int losses) {
-    return !mayBeFleet || losses >= LOSSES_TO_TAKE_TURNS;
+  private boolean takesTurns(int losses, boolean wasOnlyLate) {
+    return !mayBeFleet || (losses >= LOSSES_TO_TAKE_TURNS && !wasOnlyLate);
   }
 
   /** The turn has no end once a loss would be charged whatever its company. */
-  private static boolean isInItsTurn(Lease lease, long now) {
-    int repeats = lease.sharedLosses() - Relayed.LOSSES_OF_A_SUSPECT;
+  public static long turnOf(Lease lease) {
     return lease.sharedLosses() >= Relayed.SHARED_LOSSES_MAX
-        || now - lease.startedAt() < TURN << (2 * repeats);
+        ? Long.MAX_VALUE
+        : TURN << (2 * (lease.sharedLosses() - Relayed.LOSSES_OF_A_SUSPECT));
   }
 
-  public void noteLoss(Lease lease, long now) {
+  public void noteLoss(Lease lease, long at) {
     if (lastLossAt > lease.startedAt()) {
-      lastSharedLossAt = now;
+      lastSharedLossAt = Math.max(lastSharedLossAt, at);
     }
-    lastLossAt = now;
+    lastLossAt = Math.max(lastLossAt, at);
   }
 
   /** For a lease that has stopped, and whose loss was noted at the given time. */
@@ -114,7 +112,8 @@ public final class Company {
     if (leases.isEmpty() || leases.getFirst().startedAt() >= lostAt) {
       return Loss.OWN;
     }
-    long silence = mayBeFleet ? Math.min(SILENCE, lease.lengthMillis() * Nanos.MILLI / 4) : 0;
+    // In a fleet some short job is always open, which says nothing of a crash.
+    long silence = mayBeFleet ? lease.tellingSilence() : 0;
     return now - leases.getFirst().startedAt() >= silence ? Loss.SHARED : Loss.NOT_YET_KNOWN;
   }
 }

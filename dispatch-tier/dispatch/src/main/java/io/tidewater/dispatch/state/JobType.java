@@ -34,6 +34,7 @@ public final class JobType implements Throttle.Owner {
   /** Leases that name it, running or not. */
   private int leases;
 
+  private int adopted;
   private long activeAt;
   private long startedAt = Nanos.NEVER;
 
@@ -194,6 +195,10 @@ public final class JobType implements Throttle.Owner {
     leases--;
   }
 
+  void countAdopted(int change) {
+    adopted += change;
+  }
+
   /** Whether its jobs are wanted here at all. */
   public boolean isServed() {
     return !claims.isEmpty() && !policy.paused() && !leaving;
@@ -282,7 +287,7 @@ public final class JobType implements Throttle.Owner {
 
   /** Whether forgetting it would lose track of a lease or a pull, or let it pass its rate. */
   public boolean isPinned(long now) {
-    return leases > 0 || backlog.hasOpenPulls() || throttle.hasJustStarted(now);
+    return leases + adopted > 0 || backlog.hasOpenPulls() || throttle.hasJustStarted(now);
   }
 
   public @Nullable BufferedJob oldest() {

@@ -3,12 +3,16 @@ package io.tidewater.dispatch.state;
 import io.tidewater.dispatch.policy.Run;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** A job from its start until its shard has recorded how it ended. It holds no payload. */
 public final class Lease extends HeldJob {
   /** The part of a job's weight that stays behind when its payload leaves. */
   public static final int BYTES = 256;
+
+  public static final Comparator<Lease> BY_DEADLINE =
+      Comparator.comparingLong(Lease::deadline).thenComparingLong(lease -> lease.token.leaseId());
 
   private final LeaseToken token;
   private final Claim claim;
@@ -33,6 +37,10 @@ public final class Lease extends HeldJob {
   private boolean timed;
 
   private boolean hadCompany;
+  private boolean renewed;
+
+  /** Whether its job's last loss turned out to be no crash. */
+  private boolean wasOnlyLate;
 
   private final Run<Claim> run;
 
@@ -77,6 +85,11 @@ public final class Lease extends HeldJob {
 
   public long lengthMillis() {
     return lengthMillis;
+  }
+
+  /** So long a silence before its end may be that of a crash. */
+  public long tellingSilence() {
+    return Math.min(Nanos.SECOND, lengthMillis * Nanos.MILLI / 4);
   }
 
   public int sharedLosses() {
@@ -130,6 +143,8 @@ public final class Lease extends HeldJob {
   }
 
   public void moveTo(Taker other) {
+    taker.countLease(this, -1);
+    other.countLease(this, 1);
     taker = other;
   }
 
@@ -145,7 +160,24 @@ public final class Lease extends HeldJob {
   }
 
   boolean hadCompany() {
-    return hadCompany || (isSuspect() && taker.worker().hasOtherSources());
+    return hadCompany || (isSuspect() && taker.hasOtherSources());
+  }
+
+  /** Notes its worker's extension. A limited job starts only once the first is recorded. */
+  public void markRenewed() {
+    renewed |= token.epoch() == null || recorded;
+  }
+
+  boolean wasRenewed() {
+    return renewed;
+  }
+
+  public void markOnlyLate() {
+    wasOnlyLate = true;
+  }
+
+  boolean wasOnlyLate() {
+    return wasOnlyLate;
   }
 
   public void markRecorded() {

@@ -62,7 +62,8 @@ public final class PendingReport {
     firstSentAt = timesSent++ == 0 ? now : firstSentAt;
     if (outcome.action() != Outcome.Action.EXTEND) {
       boolean isSuspects = outcome.action() == Outcome.Action.EXPIRE && lease.isSuspect();
-      return new Report(id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null);
+      return new Report(
+          id, outcome, sharedLoss, isSuspects ? lease.sharedLosses() : null, null, null);
     }
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
     return new Report(
@@ -70,7 +71,8 @@ public final class PendingReport {
         new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis),
         lease.hadCompany(),
         null,
-        lease.lengthMillis());
+        lease.lengthMillis(),
+        lease.wasRenewed() ? true : null);
   }
 
   public void await(Answer answer, int index) {

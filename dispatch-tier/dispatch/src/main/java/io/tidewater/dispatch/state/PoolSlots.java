@@ -33,7 +33,7 @@ public final class PoolSlots implements Slots {
 
   @Override
   public int size() {
-    return isExact() ? pool.slots() : pollsPeak;
+    return isExact() ? pool.slots() + pool.controller().adopted() : pollsPeak;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.WorkerTag;
 import io.tidewater.protocol.message.WorkerRequest;
@@ -21,6 +22,7 @@ public final class Taker {
   private final long id;
   private final Pool pool;
   private final long admittedAt;
+  private @Nullable Adoptions adoptions;
 
   /** Zero leaves it to each type's policy. */
   private long leaseMillis;
@@ -81,6 +83,16 @@ public final class Taker {
     return pool;
   }
 
+  /** Null until it has had any. */
+  public @Nullable Adoptions adoptions() {
+    return adoptions;
+  }
+
+  public Adoptions openAdoptions(Memory memory) {
+    adoptions = adoptions == null ? new Adoptions(pool, memory) : adoptions;
+    return adoptions;
+  }
+
   public long admittedAt() {
     return admittedAt;
   }
@@ -95,6 +107,15 @@ public final class Taker {
 
   public Company company() {
     return poller != null ? poller : worker.company();
+  }
+
+  /** Whether its process has said that it may run other dispatchers' jobs too. */
+  public boolean hasOtherSources() {
+    if (poller == null) {
+      return worker.hasOtherSources();
+    }
+    Integer queues = tag == null ? null : tag.queues();
+    return queues != null && (queues > 1 || pool.queue().peers().wide());
   }
 
   public int slots() {
@@ -164,7 +185,7 @@ public final class Taker {
     if (Boolean.TRUE.equals(request.hasOtherSources())) {
       worker.noteOtherSources();
     }
-    slots = request.slots();
+    slots = request.slots() - (request.foreign() == null ? 0 : request.foreign().slotsFilled());
     leaseMillis = request.leaseMillis();
   }
 

@@ -84,9 +84,9 @@ public final class Worker {
     return hasOtherSources;
   }
 
-  /** Whether its connection has ended. */
-  public boolean isGone() {
-    return gone;
+  /** Whether its connection has ended, or it has said nothing since that time. */
+  public boolean mayHaveDiedBy(long time) {
+    return gone || heardAt <= time;
   }
 
   public long unsentBytes() {

@@ -5,7 +5,7 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerRequest;
-import java.util.List;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** The limits on what a worker may ask. Each check returns what is wrong, or null. */
@@ -21,7 +21,17 @@ final class RequestChecks {
         request.tag() == null ? null : request.tag().check(),
         Limits.checkRange("slots", request.slots(), 0, SLOTS_MAX),
         Limits.checkRange("lease_ms", request.leaseMillis(), 0, Limits.LEASE_MILLIS_MAX),
-        Limits.checkRange("the number of busy leases", request.busy().size(), 0, SLOTS_MAX));
+        Limits.checkRange("the number of busy leases", request.busy().size(), 0, SLOTS_MAX),
+        request.busyTypes() == null ? null : checkTypes(request.busyTypes().values()),
+        request.foreign() == null ? null : check(request.foreign()));
+  }
+
+  private static @Nullable String check(WorkerRequest.LongJobs jobs) {
+    long count = jobs.byType().values().stream().mapToLong(each -> Math.abs((long) each)).sum();
+    return first(
+        checkTypes(jobs.byType().keySet()),
+        Limits.checkRange("the number of long jobs", count, 0, SLOTS_MAX),
+        Limits.checkRange("the slots that long jobs fill", jobs.slotsFilled(), 0, count));
   }
 
   static @Nullable String check(WorkerRequest.Poll request) {
@@ -43,7 +53,7 @@ final class RequestChecks {
     return null;
   }
 
-  static @Nullable String checkTypes(List<String> types) {
+  static @Nullable String checkTypes(Collection<String> types) {
     for (String type : types) {
       String problem = Limits.checkName("type", type);
       if (problem != null) {

@@ -173,7 +173,7 @@ public final class Takers {
     taker.pool().remove(taker, now);
     polls.remove(taker);
     all.remove(taker);
-    strays.forget(taker);
+    strays.forget(taker, now);
     memory.free(Use.WORKERS, Taker.bytesWith(taker.tag()));
   }
 

@@ -6,6 +6,7 @@ import io.tidewater.dispatch.lease.Strays;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.Answer;
 import io.tidewater.dispatch.state.JobQueue;
+import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
@@ -17,6 +18,8 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves workers' requests: subscriptions, polls and reports. */
@@ -93,7 +96,7 @@ public final class Workers {
     for (int i = 0; i < outcomes.size(); i++) {
       Outcome outcome = outcomes.get(i);
       if (worker != null && outcome.action() != Outcome.Action.EXTEND) {
-        strays.reported(worker, outcome.lease());
+        strays.reported(worker, outcome.lease(), now);
       }
       leases.receive(outcome, answer, i, now);
     }
@@ -122,13 +125,26 @@ public final class Workers {
     }
     if (taker != null) {
       taker.take(request);
-      for (LeaseToken token : request.busy()) {
-        if (!leases.moveTo(taker, token)) {
-          strays.add(taker, token);
-        }
-      }
+      countRunningJobs(taker, request, now);
       agenda.refresh(taker);
     }
+  }
+
+  private void countRunningJobs(Taker taker, WorkerRequest.Subscribe request, long now) {
+    Pool pool = taker.pool();
+    Function<String, @Nullable JobType> types =
+        name -> pool.handles(name) ? catalog.spareType(pool.queue(), name, now) : null;
+    for (LeaseToken token : request.busy()) {
+      if (!leases.moveTo(taker, token)) {
+        strays.add(taker, token);
+        String type = request.busyTypes() == null ? null : request.busyTypes().get(token.leaseId());
+        if (type != null) {
+          strays.adopt(taker, token, types.apply(type), now);
+        }
+      }
+    }
+    strays.setForeign(
+        taker, request.foreign() == null ? Map.of() : request.foreign().byType(), types, now);
   }
 
   private void poll(Link link, @Nullable Worker worker, WorkerRequest.Poll request, long now) {

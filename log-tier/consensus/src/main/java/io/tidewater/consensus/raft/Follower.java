@@ -186,6 +186,11 @@ final class Follower {
       replica.observeTerm(term + 1);
       return false;
     }
+    if (replica.leader() != from) {
+      // What it heard before says nothing of how far this leader has got.
+      behind = true;
+      commitAtLastHeartbeat = Long.MAX_VALUE;
+    }
     leader = from;
     round = Math.max(round, leaderRound);
     replica.election().heardFrom(from, quiet);

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -546,6 +547,12 @@ public final class Replica implements Group {
   @Override
   public long heldTerm() {
     return follower.heldTerm();
+  }
+
+  @Override
+  public boolean logHasProposal() {
+    return LongStream.rangeClosed(log.base() + 1, log.last())
+        .anyMatch(index -> log.kindAt(index) == Entry.Kind.PROPOSAL);
   }
 
   @Override

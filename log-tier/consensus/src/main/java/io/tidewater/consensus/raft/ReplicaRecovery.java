@@ -40,6 +40,11 @@ final class ReplicaRecovery {
   private boolean settledSinceStart;
   private boolean asking;
   private boolean lossLogged;
+
+  /** A settled learner asks only to learn whether it must found the group anew. */
+  private boolean asksToFound;
+
+  private long epochUsedBefore;
   private long nonce;
   private long sinceMillis;
   private long askAtMillis;
@@ -67,7 +72,8 @@ final class ReplicaRecovery {
   }
 
   void tick() {
-    if (isSettled() && (replica.leader() != 0 || !isBelowFloor())) {
+    asksToFound &= isLeaderlessLearner();
+    if (isAtEase() && !asksToFound) {
       asking = false;
       sinceMillis = host.now();
       return;
@@ -146,9 +152,25 @@ final class ReplicaRecovery {
   }
 
   void acceptRisk(long epochUsed) {
-    if (isSettled() && (replica.leader() != 0 || !isBelowFloor())) {
-      return;
+    if (!isAtEase()) {
+      goOnAtRisk(epochUsed);
+    } else if (isLeaderlessLearner()) {
+      // Voters that are all empty leave it to the longest log, which may be this one.
+      asksToFound = true;
+      epochUsedBefore = epochUsed;
+      restart();
     }
+  }
+
+  private boolean isAtEase() {
+    return isSettled() && (replica.leader() != 0 || !isBelowFloor());
+  }
+
+  private boolean isLeaderlessLearner() {
+    return isAtEase() && replica.leader() == 0 && !store.log().membership().isVoter(host.self());
+  }
+
+  private void goOnAtRisk(long epochUsed) {
     RecoveryResponses heard = heard();
     boolean founds = !heard.hasVoter();
     if (founds && (heard.mostAdvanced() != host.self() || !awaited().isEmpty())) {
@@ -213,6 +235,14 @@ final class ReplicaRecovery {
     RecoveryResponses heard = heard();
     SortedSet<Integer> named = heard.latestMembership().named();
     if (named.isEmpty() || !awaited().isEmpty()) {
+      return;
+    }
+    if (asksToFound) {
+      if (isLeaderlessLearner() && !heard.hasVoter()) {
+        goOnAtRisk(epochUsedBefore);
+      }
+      asksToFound = false;
+      asking = false;
       return;
     }
     if (!heard.lostMajority().isEmpty()) {

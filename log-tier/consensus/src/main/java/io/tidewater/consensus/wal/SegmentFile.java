@@ -122,6 +122,14 @@ final class SegmentFile {
     opened().rewrite(from, to);
   }
 
+  /** Makes its first block durable as it now reads, unless that cannot be read. */
+  void rewriteStart() throws IOException {
+    int bytes = (int) Math.min(size, BatchHeader.BLOCK_BYTES);
+    if (Sectors.readForGood(disk, name(), opened(), 0, ByteBuffer.allocate(bytes))) {
+      rewrite(0, bytes);
+    }
+  }
+
   void delete() throws IOException {
     close();
     disk.delete(name());

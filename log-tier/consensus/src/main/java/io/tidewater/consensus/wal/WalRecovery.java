@@ -42,6 +42,12 @@ final class WalRecovery {
           });
       keepCopyFor(cut);
     }
+    for (SegmentFile file : unusedFiles) {
+      // If the sync that cleared it failed, a power cut would bring its old header back.
+      if (!file.isGivenAway()) {
+        file.rewriteStart();
+      }
+    }
     while (!segments.isEmpty() && segments.getLast().sequence() > Segment.sequenceOf(end())) {
       // Its first batch was torn. The header goes, as its sequence number will be used again.
       SegmentFile file = segments.removeLast().file();

@@ -11,6 +11,7 @@ import io.tidewater.platform.DiskFile;
 import io.tidewater.protocol.wire.Checksums;
 import io.tidewater.world.Drive;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -76,6 +77,37 @@ class WalTest {
     assertThat(cluster.history(1).size()).isZero();
     cluster.host(1).start();
     cluster.commit(1, 5, 100);
+  }
+
+  @Seeds
+  void aFileWhoseClearingFailedToSyncIsNoSegmentAgainAfterAPowerCut(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 1, 128 << 10);
+    cluster.commit(1, 40, 1_000);
+    for (int round = 0; round < 24; round++) {
+      cluster.host(1).drive().failNextSync();
+      cluster.offer(1, 1_000);
+      cluster.await("it stops", () -> !cluster.host(1).isUp(), 1_000);
+      cluster.host(1).start();
+      // A ring on a full disk passes over its spares.
+      cluster.consensus(1).limitWal(128 << 10);
+      for (int i = cluster.world.random().nextInt(4, 12); i > 0; i--) {
+        cluster.commit(1, 1, 1_000);
+      }
+      cluster.host(1).powerLoss();
+      assertThat(gapsOf(cluster.host(1).drive())).isEmpty();
+      cluster.host(1).start();
+      cluster.commit(1, 1, 1_000);
+    }
+  }
+
+  private static List<LogScan.Gap> gapsOf(Drive drive) {
+    try {
+      LogScan scan = new LogScan(drive, SegmentFile.FOLDER);
+      scan.closeFiles();
+      return scan.gaps();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Seeds

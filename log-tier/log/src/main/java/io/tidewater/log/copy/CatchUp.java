@@ -82,7 +82,7 @@ public final class CatchUp {
     if (pass != null) {
       // Jobs that are saved already may use the reserve, or a full shard could lose its majority.
       hasAllJobs &= !checkpointer.isOutOfSpace();
-      if (hasMemory.getAsBoolean() || !hasAllJobs) {
+      if ((hasMemory.getAsBoolean() && !store.isBehindOnErrors()) || !hasAllJobs) {
         pass.ask(source, shard, shard, hasAllJobs, 0, false);
       }
     }
@@ -103,9 +103,11 @@ public final class CatchUp {
     LogMessage.Ending ending = page.ending();
     EntryBuilder entry = new EntryBuilder();
     page.records().forEach(entry::addRecord);
+    // A pass that only learns what has finished waits for no memory, so it must take none.
+    boolean takesStatuses = hasAllJobs || !page.records().isEmpty();
     Changes changes =
         new Changes(
-                page.statuses(),
+                takesStatuses ? page.statuses() : List.of(),
                 current.advance(page),
                 ending == null ? List.of() : ending.marks(),
                 ending == null ? List.of() : replacing(ending.holders()),

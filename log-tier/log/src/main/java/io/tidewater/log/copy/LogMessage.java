@@ -80,8 +80,13 @@ public sealed interface LogMessage extends Message {
   @Tag(162)
   record Fetch(int shard, long[] sequences) implements LogMessage {}
 
+  /** {@code lacking} names those that the sender is sure it cannot supply. */
   @Tag(163)
-  record Fetched(int shard, List<byte[]> records) implements LogMessage {}
+  record Fetched(
+      int shard,
+      List<byte[]> records,
+      @Extension(value = 200, advisory = true) long @Nullable [] lacking)
+      implements LogMessage {}
 
   /**
    * Asks a shard's leader whether a loss was accepted since the last term of a replica that is set

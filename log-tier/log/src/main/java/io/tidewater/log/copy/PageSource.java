@@ -27,8 +27,11 @@ public final class PageSource {
   private final Group group;
   private final StoreReads reads;
   private final Sequences sequences;
+  private final boolean sendsPlaceholders;
 
-  public PageSource(ShardStore store, Group group) {
+  /** An older node would take a placeholder for the job, so they wait for cluster format 4. */
+  public PageSource(ShardStore store, Group group, boolean sendsPlaceholders) {
+    this.sendsPlaceholders = sendsPlaceholders;
     this.group = group;
     this.store = store;
     reads = new StoreReads(store);
@@ -58,12 +61,6 @@ public final class PageSource {
               jobs.stream().filter(job -> job.sequence() >= request.haveBelow()).toList(),
               records -> reply.accept(draft.finish(jobs, records)));
         });
-  }
-
-  /** No peer will ever mend it. An older node would take a placeholder for the job. */
-  private boolean mayStandIn(JobRef job) {
-    Changes.Range range = store.range();
-    return store.isRuined(job.sequence()) && range != null && range.isInFormatFour();
   }
 
   private static long endAfter(long[] listed, long to) {
@@ -111,7 +108,7 @@ public final class PageSource {
       for (JobRef job : jobs) {
         if (job.sequence() >= request.haveBelow()) {
           byte[] record = loaded.get(job.sequence());
-          if (record == null && mayStandIn(job)) {
+          if (record == null && sendsPlaceholders && store.isRuined(job.sequence())) {
             record = JobRecords.placeholderOf(job);
           }
           if (record == null) {

@@ -7,6 +7,7 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ public final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
   private final int shard;
+  private final ShardStore store;
   private final Group group;
   private final Platform platform;
   private final Damage damage;
@@ -28,10 +30,12 @@ public final class Repair {
   private final int replyBytes;
   private long askAtMillis;
   private long scrubAtMillis;
+  private boolean rechecking;
   private boolean warned;
 
   public Repair(int shard, ShardStore store, Group group, Platform platform, int replyBytes) {
     this.shard = shard;
+    this.store = store;
     this.group = group;
     this.platform = platform;
     this.replyBytes = replyBytes;
@@ -48,13 +52,13 @@ public final class Repair {
     }
     return damage.count()
         + " jobs are damaged on this disk, and "
-        + (isAlone()
+        + (peers().isEmpty() || store.hasOnlyLastingDamage()
             ? "have no other copy; listings show them with a last error that starts with \"damaged\""
             : "wait for a peer's copy");
   }
 
-  private boolean isAlone() {
-    return group.voters().equals(List.of(platform.self()));
+  private List<Integer> peers() {
+    return group.voters().stream().filter(voter -> voter != platform.self()).toList();
   }
 
   private void warn() {
@@ -77,15 +81,19 @@ public final class Repair {
     }
     if (damage.count() > 0 && now >= askAtMillis) {
       askAtMillis = now + ASK_EVERY_MILLIS;
-      if (isAlone()) {
-        askAtMillis = Long.MAX_VALUE;
+      if (!rechecking) {
+        rechecking = true;
         damage.recheck(
             JOBS_PER_FETCH,
-            () -> askAtMillis = platform.clock().monotonicMillis() + ASK_EVERY_MILLIS);
-        warn();
-      } else {
-        ask(damage.wanted(JOBS_PER_FETCH));
+            () -> {
+              rechecking = false;
+              // A replica that knows no voters has yet to learn whom to ask.
+              if (!group.voters().isEmpty()) {
+                damage.judge(peers());
+              }
+            });
       }
+      ask(damage.wanted(JOBS_PER_FETCH));
     }
     warned &= damage.count() > 0;
   }
@@ -95,16 +103,13 @@ public final class Repair {
       return;
     }
     warn();
-    for (int peer : group.voters()) {
-      if (peer != platform.self()) {
-        platform.network().send(peer, new LogMessage.Fetch(shard, wanted));
-      }
-    }
+    peers().forEach(peer -> platform.network().send(peer, new LogMessage.Fetch(shard, wanted)));
   }
 
   public void serve(int asker, LogMessage.Fetch request) {
+    long[] lacking = Arrays.stream(request.sequences()).filter(damage::lacks).toArray();
     reads.find(
-        request.sequences(),
+        Arrays.stream(request.sequences()).filter(each -> !damage.lacks(each)).toArray(),
         found -> {
           // The start varies, or jobs that are damaged here too would block the rest.
           List<JobRef> jobs = new ArrayList<>(found.values());
@@ -118,11 +123,16 @@ public final class Repair {
               records ->
                   platform
                       .network()
-                      .send(asker, new LogMessage.Fetched(shard, List.copyOf(records.values()))));
+                      .send(
+                          asker,
+                          new LogMessage.Fetched(shard, List.copyOf(records.values()), lacking)));
         });
   }
 
-  public void receive(LogMessage.Fetched reply) {
+  public void receive(int from, LogMessage.Fetched reply) {
     reply.records().forEach(damage::mend);
+    if (reply.lacking() != null) {
+      damage.noteLackedBy(from, reply.lacking());
+    }
   }
 }

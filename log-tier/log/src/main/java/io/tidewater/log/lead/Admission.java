@@ -68,7 +68,7 @@ final class Admission {
     this.batchBytes = batchBytes;
     proposals = leader.proposals;
     queueQuotas = new QueueQuotas(leader);
-    resends = new Resends(leader);
+    resends = leader.resends;
   }
 
   boolean isRefusing() {
@@ -175,6 +175,9 @@ final class Admission {
     EnqueueResult earlier = resends.recognise(request, i);
     if (earlier != null) {
       LOG.debug("shard {} recognised a resend", leader.shard());
+      if (job.runsAgain()) {
+        answerAfterDrops(next);
+      }
       return earlier;
     }
     long now = leader.clock.wallMillis();
@@ -217,6 +220,7 @@ final class Admission {
       // Salvage tells the newer of two records by this time.
       long enqueuedAt = Math.max(now, replaced.enqueuedAtMillis() + 1);
       Versions.replace(leader, replaced, Job.of(job, enqueuedAt, dueAt));
+      answerAfterDrops(next);
     }
     return resends.stored(
         request,
@@ -224,6 +228,11 @@ final class Admission {
         replaced == null
             ? EnqueueResult.SAVED
             : EnqueueResult.duplicateOf(job.queue(), job.type()));
+  }
+
+  /** A dispatcher may have the old payload in its buffer. */
+  private void answerAfterDrops(Waiting next) {
+    next.call().answeredThrough(leader.relay()::afterDrops);
   }
 
   /**

@@ -45,7 +45,9 @@ public final class Expiry {
 
   /** For an overdue job. False if a dispatcher may hold it, or the log has no room for that now. */
   public boolean tryExpire(JobRef job) {
+    // On a full disk, the drain of the jobs behind it goes first.
     if (!proposals.hasRoomForJobs()
+        || (outrunsCheckpoints() && !leader.store.storage().space().isFull())
         || !leader.mayRelay(job)
         || leader.relay().mayBeDispatched(job.sequence())) {
       return false;
@@ -56,7 +58,7 @@ public final class Expiry {
   }
 
   void tick() {
-    if (reading || !proposals.hasRoomForJobs()) {
+    if (reading || !proposals.hasRoomForJobs() || outrunsCheckpoints()) {
       return;
     }
     planWalks();
@@ -81,6 +83,12 @@ public final class Expiry {
     if (!reading && !walks.isEmpty()) {
       walkOn(walks.remove());
     }
+  }
+
+  /** No worker paces it, and memory holds each dead letter's status until the index has it. */
+  private boolean outrunsCheckpoints() {
+    return leader.store.cold().unflushedMemoryBytes()
+        >= 2L * leader.store.storage().statusBytesPerWrite();
   }
 
   private void planWalks() {

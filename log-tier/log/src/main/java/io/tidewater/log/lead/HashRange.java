@@ -8,6 +8,7 @@ import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.log.store.entry.Seals;
 import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Topology;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,11 @@ public final class HashRange {
     Topology topology = leader.policies().topology();
     if (range == null) {
       openIfListed(topology);
+      return;
+    }
+    ClusterMap.Split stuck = stuckSplit(range, topology);
+    if (stuck != null) {
+      callOff(range, stuck.child());
     } else if (withdrawnFrom >= 0) {
       sealIfQuiet(range);
     } else if (range.strays() && !awaitsHeir()) {
@@ -77,6 +83,54 @@ public final class HashRange {
     } else if (range.seal() == null && topology.map().hasFormat(Seals.FORMAT)) {
       proposals.setRange(range.withSeal(Seals.draw(leader.random, /* fromTheStart= */ false)));
     }
+  }
+
+  /** A split that has taken nothing from here yet, and whose child has lost its majority. */
+  private ClusterMap.@Nullable Split stuckSplit(Range range, Topology topology) {
+    for (ClusterMap.Split split : topology.map().splits()) {
+      if (split.parent() == leader.shard()
+          && range.isInFormatFour()
+          && range.contains(split.firstHash())
+          && !hasCalledOff(split.child())
+          // The copies in a child from before an accepted loss of the map would be salvaged.
+          && Eras.ofShard(split.child()) == Eras.ofVersion(topology.map().version())
+          && isMostlyDown(topology.shard(split.child()), topology)) {
+        return split;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isMostlyDown(ClusterMap.@Nullable Shard shard, Topology topology) {
+    List<Integer> voters = shard == null ? List.of() : shard.target();
+    long down =
+        voters.stream().map(topology::member).filter(node -> node != null && node.down()).count();
+    return 2 * down > voters.size();
+  }
+
+  private void callOff(Range range, int child) {
+    LOG.warn(
+        "shard {} calls off its split, as most nodes of shard {} are down", leader.shard(), child);
+    proposals.setRange(range.callingOff(child));
+    if (withdrawnFrom >= 0) {
+      withdrawnFrom = -1;
+      leader.relay().rescan();
+    }
+  }
+
+  /** Such a child must get no page, or it could take over what is given to its successor. */
+  public boolean hasCalledOff(int child) {
+    return callsOff(proposals.range(), child);
+  }
+
+  private static boolean callsOff(@Nullable Range range, int child) {
+    return range != null && range.calledOffChild() != null && child <= range.calledOffChild();
+  }
+
+  /** Whether that is committed, so that the child may be dropped. */
+  public boolean isRidOf(ClusterMap.Split split) {
+    Range range = leader.store.range();
+    return range != null && range.contains(split.firstHash()) && callsOff(range, split.child());
   }
 
   /** Whether a split's child may have yet to take its last copy of this shard's state. */
@@ -101,7 +155,7 @@ public final class HashRange {
   private void open(ClusterMap.Shard listed, ClusterMap map) {
     Long seal =
         map.hasFormat(Seals.FORMAT) ? Seals.draw(leader.random, /* fromTheStart= */ true) : null;
-    Range range = new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null);
+    Range range = new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null);
     if (!leader.group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;

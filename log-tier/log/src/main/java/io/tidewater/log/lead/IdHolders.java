@@ -61,6 +61,7 @@ final class IdHolders {
 
   /** A cancelled job never ran to its end, so nothing may remember its ID. */
   void cancel(JobRef job, String id, List<JobRef> sameId) {
+    leader.leaseCounts.kept.keep(job);
     long untilMillis =
         sameId.stream()
             .filter(other -> other.state() == Status.State.DEAD)

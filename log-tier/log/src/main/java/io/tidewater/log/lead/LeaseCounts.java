@@ -51,6 +51,8 @@ final class LeaseCounts {
     }
   }
 
+  final KeptSlots kept;
+
   private final ShardLeader leader;
   private final Network network;
 
@@ -60,6 +62,7 @@ final class LeaseCounts {
   LeaseCounts(ShardLeader leader, Network network) {
     this.leader = leader;
     this.network = network;
+    kept = new KeptSlots(leader);
   }
 
   /** Whether a lease that was granted in this epoch may be recorded for the first time. */
@@ -221,23 +224,20 @@ final class LeaseCounts {
                     JobRef job = found.get(lease.getKey());
                     if (job == null
                         || !range.contains(job.hash())
-                        || !isUnder(job, lease.getValue())) {
+                        || !job.statusOrInitial().isUnder(lease.getValue())) {
                       return true;
                     }
                     open.merge(job.name().type(), 1, Integer::sum);
                     expireIfLapsed(job);
                     return false;
                   });
+              kept.of(queue).forEach(slot -> open.merge(slot.type(), slot.leases(), Integer::sum));
               var count =
                   new Count(new Hashes(range.firstHash(), range.lastHash()), open, watch.horizon);
               network.send(
                   issuer,
                   new LeasesCounted(leader.shard(), queue, watch.epoch, leader.term(), count));
             });
-  }
-
-  private static boolean isUnder(JobRef job, long leaseId) {
-    return job.state() == Status.State.LEASED && job.statusOrInitial().leaseId() == leaseId;
   }
 
   /** The relay would come to it only after the backlog, which waits for its slot. */

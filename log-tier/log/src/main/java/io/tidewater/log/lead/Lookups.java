@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
@@ -164,7 +165,9 @@ final class Lookups {
   }
 
   private static JobRef exported(JobRef job) {
-    return job.status() == null ? job : job.with(job.status().exported());
+    return job.status() == null
+        ? job
+        : job.with(job.status().exported().expiringFrom(ExpiryClock.of(job.status())));
   }
 
   /** Its payload was replaced or removed during the read, which is no damage. */
@@ -208,6 +211,7 @@ final class Lookups {
         status.attempts(),
         status.shownAtMillis(),
         error,
-        exports ? status.heldUntilMillis() : null);
+        exports ? status.heldUntilMillis() : null,
+        exports ? ExpiryClock.of(status) : null);
   }
 }

@@ -61,6 +61,12 @@ final class Merger {
 
   private Status statusOf(JobView view) {
     Status status = Status.of(view);
+    if (view.expiresFromMillis() != null
+        && view.expiresFromMillis() != status.atMillis()
+        && status.isUnstarted()
+        && leader.topology().map().hasFormat(3)) {
+      status = status.expiringFrom(Math.clamp(view.expiresFromMillis(), 0, 1L << 48));
+    }
     if (view.heldUntilMillis() != null && status.isUnfinished()) {
       return Versions.held(
           leader, status, Math.clamp(view.heldUntilMillis(), 0, status.atMillis()));

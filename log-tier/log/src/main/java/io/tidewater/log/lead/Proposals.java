@@ -7,6 +7,7 @@ import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.StandInMark;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.log.store.resend.SenderMarks;
@@ -126,7 +127,11 @@ public final class Proposals {
     addedById.put(
         new Name(job.queue(), job.id()), new Added(sequence, job, builder.lastRecordLength()));
     if (first != null) {
-      addStatus(lastAdded(sequence, job, first.withExpiry(job.expiresInMillis())));
+      // Only a shard at cluster format 4 has a seal.
+      boolean marked =
+          first.state() == Status.State.REMEMBERED && range != null && range.seal() != null;
+      Status status = marked ? StandInMark.putOn(first) : first;
+      addStatus(lastAdded(sequence, job, status.withExpiry(job.expiresInMillis())));
     } else {
       watcher.added(sequence, job);
     }
@@ -243,6 +248,13 @@ public final class Proposals {
 
   void setFence(Fence fence) {
     Proposal proposal = open();
+    for (var each = proposal.fences.iterator(); each.hasNext(); ) {
+      Fence earlier = each.next();
+      if (earlier.queue().equals(fence.queue())) {
+        each.remove();
+        proposal.statusBytes -= earlier.bytesMax();
+      }
+    }
     proposal.fences.add(fence);
     proposal.statusBytes += fence.bytesMax();
     sealIfFull();

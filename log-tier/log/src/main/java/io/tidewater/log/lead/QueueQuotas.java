@@ -1,6 +1,8 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.NewJob;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +17,7 @@ final class QueueQuotas {
 
   private final ShardLeader leader;
   private final Map<String, Long> usedBytes = new HashMap<>();
+  private final Map<String, Long> unappliedBytes = new HashMap<>();
   private final Map<String, Long> coldBytes = new HashMap<>();
   private final Map<String, Long> refusingUntilMillis = new HashMap<>();
   private long recountAtMillis = Long.MIN_VALUE;
@@ -32,7 +35,13 @@ final class QueueQuotas {
           job.queue(), leader.clock.monotonicMillis() + Admission.REFUSING_MILLIS);
       return false;
     }
-    usedBytes.merge(job.queue(), (long) job.payload().length, Long::sum);
+    String queue = job.queue();
+    long now = leader.clock.wallMillis();
+    long bytes = JobRecords.lengthOf(Job.of(job, now, now));
+    usedBytes.merge(queue, bytes, Long::sum);
+    unappliedBytes.merge(queue, bytes, Long::sum);
+    leader.proposals.afterCommit(() ->
+        unappliedBytes.computeIfPresent(queue, (_, sum) -> sum == bytes ? null : sum - bytes));
     return true;
   }
 
@@ -50,9 +59,10 @@ final class QueueQuotas {
     if (now >= recountAtMillis && !leader.policies().queuesWithQuota().isEmpty()) {
       recountAtMillis = now + RECOUNT_MILLIS;
       usedBytes.clear();
+      usedBytes.putAll(unappliedBytes);
       coldBytes.clear();
       leader.store.forEachHotType(
-          (name, tally) -> usedBytes.merge(name.queue(), tally.bytes(), Long::sum));
+          (name, tally) -> usedBytes.merge(name.queue(), tally.jobBytes(), Long::sum));
     }
   }
 

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps a request's other copies from having any effect, and gives an enqueue's the same answer. A
  * job that a gateway passes on has two senders that may each repeat it: the gateway, and its
  * origin.
+ *
+ * <p>Short-lived clients would fill the heap with marks. So past a count of senders, a new origin
+ * with nothing in doubt gets none, and while any such job is recent, a resend that has no recorded
+ * answer cannot be decided. At twice that count, every new sender that needs a mark waits.
  */
 final class Resends {
   private static final EnqueueResult OVERTAKEN =
@@ -26,10 +30,21 @@ final class Resends {
 
   private static final EnqueueResult DUPLICATE_OF_ITS_KIND = EnqueueResult.duplicateOf("", "");
 
-  private final ShardLeader leader;
+  private static final EnqueueResult MAY_BE_UNMARKED =
+      EnqueueResult.failed(
+          Status.UNKNOWN, "the shard has had too many new clients to know if it saved this job");
+  private static final EnqueueResult NO_ROOM_FOR_SENDER =
+      EnqueueResult.failed(Status.UNKNOWN, "the shard has had too many new clients");
 
-  Resends(ShardLeader leader) {
+  /** Stands for the origins that got no mark, and is kept, copied and forgotten like any other. */
+  private static final long UNMARKED = Long.MIN_VALUE;
+
+  private final ShardLeader leader;
+  private final int senders;
+
+  Resends(ShardLeader leader, int senders) {
     this.leader = leader;
+    this.senders = senders;
   }
 
   /** The answer for a copy that must have no effect, or null if this one is to be decided. */
@@ -47,7 +62,19 @@ final class Resends {
     if (origin != null && marks.isOvertaken(origin.sender(), Long.MAX_VALUE, origin.serial())) {
       return GIVEN_UP;
     }
-    return marks.isOvertaken(request.sender(), request.requestId(), serial) ? OVERTAKEN : null;
+    if (marks.isOvertaken(request.sender(), request.requestId(), serial)) {
+      return OVERTAKEN;
+    }
+    // Commits do this too, but there are none while every sender waits.
+    marks.forgetOld(leader.clock.monotonicMillis());
+    if (marks.size() >= 2 * senders
+        && (!marks.knows(request.sender())
+            || (origin != null && needsMark(origin) && !marks.knows(origin.sender())))) {
+      return NO_ROOM_FOR_SENDER;
+    }
+    return origin != null && origin.doubt() == Origin.Doubt.THIS_JOB && marks.knows(UNMARKED)
+        ? MAY_BE_UNMARKED
+        : null;
   }
 
   /**
@@ -88,9 +115,18 @@ final class Resends {
     long fence = own == null ? request.requestId() : 0;
     mark(request.sender(), request.floor(), fence, request.serials()[i], own);
     Origin origin = originOf(request, i);
-    if (origin != null) {
+    if (origin != null && needsMark(origin)) {
       mark(origin.sender(), origin.floor(), 0, origin.serial(), kept);
+    } else if (origin != null) {
+      mark(UNMARKED, 0, 0, 0, null);
     }
+  }
+
+  private boolean needsMark(Origin origin) {
+    SenderMarks marks = leader.proposals.marks();
+    return marks.size() < senders
+        || origin.doubt() != Origin.Doubt.NOTHING
+        || marks.knows(origin.sender());
   }
 
   private void mark(

@@ -4,6 +4,7 @@ import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
@@ -13,6 +14,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +101,15 @@ final class Restores {
     proposals.afterCommit(() -> call.reply(reply));
   }
 
+  /** Whether a whole job can take the place of a damaged one, which would never run. */
+  private boolean isCopyOf(Job job, JobRef damaged) {
+    return leader.store.isDamaged(damaged)
+        && damaged.enqueuedAtMillis() == job.enqueuedAtMillis()
+        && damaged.version() == null
+        && job.version() == null
+        && !damaged.isStandIn();
+  }
+
   /** False if the job must be sent again later, or to another shard. */
   private boolean take(Restore request, int i, ScopedId id, IdMatches matches) {
     long serial = request.serials()[i];
@@ -114,7 +125,15 @@ final class Restores {
       return false;
     }
 
-    merger.take(request.jobs().get(i), proposals.withId(id, matches.of(id)));
+    JobView view = request.jobs().get(i);
+    List<JobRef> sameId = new ArrayList<>(proposals.withId(id, matches.of(id)));
+    for (JobRef damaged : proposals.withId(id, matches.damagedWith(id))) {
+      if (isCopyOf(view.job(), damaged)) {
+        proposals.finish(damaged);
+        sameId.removeIf(record -> record.sequence() == damaged.sequence());
+      }
+    }
+    merger.take(view, sameId);
     proposals.mark(
         new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
     return true;

@@ -66,6 +66,11 @@ public final class Settlement {
       return report != null && report.sharedLoss();
     }
 
+    /** For an extension. A dispatcher records leases by itself too. */
+    boolean showsStart() {
+      return report == null || Boolean.TRUE.equals(report.renewed());
+    }
+
     @Nullable Long leaseMillisOf(Status status) {
       return report != null ? report.leaseMillis() : status.leaseMillis();
     }
@@ -100,8 +105,8 @@ public final class Settlement {
    */
   public boolean tryComplete(JobRef job) {
     JobRef current = proposals.current(job);
-    // Only the outcome's lease tells which version ran.
-    return (current == null || current.version() == null) && completeUnlessRemembered(job);
+    // Only the outcome's lease tells which version ran, or whose slot is now free.
+    return current != null && current.version() == null && completeUnlessRemembered(job);
   }
 
   private boolean completeUnlessRemembered(JobRef job) {
@@ -190,13 +195,15 @@ public final class Settlement {
         : leader.relay().dispatched(next.outcome().lease().key().sequence());
   }
 
-  /** A job whose lease is over may wait at a dispatcher, which must drop it if it completes. */
-  private Waiting answeredAfterDropsIfLate(Waiting next, @Nullable JobRef job) {
+  /**
+   * Unless the log shows this lease, its job may wait at a dispatcher, which must first drop it.
+   * That also holds if an earlier copy of the completion has removed the job.
+   */
+  private Waiting answeredAfterDrops(Waiting next, @Nullable JobRef job) {
     Outcome outcome = next.outcome();
-    if (job == null
-        || outcome.action() != Outcome.Action.COMPLETE
+    if (outcome.action() != Outcome.Action.COMPLETE
         || !next.source().refers()
-        || mayBeOpen(outcome.lease(), job.statusOrInitial())) {
+        || (job != null && job.statusOrInitial().isUnder(outcome.lease().leaseId()))) {
       return next;
     }
     Consumer<Outcome.Status> done =
@@ -205,7 +212,7 @@ public final class Settlement {
   }
 
   private void decide(Waiting asked, @Nullable JobRef job) {
-    Waiting next = answeredAfterDropsIfLate(asked, job);
+    Waiting next = answeredAfterDrops(asked, job);
     JobKey key = next.outcome().lease().key();
     boolean completes = next.outcome().action() == Outcome.Action.COMPLETE;
     Outcome.Action ending = completes ? null : endings.of(next.outcome().lease());
@@ -216,6 +223,9 @@ public final class Settlement {
     } else if (!proposals.owns(key.hash())) {
       result = Outcome.Status.ELSEWHERE;
     } else if (job == null) {
+      if (next.outcome().action() != Outcome.Action.EXTEND) {
+        leader.leaseCounts.kept.free(next.outcome().lease().leaseId());
+      }
       result =
           completes && new Sequences(leader.store).isUsed(key.sequence())
               ? Outcome.Status.OK
@@ -234,12 +244,16 @@ public final class Settlement {
     } else if (!completes) {
       result =
           change(job, next.outcome(), next.source()) ? Outcome.Status.OK : Outcome.Status.STALE;
-    } else if (completeUnlessRemembered(job)) {
-      result = Outcome.Status.OK;
     } else {
-      leader.reads.load(
-          List.of(job), loaded -> completeAndRemember(next, job, loaded.get(job.sequence())));
-      return;
+      if (!job.statusOrInitial().isUnder(next.outcome().lease().leaseId())) {
+        leader.leaseCounts.kept.keep(job);
+      }
+      if (!completeUnlessRemembered(job)) {
+        leader.reads.load(
+            List.of(job), loaded -> completeAndRemember(next, job, loaded.get(job.sequence())));
+        return;
+      }
+      result = Outcome.Status.OK;
     }
     Outcome.Status answer =
         result == Outcome.Status.STALE && ending == null && mayHaveWorked(next)
@@ -400,20 +414,23 @@ public final class Settlement {
         Status leased =
             Versions.beforeRecording(lease, job)
                 .next(State.LEASED, attempt, endsAt, lease.leaseId());
+        leased = hasFormat3() ? leased.withExpiryClockOf(status) : leased;
         if (leader.topology().map().hasFormat(4)) {
           leased = leased.withLeaseLength(source.leaseMillisOf(status));
+          if (attempt == 1 && source.showsStart() && !Versions.isOutdated(lease, job)) {
+            leased = leased.begun();
+          }
         }
         if (source.sharedLoss()) {
           // Without its dispatcher, a suspect would be taken to have run alone.
           leased = leased.withLosses(Math.min(leased.losses(), Relayed.LOSSES_OF_A_SUSPECT - 1));
         }
-        proposals.setStatus(job.with(hasFormat3() ? leased.withExpiryClockOf(status) : leased));
+        proposals.setStatus(job.with(leased));
       }
       case RELEASE -> {
         if (millis > 0) {
-          long dueAt = now + millis + 1;
-          Status snoozed = status.next(State.WAITING, attempt - 1, dueAt, 0);
-          proposals.setStatus(job.with(Versions.held(leader, snoozed, dueAt)));
+          proposals.setStatus(
+              job.with(Versions.snoozed(leader, status, attempt, now + millis + 1)));
         } else if (recorded) {
           proposals.setStatus(job.with(uncharged(status, attempt)));
         }

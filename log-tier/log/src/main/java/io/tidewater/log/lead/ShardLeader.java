@@ -98,6 +98,7 @@ public final class ShardLeader implements Issuer.Host {
   final LeaseCounts leaseCounts;
   final Fences fences;
   final IdHolders idHolders;
+  final Resends resends;
 
   private final int shard;
   private final long term;
@@ -120,6 +121,7 @@ public final class ShardLeader implements Issuer.Host {
    * Starts leading. Every entry of earlier terms has been applied.
    *
    * @param entryBytes the size at which a log entry is full
+   * @param senders see {@link Resends}
    * @param predecessor the leader that this replica last followed, or 0
    */
   public ShardLeader(
@@ -129,6 +131,7 @@ public final class ShardLeader implements Issuer.Host {
       Platform platform,
       Supplier<Policies> policies,
       int entryBytes,
+      int senders,
       Histogram enqueueTimes,
       int predecessor) {
     this.predecessor = predecessor;
@@ -143,6 +146,7 @@ public final class ShardLeader implements Issuer.Host {
     Deadlines deadlines = new Deadlines(policies);
     proposals = new Proposals(group, store, platform, entryBytes, deadlines);
     idHolders = new IdHolders(this);
+    resends = new Resends(this, senders);
     expiry = new Expiry(this, deadlines);
     calls =
         new Calls(
@@ -346,9 +350,9 @@ public final class ShardLeader implements Issuer.Host {
     return group.voters().size() >= policies().topology().map().copies();
   }
 
-  /** No peer can mend a damaged job, so requests must not wait for that. */
+  /** No peer can mend what is damaged here, so requests must not wait for that. */
   boolean isOnlyCopy() {
-    return group.voters().size() == 1;
+    return group.voters().size() == 1 || store.hasOnlyLastingDamage();
   }
 
   /** Whether the node is the last that this replica knew as its leader. */

@@ -52,7 +52,7 @@ final class Sweeps {
     this.lookups = lookups;
     this.stepBytes = stepBytes;
     proposals = leader.proposals;
-    resends = new Resends(leader);
+    resends = leader.resends;
   }
 
   void step(Call call, Sweep request) {

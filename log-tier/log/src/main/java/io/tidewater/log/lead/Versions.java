@@ -24,6 +24,12 @@ final class Versions {
     return marksHolds(leader) ? status.heldUntil(untilMillis) : status;
   }
 
+  /** Gives the attempt back, and lets the job wait until then whatever happens. */
+  static Status snoozed(ShardLeader leader, Status status, int attempt, long untilMillis) {
+    long mark = marksHolds(leader) ? Status.SNOOZED : 0;
+    return held(leader, status.next(State.WAITING, attempt - 1, untilMillis, mark), untilMillis);
+  }
+
   private static boolean marksHolds(ShardLeader leader) {
     return leader.topology().map().hasFormat(4);
   }
@@ -36,7 +42,7 @@ final class Versions {
         payload,
         version ->
             status.state() == State.LEASED
-                ? status.withVersion(version, payload.dueAtMillis())
+                ? status.notBegun().withVersion(version, payload.dueAtMillis())
                 : waitingWith(leader, job, status, payload).withVersion(version, 0));
   }
 

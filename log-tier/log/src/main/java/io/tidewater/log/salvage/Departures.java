@@ -20,6 +20,7 @@ public final class Departures {
     final Group group;
     final long queryId;
     long askAtMillis = Long.MIN_VALUE;
+    boolean storesJobs;
     boolean released;
 
     Departure(Group group, long queryId) {
@@ -36,9 +37,10 @@ public final class Departures {
   }
 
   /** The first call for a replica starts the inquiry, which ends if the map lists it again. */
-  public boolean isReleased(int shard, Group group) {
+  public boolean isReleased(int shard, Group group, boolean storesJobs) {
     Departure departure =
         departures.computeIfAbsent(shard, _ -> new Departure(group, platform.random().nextLong()));
+    departure.storesJobs = storesJobs;
     return departure.released && !group.hasDiverged();
   }
 
@@ -62,7 +64,11 @@ public final class Departures {
       ask(listed, departure);
     } else if (topology.map().coversAllHashes()) {
       // Nobody can vouch for a shard that the map has lost.
-      departure.group.diverge();
+      if (departure.storesJobs || departure.group.logHasProposal()) {
+        departure.group.diverge();
+      } else {
+        departure.released = true;
+      }
     }
     return true;
   }

@@ -2,6 +2,7 @@ package io.tidewater.log.salvage;
 
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.log.store.Refill.PastTicks;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
@@ -40,13 +41,19 @@ final class OldFiles {
     movingAtStart = aside.moving();
     shards.addAll(Remains.shardsIn(aside, log));
     shards.removeAll(aside.done());
-    lacksFirstEntries =
-        shards.stream()
-            .anyMatch(shard ->
-                log.neededCheckpoint(shard) > 0 && Remains.lacksFirstEntries(log, index(), shard));
+    lacksFirstEntries = anyLacksFirstEntries();
     if (shards.isEmpty()) {
       aside.delete();
     }
+  }
+
+  private boolean anyLacksFirstEntries() throws IOException {
+    for (int shard : shards) {
+      if (log.neededCheckpoint(shard) > 0 && Remains.lacksFirstEntries(log, index(), shard)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   String name() {
@@ -117,17 +124,17 @@ final class OldFiles {
     }
   }
 
-  private synchronized @Nullable Index index() {
+  private synchronized @Nullable Index index() throws IOException {
     if (!triedIndex && !logOnly) {
-      triedIndex = true;
       try {
         index = aside.openIndex();
-      } catch (IOException e) {
+      } catch (DamagedIndexException e) {
         LOG.warn(
             "Finished jobs in {} may run again, as its index does not open: {}",
             name(),
             e.getMessage());
       }
+      triedIndex = true;
     }
     return index;
   }

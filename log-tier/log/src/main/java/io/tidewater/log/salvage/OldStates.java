@@ -9,10 +9,12 @@ import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a set-aside log and index can still tell of how one shard's jobs stood. Either may be
- * damaged or behind, so a job counts as finished only if one of them says so. Blocking.
+ * damaged or behind, so a job counts as finished only if one of them says so. A read that merely
+ * fails is thrown. Blocking.
  */
 final class OldStates {
   private static final Logger LOG = LoggerFactory.getLogger(OldStates.class);
@@ -58,7 +61,7 @@ final class OldStates {
   private Changes.@Nullable Range loggedRange;
   private long lastEnqueuedAtMillis;
 
-  OldStates(@Nullable Index oldIndex, int shard) {
+  OldStates(@Nullable Index oldIndex, int shard) throws IOException {
     index = oldIndex == null ? null : new ShardIndex(oldIndex, shard);
     try {
       if (index != null) {
@@ -75,7 +78,7 @@ final class OldStates {
         index.slots().recover(filesByFirst.values());
         knowsPlaces = true;
       }
-    } catch (IOException e) {
+    } catch (DamagedIndexException e) {
       LOG.warn("Finished jobs of shard {} may run again: {}", shard, e.getMessage());
     }
   }
@@ -141,8 +144,10 @@ final class OldStates {
       List<Rows.Stored> rows =
           index != null && knowsPlaces ? index.slots().locate(new long[] {sequence}) : List.of();
       return rows.isEmpty() ? null : rows.getFirst().slot();
-    } catch (IOException _) {
+    } catch (DamagedIndexException _) {
       return null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -239,8 +244,10 @@ final class OldStates {
     try {
       Rows.Stored row = index == null ? null : index.readStatus(sequence);
       return row == null ? null : row.status();
-    } catch (IOException _) {
+    } catch (DamagedIndexException _) {
       return null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

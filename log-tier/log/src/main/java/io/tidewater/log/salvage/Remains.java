@@ -7,12 +7,14 @@ import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
 import io.tidewater.log.store.Refill.PastTicks;
 import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.log.store.index.SpillNames;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Index;
@@ -107,12 +109,13 @@ public final class Remains {
   }
 
   /** Whether the index shows that the log starts too late. */
-  static boolean lacksFirstEntries(OldLog log, @Nullable Index index, int shard) {
+  static boolean lacksFirstEntries(OldLog log, @Nullable Index index, int shard)
+      throws IOException {
     try {
       Rows.Shard row = index == null ? null : new ShardIndex(index, shard).readShard();
       return index != null
           && (row == null ? 0 : row.checkpoint().index()) < log.neededCheckpoint(shard);
-    } catch (IOException _) {
+    } catch (DamagedIndexException _) {
       return false;
     }
   }
@@ -270,7 +273,7 @@ public final class Remains {
           case FORGED -> null;
         };
     if (status != null) {
-      jobs.add(status.viewOf(key, record.job()));
+      jobs.add(status.viewOf(key, record.job()).expiringFrom(ExpiryClock.of(status)));
     }
   }
 

@@ -8,10 +8,15 @@ import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Background;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +25,11 @@ public final class Damage {
   private static final int SCRUB_SLICE_BYTES = 1 << 20;
 
   private final ShardStore store;
+
+  /** Damaged records that no later read of this disk will bring back. */
+  private final Set<Long> unreadable = new HashSet<>();
+
+  private final Map<Integer, Set<Long>> lackedByPeer = new HashMap<>();
   private long scrubFrom;
   private @Nullable SpillFile scrubbing;
   private List<Extent> unscrubbed = List.of();
@@ -37,26 +47,55 @@ public final class Damage {
     forgetSettled();
     return store.loose().bytes() > store.storage().fileBytesMax()
         ? new long[0]
-        : store.damaged().stream().limit(count).mapToLong(Long::longValue).toArray();
+        : Stream.concat(
+                store.damaged().stream().filter(sequence -> !store.isRuined(sequence)),
+                store.ruined().stream())
+            .limit(count)
+            .mapToLong(Long::longValue)
+            .toArray();
+  }
+
+  /** Whether this replica is sure that it cannot supply the record. */
+  public boolean lacks(long sequence) {
+    return !store.contains(sequence) || unreadable.contains(sequence);
+  }
+
+  public void noteLackedBy(int peer, long[] sequences) {
+    Set<Long> lacked = lackedByPeer.computeIfAbsent(peer, _ -> new HashSet<>());
+    Arrays.stream(sequences).filter(store.damaged()::contains).forEach(lacked::add);
+  }
+
+  /** A record is ruined while this replica and all of these lack it. A silent peer may have it. */
+  public void judge(List<Integer> peers) {
+    lackedByPeer.keySet().retainAll(peers);
+    store.ruined().clear();
+    store.ruined().addAll(unreadable);
+    peers.forEach(peer -> store.ruined().retainAll(lackedByPeer.getOrDefault(peer, Set.of())));
+  }
+
+  private void noteMended(long sequence) {
+    unreadable.remove(sequence);
+    lackedByPeer.values().forEach(lacked -> lacked.remove(sequence));
+    store.noteMended(sequence);
   }
 
   private void forgetSettled() {
     store.damaged().stream()
         .filter(sequence -> !store.contains(sequence) || store.loose().get(sequence) != null)
         .toList()
-        .forEach(store::noteMended);
+        .forEach(this::noteMended);
   }
 
   /**
-   * For an only copy: reads some damaged records again, since a read may have failed in passing.
-   * Each is then whole or ruined, unless the disk still fails.
+   * Reads some damaged records again, since a read may have failed in passing. Each is then whole
+   * or {@linkplain #lacks lacked} for good, unless the disk still fails.
    */
   public void recheck(int count, Runnable done) {
     forgetSettled();
     List<Extent> extents = new ArrayList<>();
     LongArrayList cold = new LongArrayList();
     store.damaged().stream()
-        .filter(sequence -> !store.isRuined(sequence))
+        .filter(sequence -> !unreadable.contains(sequence))
         .limit(count)
         .forEach(sequence -> {
           if (store.hot().contains(sequence)) {
@@ -84,9 +123,9 @@ public final class Damage {
                 return List.<Long>of();
               }
             },
-            ruined -> {
-              whole.forEach(store::noteMended);
-              ruined.stream().filter(store.damaged()::contains).forEach(store.ruined()::add);
+            lost -> {
+              whole.forEach(this::noteMended);
+              lost.stream().filter(store.damaged()::contains).forEach(unreadable::add);
               done.run();
             });
   }
@@ -101,7 +140,7 @@ public final class Damage {
     if (JobRecords.isIntact(record, 0, record.length, sequence)
         && store.damaged().contains(sequence)
         && store.contains(sequence)) {
-      store.noteMended(sequence);
+      noteMended(sequence);
       store.loose().put(sequence, record);
     }
   }

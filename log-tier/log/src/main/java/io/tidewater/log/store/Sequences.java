@@ -2,6 +2,8 @@ package io.tidewater.log.store;
 
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.SpillFile;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -79,22 +81,29 @@ public final class Sequences {
 
   /** Up to {@code count} numbers, ascending, in a range; fewer only if there are no more. */
   public long[] list(Kind kind, long from, long to, int count) {
-    return list(kind, from, to, count, -1);
+    return list(
+        kind::in, sequence -> kind.matches(store.hot().statusOf(sequence)), from, to, count);
   }
 
   /** Like {@link #list}: all whose status was set after a log index, and possibly others. */
   public long[] changedSince(long logIndex, long from, long to, int count) {
-    return list(Kind.WITH_STATUS, from, to, count, logIndex);
+    return list(
+        file -> store.cold().changedSince(logIndex, file),
+        sequence -> store.hot().hasChangedSince(logIndex, sequence),
+        from,
+        to,
+        count);
   }
 
-  private long[] list(Kind kind, long from, long to, int count, long sinceIndex) {
+  private long[] list(
+      Function<SpillFile, RoaringBitmap> cold, LongPredicate hot, long from, long to, int count) {
     LongArrayList found = new LongArrayList();
     for (SpillFile file : store.cold().filesFrom(from)) {
       if (file.first() >= to || found.size() == count) {
         break;
       }
-      if (file.last() >= from && file.statusIndex() > sinceIndex) {
-        var bits = kind.in(file).getIntIterator();
+      if (file.last() >= from) {
+        var bits = cold.apply(file).getIntIterator();
         bits.advanceIfNeeded(file.bit(Math.max(from, file.first())));
         while (bits.hasNext() && found.size() < count && file.first() + bits.peekNext() < to) {
           found.addLong(file.first() + bits.next());
@@ -107,7 +116,7 @@ public final class Sequences {
             from,
             sequence -> {
               boolean goesOn = sequence < to && found.size() < count;
-              if (goesOn && kind.matches(store.hot().statusOf(sequence))) {
+              if (goesOn && hot.test(sequence)) {
                 found.addLong(sequence);
               }
               return goesOn;

@@ -36,7 +36,6 @@ import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,10 +59,10 @@ public final class ShardStore {
   private final HotJobs hot;
   private final ColdJobs cold;
   private final LooseRecords loose = new LooseRecords();
-  private final Set<Long> damaged = new TreeSet<>();
+  private final TreeSet<Long> damaged = new TreeSet<>();
 
-  /** Those of the damaged records that no later read will bring back. */
-  private final Set<Long> ruined = new HashSet<>();
+  /** Those of the damaged records that neither a later read nor a peer will bring back. */
+  private final Set<Long> ruined = new TreeSet<>();
 
   private final ReadGate gate;
   private final RecordReader reader;
@@ -97,7 +96,7 @@ public final class ShardStore {
     this.storage = storage;
     this.shard = shard;
     index = new ShardIndex(storage.platform().index(), shard);
-    cold = new ColdJobs(new ColdLanes(index.lanes(), storage.names()));
+    cold = new ColdJobs(new ColdLanes(index.lanes(), storage.names()), storage.fileBytesMax() / 8);
     hot = new HotJobs(Math.clamp(storage.fileBytesMax() >> 13, 2, 256));
     outcomes = new RecentOutcomes(Math.max(256, storage.fileBytesMax() >> 10));
     gate = new ReadGate(storage.platform().background());
@@ -427,7 +426,10 @@ public final class ShardStore {
 
   /** As of the last entry that was applied in the epoch in which it was proposed. */
   public Survival committed() {
-    return committed;
+    // A damaged job has not survived, and a lost disk that turns up may have it whole.
+    long below =
+        Math.min(committed.sequencesBelow(), damaged.isEmpty() ? Long.MAX_VALUE : damaged.first());
+    return new Survival(committed.epoch(), below);
   }
 
   public void noteCommittedIn(long epoch) {
@@ -461,6 +463,11 @@ public final class ShardStore {
 
   public boolean isRuined(long sequence) {
     return ruined.contains(sequence);
+  }
+
+  /** Whether records are damaged, and waiting would mend none of them. */
+  public boolean hasOnlyLastingDamage() {
+    return !ruined.isEmpty() && ruined.size() == damaged.size();
   }
 
   /** It grows whenever a job is no longer {@linkplain #isDamaged damaged}. */

@@ -42,6 +42,11 @@ public record Storage(
     BooleanSupplier mayWriteNewest,
     Refill refill) {
 
+  /** The memory that a shard's unwritten statuses take when they are worth a checkpoint. */
+  public int statusBytesPerWrite() {
+    return fileBytesMax / 4;
+  }
+
   /**
    * Reads every shard on disk, and deletes the spill files that a crash left unlisted. Blocks.
    *

@@ -1,6 +1,7 @@
 package io.tidewater.gateway.api;
 
 import io.tidewater.gateway.cluster.Cluster;
+import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JobReader;
@@ -10,6 +11,7 @@ import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Long polls. */
 final class LeasesApi {
@@ -20,11 +22,19 @@ final class LeasesApi {
 
   private static final long WAIT_MILLIS_MAX = 300_000;
 
+  /** A header, as an earlier release would refuse a new field. */
+  private static final String QUEUES = "tidewater-queues";
+
   private LeasesApi() {}
 
   static CompletableFuture<Response> lease(Call call) {
+    String said = call.request().header(QUEUES);
+    if (said != null && !said.matches("[1-9][0-9]{0,8}")) {
+      throw HttpError.invalid(QUEUES + " must be a positive number of at most 9 digits");
+    }
+    Integer queues = said == null ? null : Integer.valueOf(said);
     return call.cluster()
-        .poll(call.request().json(LeasesApi::read), call.request())
+        .poll(call.request().json(in -> read(in, queues)), call.request())
         .thenApply(leased -> reply(call.cluster(), leased));
   }
 
@@ -37,7 +47,7 @@ final class LeasesApi {
         .ifUndelivered(() -> cluster.release(jobs));
   }
 
-  private static Cluster.Poll read(JsonInput in) {
+  private static Cluster.Poll read(JsonInput in, @Nullable Integer queues) {
     String queue = JobReader.DEFAULT_QUEUE;
     List<String> types = List.of();
     String worker = "";
@@ -67,6 +77,7 @@ final class LeasesApi {
         Math.min(waitMillis, WAIT_MILLIS_MAX),
         leaseMillis,
         false,
-        worker);
+        worker,
+        queues);
   }
 }

@@ -14,6 +14,7 @@ final class Origins {
 
   private static final String SENDER = "tidewater-sender";
   private static final String SERIALS = "tidewater-serials";
+  private static final String RESENT = "tidewater-resent";
 
   /** Shards could have forgotten a later copy of a request that has waited for much longer. */
   private static final long AGE_MILLIS_MAX = 60_000;
@@ -36,11 +37,18 @@ final class Origins {
     }
     long id = HexFormat.fromHexDigitsToLong(sender);
     long floor = positive(SERIALS, steps[0]);
+    String resent = request.header(RESENT);
+    if (resent != null && !resent.matches("[0-9]{1,9}")) {
+      throw HttpError.invalid(RESENT + " must be a count of jobs");
+    }
+    int resentJobs = resent == null ? 0 : Integer.parseInt(resent);
+    Origin.Doubt ofNewJobs = resent == null ? Origin.Doubt.NOTHING : Origin.Doubt.OTHER_JOBS;
     List<Origin> origins = new ArrayList<>(jobs);
     long serial = 0;
     for (int i = 0; i < jobs; i++) {
       serial += i < steps.length ? positive(SERIALS, steps[i]) : 1;
-      origins.add(new Origin(id, floor, serial));
+      origins.add(
+          new Origin(id, floor, serial, i < resentJobs ? Origin.Doubt.THIS_JOB : ofNewJobs));
     }
     return origins;
   }

@@ -37,7 +37,7 @@ public record Cluster(
 
   private static final long STATS_PAUSE_MILLIS = 250;
 
-  /** {@code leaseMillis} is 0 for the policy's. */
+  /** {@code leaseMillis} is 0 for the policy's, and {@code queues} is as in {@link WorkerTag}. */
   public record Poll(
       String queue,
       List<String> types,
@@ -45,7 +45,8 @@ public record Cluster(
       long waitMillis,
       long leaseMillis,
       boolean visibilityTimeouts,
-      String worker) {
+      String worker,
+      @Nullable Integer queues) {
     /** For a worker that gives no name. */
     public Poll(
         String queue,
@@ -54,7 +55,7 @@ public record Cluster(
         long waitMillis,
         long leaseMillis,
         boolean visibilityTimeouts) {
-      this(queue, types, max, waitMillis, leaseMillis, visibilityTimeouts, "");
+      this(queue, types, max, waitMillis, leaseMillis, visibilityTimeouts, "", null);
     }
   }
 
@@ -65,7 +66,9 @@ public record Cluster(
   /** If the caller hangs up, the poll ends with no jobs, and any on their way are given back. */
   public CompletableFuture<List<Delivery>> poll(Poll poll, Request caller) {
     List<String> types = typeLists.keep(poll.types);
-    var tag = WorkerTag.ofPoller(poll.queue, poll.worker, caller.callerHost(), poll.max);
+    var tag =
+        WorkerTag.ofPoller(poll.queue, poll.worker, caller.callerHost(), poll.max)
+            .withQueues(poll.queues);
     var demand =
         new Demand(poll.queue, types, poll.max, poll.leaseMillis, poll.visibilityTimeouts, tag);
     CompletableFuture<List<Delivery>> jobs = client.leases().lease(demand, poll.waitMillis).jobs();

@@ -188,7 +188,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     Runnable check =
         () -> {
-          if (stranger && exchange.equals(reading) && exchange.isInTheWay()) {
+          if (stranger && exchange.equals(reading) && mustGiveWay(exchange)) {
             end(
                 new HttpError(
                     503, "busy", "too many unchecked bodies are arriving; send it again"));
@@ -202,6 +202,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     strangersTimer =
         channel.eventLoop().schedule(check, Strangers.GRACE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private boolean mustGiveWay(Exchange exchange) {
+    if (!exchange.isInTheWay()) {
+      return false;
+    }
+    if (exchange.sendersNanos() >= TimeUnit.MILLISECONDS.toNanos(Strangers.GRACE_MILLIS)) {
+      server.traffic.strangers.noteStall();
+    }
+    return server.traffic.strangers.haveStalled();
   }
 
   private boolean mayTake(Exchange exchange) {

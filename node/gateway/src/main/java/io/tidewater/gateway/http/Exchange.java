@@ -38,6 +38,9 @@ final class Exchange {
   private final BodyBudget.Claim workClaim;
   private boolean arrivesInPieces;
   private boolean whole;
+  private boolean waitsForRoom;
+  private long askedAtNanos = System.nanoTime();
+  private long sendersNanos;
   private boolean keepAlive;
   private boolean begun;
   private @Nullable Response response;
@@ -157,7 +160,15 @@ final class Exchange {
     int capacity = request.capacityWith(bytes, lengthMax());
     // Each connection may hold one read, so a small request never waits for a slow sender.
     arrivesInPieces = capacity > HttpLimits.READ_BYTES_MIN && !(last && request.length() == 0);
-    return !arrivesInPieces || bodyClaim.growTo(capacity, askAgain);
+    sendersNanos = sendersNanos();
+    askedAtNanos = System.nanoTime();
+    waitsForRoom = arrivesInPieces && !bodyClaim.growTo(capacity, askAgain);
+    return !waitsForRoom;
+  }
+
+  /** How long its body has taken so far, less the time for which the node kept it waiting. */
+  long sendersNanos() {
+    return sendersNanos + (waitsForRoom ? 0 : System.nanoTime() - askedAtNanos);
   }
 
   private long workBytes() {

@@ -13,6 +13,18 @@ final class Strangers {
 
   private final SequencedMap<Channel, Long> sinceNanos = new LinkedHashMap<>();
 
+  private long stallEndsNanos = System.nanoTime();
+
+  /** Notes that a stranger has stalled in its body while others waited. */
+  synchronized void noteStall() {
+    stallEndsNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(GRACE_MILLIS);
+  }
+
+  /** Whether one just has. Those in line may be the same, and would each take their time. */
+  synchronized boolean haveStalled() {
+    return System.nanoTime() - stallEndsNanos < 0;
+  }
+
   synchronized void add(Channel channel) {
     sinceNanos.put(channel, System.nanoTime());
   }

@@ -36,8 +36,11 @@ record BacklogGauges(long nowMillis) {
         sum(types, byQueue, type -> type.log().dead()));
     families.gauge(
         "tidewater_jobs_running",
-        "Jobs leased by this dispatcher",
-        sum(types, byQueue, type -> type.dispatch().running()));
+        "Leases on record in the shards led here, and this dispatcher's others",
+        sum(
+            types,
+            byQueue,
+            type -> type.log().recordedLeases() + type.dispatch().unrecordedLeases()));
     families.gauge(
         "tidewater_job_bytes",
         "The size of the jobs in the shards led here",

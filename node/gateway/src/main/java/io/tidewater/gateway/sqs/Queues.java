@@ -84,6 +84,10 @@ final class Queues {
         .thenCombine(
             call.cluster().admin().topology(),
             (stats, topology) -> {
+              if (stats.logTypes().stream()
+                  .anyMatch(type -> type.name().equals(TypeName.OTHERS) && type.unfinished() > 0)) {
+                throw SqsError.of(403, "OverLimit", "too many types have jobs to list every queue");
+              }
               List<String> names =
                   Stream.concat(
                           topology.map().policies().entrySet().stream()

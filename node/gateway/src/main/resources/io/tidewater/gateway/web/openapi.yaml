@@ -14,6 +14,7 @@ paths:
         - {name: traceparent, in: header, description: Copied to each job that has none, schema: {type: string}}
         - {name: Tidewater-Sender, in: header, description: A random name for this producer. With it a resend has no second effect, schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}
         - {name: Tidewater-Serials, in: header, description: "The first job's serial, then the step to each next job's, separated by commas. Steps that are left out are 1", schema: {type: string}}
+        - {name: Tidewater-Resent, in: header, description: How many of the first jobs may have been saved by an earlier try. Sent once any try has had no definite answer, schema: {type: integer, minimum: 0}}
         - {name: Tidewater-Time, in: header, description: When this try was sent. One that is over a minute old gets 408. The reply then has the node's time, schema: {type: integer, format: int64}}
       requestBody:
         required: true
@@ -52,6 +53,8 @@ paths:
     post:
       operationId: lease
       summary: Lease jobs, as soon as there is one
+      parameters:
+        - {name: Tidewater-Queues, in: header, description: How many queues this process works on. Only for a named worker that extends all its leases, schema: {type: integer, minimum: 1}}
       requestBody:
         content:
           application/json:

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // Each test starts the server with its own patience.
@@ -149,6 +150,38 @@ class HttpServerTest {
     }
     String signed = post("/echo", "x".repeat(50_000)).replace("Host:", "Signed: yes\r\nHost:");
     assertThat(connect().send(signed).reply().status()).isEqualTo(200);
+  }
+
+  @Test
+  void theyWaitAndAreNotRefusedWhileItIsTheNodeThatIsSlow() throws Exception {
+    needsTokens = true;
+    start();
+    String signed =
+        post("/enqueue", "x".repeat(BUFFER_BYTES)).replace("Host:", "Signed: yes\r\nHost:");
+    List<Future<RawHttp.Reply>> replies = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      replies.add(threads.submit(() -> connect().send(signed).reply()));
+    }
+    Thread.sleep(2 * Strangers.GRACE_MILLIS);
+    var _ =
+        threads.submit(() -> {
+          while (true) {
+            calls.take().answer("ok");
+          }
+        });
+    for (Future<RawHttp.Reply> reply : replies) {
+      assertThat(reply.get().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-producer-stops-http", withExceptions = AssertionError.class)
+  void manySendersThatStallHoldUpNoLargeRequest() throws Exception {
+    start();
+    stall("/echo", "", 8);
+    String large = post("/echo", "x".repeat(2 * BUFFER_BYTES));
+    assertThat(threads.submit(() -> connect().send(large).reply()))
+        .succeedsWithin(Duration.ofSeconds(3));
   }
 
   @Test

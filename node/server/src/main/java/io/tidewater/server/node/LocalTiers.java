@@ -66,6 +66,11 @@ record LocalTiers(
   }
 
   @Override
+  public List<Integer> calledOffSplits() {
+    return log.calledOffSplits();
+  }
+
+  @Override
   public Map<String, QueueLoad> queueLoads() {
     return dispatcher.queueLoads();
   }

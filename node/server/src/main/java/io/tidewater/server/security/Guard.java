@@ -100,10 +100,7 @@ public final class Guard implements Link {
               lookup.requestId(), lookup.shard(), own, lookup.id(), lookup.withDead()));
     } else if (message instanceof WorkerRequest.Subscribe s) {
       List<LeaseToken> busy = s.busy().stream().filter(this::owns).map(l -> l.withSeal(0)).toList();
-      node.accept(
-          this,
-          new WorkerRequest.Subscribe(
-              s.subscription(), s.queue(), s.types(), s.slots(), s.leaseMillis(), busy, s.tag()));
+      node.accept(this, s.withBusy(busy));
     } else {
       node.accept(this, message);
     }

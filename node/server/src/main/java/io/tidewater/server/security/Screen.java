@@ -38,7 +38,8 @@ final class Screen {
         seals.seal(delivery.lease(), delivery.job().queue()),
         delivery.job(),
         delivery.leaseMillis(),
-        delivery.maxRunMillis());
+        delivery.maxRunMillis(),
+        delivery.turnMillis());
   }
 
   private static ShardReply.Page page(Token token, ShardReply.Page page) {

@@ -167,7 +167,8 @@ public final class DataDirectory implements Disk, Closeable {
 
   @Override
   public Index openOldIndex(String folder) throws IOException {
-    OldRocksIndex index = new OldRocksIndex(root.resolve(folder));
+    OldRocksIndex index =
+        new OldRocksIndex(root.resolve(folder), new PatientReads(this, folder, Thread::sleep));
     oldIndexes.put(folder, index);
     return index;
   }

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -48,6 +49,7 @@ class CrashSuspectsTest {
     private final ToLongFunction<String> runMillis;
     private int steps;
     private boolean crashed;
+    private boolean closesAsItDies = true;
 
     Subscriber(boolean hasOtherSources, ToLongFunction<String> runMillis) {
       this.runMillis = runMillis;
@@ -75,7 +77,9 @@ class CrashSuspectsTest {
       }
       arrived.clear();
       if (crashed) {
-        link.close();
+        if (closesAsItDies) {
+          link.close();
+        }
         return;
       }
       endsAt.forEach((job, end) -> {
@@ -173,12 +177,14 @@ class CrashSuspectsTest {
   }
 
   /** The job that kills the process comes from another dispatcher, so this one sees no company. */
-  @ParameterizedTest(name = "which says so: {0}")
-  @ValueSource(booleans = {false, true})
-  void aJobIsNotChargedForTheDeathOfAProcessThatMayHaveRunOthers(boolean hasOtherSources) {
+  @ParameterizedTest(name = "which says so: {0}, and whose connection closes: {1}")
+  @CsvSource({"false,true", "true,true", "false,false", "true,false"})
+  void aJobIsNotChargedForTheDeathOfAProcessThatMayHaveRunOthers(
+      boolean hasOtherSources, boolean closes) {
     cluster.enqueue("good");
     for (int crashes = 0; crashes < (hasOtherSources ? 8 : 2); crashes++) {
       Subscriber worker = new Subscriber(hasOtherSources, _ -> CRASH);
+      worker.closesAsItDies = closes;
       for (int step = 0; step < 200 && !worker.crashed; step++) {
         worker.step();
       }
@@ -188,6 +194,60 @@ class CrashSuspectsTest {
     IntStream.range(0, 200).forEach(_ -> worker.step());
 
     assertThat(completedAtAttempt).containsEntry("good", 1);
+  }
+
+  @Test
+  void norAreJobsWhoseLongestRunPassesAfterTheirWorkerHasLostPower() {
+    new Rules(cluster)
+        .setPolicy("a", Policy.EMPTY.withMaxRun(LEASE_MILLIS / 2).withRetries(List.of()));
+    cluster.enqueue("good");
+    cluster.enqueue("poison");
+    Subscriber worker = new Subscriber(false, id -> id.equals("poison") ? CRASH : 1_000);
+    worker.closesAsItDies = false;
+    worker.step();
+    assertThat(firstStartMillis).hasSize(2);
+    cluster.world.runFor(2 * LEASE_MILLIS);
+
+    assertThat(stateOf("good")).isNotEqualTo(JobView.State.DEAD);
+  }
+
+  @ParameterizedTest(name = "which has not reported its end: {0}")
+  @ValueSource(booleans = {true, false})
+  void aPollersJobIsSparedBesideACancelledOne(boolean runsOn) {
+    cluster.enqueue("cancelled");
+    List<Delivery> arrived = new ArrayList<>();
+    Connection link = connect(arrived);
+    link.send(poll(1, List.of(), LEASE_MILLIS));
+    cluster.world.runFor(STEP_MILLIS);
+    cluster.cancel(SmallCluster.QUEUE, "cancelled");
+    cluster.enqueue("good");
+    link.send(poll(1, List.of(), LEASE_MILLIS));
+    cluster.world.runFor(STEP_MILLIS);
+    assertThat(arrived).hasSize(2);
+    if (!runsOn) {
+      complete(link, arrived.getFirst());
+    }
+    cluster.world.runFor(2 * LEASE_MILLIS);
+
+    assertThat(stateOf("good") == JobView.State.DEAD).isEqualTo(!runsOn);
+  }
+
+  @Test
+  void aSuspectIsSparedBesideAJobThatRunsOnLongAfterItWasCancelled() {
+    cluster.enqueue("good");
+    cluster.enqueue("other");
+    loseAll(2, 2);
+    cluster.cancel(SmallCluster.QUEUE, "other");
+    cluster.enqueue("cancelled");
+    Subscriber worker = new Subscriber(false, _ -> 600_000);
+    IntStream.range(0, 10).forEach(_ -> worker.step());
+    assertThat(firstStartMillis).containsOnlyKeys("good", "cancelled");
+    cluster.cancel(SmallCluster.QUEUE, "cancelled");
+    IntStream.range(0, 100).forEach(_ -> worker.step());
+    worker.link.close();
+    cluster.world.runFor(2 * LEASE_MILLIS);
+
+    assertThat(stateOf("good")).isNotEqualTo(JobView.State.DEAD);
   }
 
   @Test
@@ -244,7 +304,6 @@ class CrashSuspectsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "poller-of-two-dispatchers", withExceptions = AssertionError.class)
   void aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher() {
     Topology topology = cluster.node(1).topology();
     ToIntFunction<String> dispatcher = queue -> topology.dispatchersOf(queue, 1).getFirst();
@@ -257,7 +316,7 @@ class CrashSuspectsTest {
     cluster.enqueue("good");
     cluster.enqueue(new NewJob("poison", elsewhere, "a", 0, 0, Map.of(), new byte[1]));
     for (String queue : List.of(SmallCluster.QUEUE, elsewhere)) {
-      WorkerTag tag = WorkerTag.ofPoller(queue, "process", "host", 1);
+      WorkerTag tag = WorkerTag.ofPoller(queue, "process", "host", 1).withQueues(2);
       cluster.ask(
           dispatcher.applyAsInt(queue),
           new WorkerRequest.Poll(1, queue, List.of(), 1, 1_000, LEASE_MILLIS, false, 0, tag));
@@ -268,7 +327,6 @@ class CrashSuspectsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "late-jobs-drain-singly", withExceptions = AssertionError.class)
   void jobsThatAreLateEveryTimeDoNotQueueUpAtTheirAddress() {
     IntStream.range(0, 8).forEach(i -> cluster.enqueue("late-" + i));
     List<Delivery> arrived = new ArrayList<>();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
@@ -12,11 +13,11 @@ import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.world.Host;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease that costs no attempt leaves a job's deadline where it was. */
 class ExpiryTest {
@@ -84,7 +85,6 @@ class ExpiryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "started-job-expires", withExceptions = AssertionError.class)
   void aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed() {
     enqueue(2);
     List<LeaseToken> leases = cluster.lease(List.of(), 2, 2_000);
@@ -93,6 +93,48 @@ class ExpiryTest {
     runUntil(deadline + 2_000);
 
     leaseOne();
+  }
+
+  @Test
+  void soDoesOneThatIsGivenBackAfterARenewalAtItsShard() {
+    enqueue(1);
+    LeaseToken lease = leaseOne();
+    cluster.world.runFor(2_000);
+    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.forEach(Host::start);
+    cluster.awaitReady();
+    cluster.tellShard(Outcome.of(lease, Action.EXTEND));
+    runUntil(deadline + 100);
+    cluster.tellShard(Outcome.of(lease, Action.RELEASE));
+    cluster.world.runFor(2_000);
+
+    assertThat(leaseOne().attempt()).isEqualTo(1);
+  }
+
+  @Test
+  void theExtensionThatRecordsALimitedLeaseIsNoSignOfAStart() {
+    new Rules(cluster).setPolicy("a", Policy.EMPTY.withConcurrency(1));
+    enqueue(1);
+    LeaseToken lease = leaseOne();
+    cluster.tellDispatcher(Outcome.of(lease, Action.EXTEND));
+    runUntil(deadline + 100);
+    cluster.tellDispatcher(Outcome.of(lease, Action.RELEASE));
+
+    assertAllExpired(1);
+  }
+
+  @Test
+  void aNewerPayloadExpiresThoughTheOlderWasBegun() {
+    enqueue(1);
+    LeaseToken lease = leaseOne();
+    cluster.tellDispatcher(Outcome.of(lease, Action.EXTEND));
+    cluster.enqueue(
+        new NewJob("job-0", SmallCluster.QUEUE, "a", 0, 0, Map.of(), new byte[1], 0, 0, true));
+    cluster.tellDispatcher(Outcome.of(lease, Action.EXTEND));
+    runUntil(deadline + 1_000);
+    cluster.tellDispatcher(Outcome.of(lease, Action.COMPLETE));
+
+    assertAllExpired(1);
   }
 
   @Test

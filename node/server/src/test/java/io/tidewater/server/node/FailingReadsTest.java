@@ -3,6 +3,8 @@ package io.tidewater.server.node;
 import static io.tidewater.server.node.OnlyCopy.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,28 @@ class FailingReadsTest {
     node.awaitRecovery();
     assertThat(node.drive.readsToFail()).isZero();
     assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @ParameterizedTest(name = "after {0} that succeed")
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aReadOfTheOldIndexThatFailsNeitherRevivesAJobNorEndsItsWait(int passing) {
+    node.drive.refuseLinks();
+    node.save(ids);
+    List<String> done = node.work(100, 1_000);
+    LeaseToken held = node.cluster.lease(600_000).getFirst();
+    node.world.runFor(3_000);
+    node.turnTheLogOver();
+    String waiting =
+        ids.stream().filter(id -> JobKey.hashOf(id) == held.key().hash()).findAny().orElseThrow();
+
+    node.drive.failReadsAfter("damaged/1/index", passing, 1);
+    node.loseIndex(true);
+    node.awaitRecovery();
+
+    assertThat(node.drive.readsToFail()).isZero();
+    done.add(waiting);
+    done.addAll(node.drain());
+    assertThat(done).doesNotHaveDuplicates().hasSameElementsAs(ids);
   }
 
   @Test

@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A concurrency comes to apply to running jobs that no dispatcher holds any more. */
+/** A concurrency comes to apply to running jobs. */
 class LateLimitTest {
   enum Change {
     OWN_CONCURRENCY,
@@ -50,6 +51,22 @@ class LateLimitTest {
     assertThat(cluster.lease(List.of("a"), 1, 600_000)).isEmpty();
     cluster.tellShard(Outcome.of(running.getFirst(), Outcome.Action.COMPLETE));
     leaseOne("a");
+  }
+
+  @ParameterizedTest(name = "set {0} ms after they began")
+  @ValueSource(longs = {0, 990, 3_000})
+  void thoseThatADispatcherHoldsCountOnce(long afterMillis) {
+    IntStream.range(0, 8).forEach(i -> cluster.enqueue("job-" + i));
+    List<LeaseToken> running = List.of(leaseOne("a"), leaseOne("a"), leaseOne("a"));
+    cluster.world.runFor(afterMillis);
+    rules.setPolicy("a", Policy.EMPTY.withConcurrency(4));
+    cluster.world.runFor(2_000);
+
+    leaseOne("a");
+    assertThat(cluster.lease(List.of("a"), 1, 600_000)).isEmpty();
+    cluster.tellDispatcher(Outcome.of(running.getFirst(), Outcome.Action.COMPLETE));
+    leaseOne("a");
+    assertThat(cluster.lease(List.of("a"), 1, 600_000)).isEmpty();
   }
 
   private LeaseToken leaseOne(String type) {

@@ -3,6 +3,7 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
@@ -12,12 +13,14 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.world.Host;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -166,7 +169,6 @@ final class LimitFailoverTest {
   }
 
   @Test
-  @ExpectedToFail(value = "cancelled-job-frees-its-slot", withExceptions = AssertionError.class)
   void aJobThatIsCancelledWhileItRunsKeepsItsSlotUntilItsWorkerKnows() {
     SmallCluster cluster = new SmallCluster(1);
     new Rules(cluster).setPolicy("a", concurrency(1));
@@ -178,6 +180,60 @@ final class LimitFailoverTest {
     shard.replicas().forEach(node -> cluster.ask(node, cancel));
 
     assertThat(cluster.lease(60_000)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0}, through a restart: {1}")
+  @CsvSource({"cancel,false", "cancel,true", "late completion,true"})
+  void aRemovedJobsSlotIsFreeOnceItsHandlerHasEnded(String removal, boolean restarts) {
+    SmallCluster cluster = new SmallCluster(1);
+    new Rules(cluster).setPolicy("a", concurrency(1));
+    cluster.enqueue("running");
+    LeaseToken earlier = cluster.lease(60_000).getFirst();
+    cluster.tellDispatcher(Outcome.of(earlier, Outcome.Action.RELEASE));
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.EXTEND));
+    switch (removal) {
+      case "cancel" -> cluster.cancel(SmallCluster.QUEUE, "running");
+      case "purge" -> cluster.purgeShardOf("running");
+      default -> cluster.tellShard(Outcome.of(earlier, Outcome.Action.COMPLETE));
+    }
+    assertThat(cluster.lookUp("running")).isEmpty();
+    cluster.enqueue("next");
+    if (restarts) {
+      cluster.hosts.forEach(Host::crash);
+      cluster.hosts.forEach(Host::start);
+      cluster.awaitReady();
+    }
+    cluster.tellShard(Outcome.of(lease, Outcome.Action.EXTEND));
+    assertThat(cluster.lease(60_000)).isEmpty();
+    assertThat(cluster.lease(60_000)).isEmpty();
+
+    cluster.tellShard(Outcome.of(lease, Outcome.Action.FAIL));
+    assertThat(cluster.lease(60_000)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "cancelled-job-frees-its-slot", withExceptions = AssertionError.class)
+  void soIsAPurgedOnes() {
+    aRemovedJobsSlotIsFreeOnceItsHandlerHasEnded("purge", false);
+  }
+
+  @ParameterizedTest(name = "{0} of them")
+  @ValueSource(ints = {1, 600})
+  void orOnceItsLeaseHas(int jobs) {
+    SmallCluster cluster = new SmallCluster(1);
+    new Rules(cluster).setPolicy("a", concurrency(jobs));
+    List<String> ids = IntStream.range(0, jobs).mapToObj(i -> "running" + i).toList();
+    for (String id : ids) {
+      cluster.enqueue(id);
+      cluster.tellDispatcher(Outcome.of(cluster.lease(20_000).getFirst(), Outcome.Action.EXTEND));
+    }
+    ids.forEach(id -> cluster.cancel(SmallCluster.QUEUE, id));
+    cluster.enqueue("next");
+    assertThat(cluster.lease(60_000)).isEmpty();
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.lease(60_000)).hasSize(1);
   }
 
   private static void assertRateHeld(Traffic traffic) {

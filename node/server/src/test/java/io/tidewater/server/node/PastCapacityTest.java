@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose work takes time, under many producers that each send little. */
 class PastCapacityTest {
@@ -64,11 +65,24 @@ class PastCapacityTest {
   void aLagThatIsSmallBesideSlowJobsSlowsNoEnqueue(long runMillis) {
     World world = new World(1);
     Traffic traffic = start(world, 3);
+    traffic.runMillis = runMillis;
+    assertLagSlowsNoEnqueue(world, traffic);
+  }
+
+  @Test
+  @ExpectedToFail(value = "lag-holds-slow-types-senders", withExceptions = AssertionError.class)
+  void aLagSlowsNoEnqueueWhereOnlySomeTypesAreSlow() {
+    World world = new World(1);
+    Traffic traffic = start(world, 3);
+    traffic.hungTenths = 7;
+    assertLagSlowsNoEnqueue(world, traffic);
+  }
+
+  private static void assertLagSlowsNoEnqueue(World world, Traffic traffic) {
     for (int id = 1; id <= 3; id++) {
       var node = (CostlyNode) Objects.requireNonNull(world.host(id)).program();
       node.neighbourLagNanos = 200_000_000;
     }
-    traffic.runMillis = runMillis;
     traffic.setRate(100);
     world.runFor(2_000);
 

@@ -6,26 +6,32 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A job that waits at a dispatcher is removed at its shard. */
+/** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
   enum Removal {
     CANCEL,
-    LATE_COMPLETION
+    LATE_COMPLETION,
+    REPLACEMENT
   }
 
   private final SmallCluster cluster = new SmallCluster(1);
@@ -38,21 +44,90 @@ class RemovedJobTest {
   }
 
   @ParameterizedTest(name = "{0}, with the shard's leader cut off too: {1}")
-  @CsvSource({"CANCEL,false", "CANCEL,true", "LATE_COMPLETION,false", "LATE_COMPLETION,true"})
+  @CsvSource({
+    "CANCEL,false",
+    "CANCEL,true",
+    "LATE_COMPLETION,false",
+    "LATE_COMPLETION,true",
+    "REPLACEMENT,false",
+    "REPLACEMENT,true"
+  })
   void aDispatcherThatIsCutOffDoesNotStartItOnceThatIsConfirmed(Removal removal, boolean leads) {
     String id = idLedByDispatcher(leads);
     Request request = bufferAndPrepare(removal, id);
-    List<Integer> others =
-        IntStream.rangeClosed(1, 3).filter(n -> n != dispatcher).boxed().toList();
-    cluster.world.network().partition(List.of(dispatcher), others);
+    List<Integer> others = cutOffDispatcher();
     for (int tries = 0; cluster.ask(others.get(tries % 2), request) instanceof Refusal; tries++) {
       assertThat(tries).isLessThan(100);
       cluster.world.runFor(20);
     }
 
-    Message reply =
-        cluster.ask(dispatcher, new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 0, 0));
-    assertThat(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of()).isEmpty();
+    assertNoJobAt(dispatcher);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LATE_COMPLETION", "REPLACEMENT"})
+  void norOnceARepeatIsConfirmed(Removal removal) {
+    String id = idLedByDispatcher(false);
+    Request request = bufferAndPrepare(removal, id);
+    int leader = shardOf(id).preferredLeader();
+    cutOffDispatcher();
+    cluster.host(leader).connect(_ -> {}).send(request);
+    cluster.world.runFor(20);
+
+    assertThat(cluster.ask(leader, request))
+        .isInstanceOfAny(WorkerReply.Settled.class, ShardReply.Enqueued.class);
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  void norOnceAnUnrecordedLeaseOfALostDispatcherIsConfirmedAsComplete() {
+    String id = idLedByDispatcher(false);
+    cluster.enqueue(id);
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    cluster.host(dispatcher).crash();
+    cluster.host(dispatcher).start();
+    cluster.awaitReady();
+    cluster.world.runFor(5_000);
+    releaseIntoBuffer(id);
+    cutOffDispatcher();
+
+    assertThat(cluster.ask(shardOf(id).preferredLeader(), completionOf(id, lease)))
+        .isInstanceOf(WorkerReply.Settled.class);
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  void norOnceTheRunThatTheStandbyGaveItIsConfirmedAsComplete() {
+    LeaseToken lease = leaseAtStandby();
+
+    assertThat(cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.COMPLETE)))
+        .isEqualTo(Outcome.Status.OK);
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "completed-job-starts-at-lost-dispatcher",
+      withExceptions = AssertionError.class)
+  void norOnceThatRunIsRecordedAndItsShardConfirmsIt() {
+    LeaseToken lease = leaseAtStandby();
+    cluster.tellDispatcher(new Outcome(lease, Outcome.Action.EXTEND, "", 60_000));
+
+    assertThat(cluster.tellShard(Outcome.of(lease, Outcome.Action.COMPLETE)))
+        .isEqualTo(Outcome.Status.OK);
+    assertNoJobAt(dispatcher);
+  }
+
+  /** The first dispatcher has the job too. It hears the shard until that gives up on it. */
+  private LeaseToken leaseAtStandby() {
+    String id = idLedByDispatcher(false);
+    cluster.enqueue(id);
+    releaseIntoBuffer(id);
+    IntStream.rangeClosed(1, 3)
+        .forEach(node -> cluster.world.network().cutOneWay(dispatcher, node));
+    int standby = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).get(1);
+    var poll = new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 8_000, 60_000);
+    return ((WorkerReply.Deliveries) cluster.ask(standby, poll)).jobs().getFirst().lease();
   }
 
   @ParameterizedTest
@@ -66,19 +141,48 @@ class RemovedJobTest {
     assertThat(cluster.world.nowMillis() - askedMillis).isLessThan(100);
   }
 
+  /** Returns the other nodes. */
+  private List<Integer> cutOffDispatcher() {
+    List<Integer> others =
+        IntStream.rangeClosed(1, 3).filter(n -> n != dispatcher).boxed().toList();
+    cluster.world.network().partition(List.of(dispatcher), others);
+    return others;
+  }
+
+  private void assertNoJobAt(int node) {
+    Message reply =
+        cluster.ask(node, new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 0, 0));
+    assertThat(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of()).isEmpty();
+  }
+
   private Request bufferAndPrepare(Removal removal, String id) {
     cluster.enqueue(id);
+    LeaseToken lease = releaseIntoBuffer(id);
+    return switch (removal) {
+      case CANCEL -> new ShardRequest.Cancel(1, shardOf(id).id(), SmallCluster.QUEUE, id);
+      case LATE_COMPLETION -> completionOf(id, lease);
+      case REPLACEMENT -> delayedReplacementOf(id);
+    };
+  }
+
+  private Request delayedReplacementOf(String id) {
+    NewJob job =
+        new NewJob(id, SmallCluster.QUEUE, "a", 3_600_000, 0, Map.of(), new byte[1])
+            .withOptions(0, true);
+    return new ShardRequest.Enqueue(1, shardOf(id).id(), 78, 1, new long[] {1}, List.of(job));
+  }
+
+  private LeaseToken releaseIntoBuffer(String id) {
     LeaseToken lease = cluster.lease(60_000).getFirst();
     cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.RELEASE));
     cluster.world.runFor(200);
     assertThat(cluster.lookUp(id).getFirst().state()).isEqualTo(JobView.State.DISPATCHED);
-    int shard = shardOf(id).id();
-    return switch (removal) {
-      case CANCEL -> new ShardRequest.Cancel(1, shard, SmallCluster.QUEUE, id);
-      case LATE_COMPLETION ->
-          new ShardRequest.Settle(
-              1, shard, false, List.of(Outcome.of(lease, Outcome.Action.COMPLETE)));
-    };
+    return lease;
+  }
+
+  private Request completionOf(String id, LeaseToken lease) {
+    return new ShardRequest.Settle(
+        1, shardOf(id).id(), false, List.of(Outcome.of(lease, Outcome.Action.COMPLETE)));
   }
 
   private String idLedByDispatcher(boolean leads) {

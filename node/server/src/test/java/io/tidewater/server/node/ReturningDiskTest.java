@@ -163,6 +163,28 @@ class ReturningDiskTest {
   }
 
   @Test
+  void aShardThatFailsToFormAfterTheLossCostsNoNodeItsReplicas() {
+    Story story = new Story(1);
+    SmallCluster cluster = story.cluster;
+    story.save(50);
+    List.of(4, 5).forEach(cluster::start);
+    List<Throwable> stops = new ArrayList<>();
+    for (Host<HostedNode> host : cluster.hosts) {
+      host.mayStopOn(failure -> DamagedIndexException.behind(failure) != null);
+      host.onStop(stops::add);
+    }
+    cluster.world.await("shards form", () -> !story.map().forming().isEmpty(), 20_000);
+    int forming = story.map().forming().getFirst().shard().id();
+    cluster.world.runFor(3);
+    cluster.hosts.forEach(Host::crash);
+    story.loseDisks(1, 2);
+
+    assertThat(story.map().groups()).noneMatch(group -> group.id() == forming);
+    assertThat(stops).isEmpty();
+    story.assertNothingIsLost();
+  }
+
+  @Test
   void itsNodeIsRemovedOnlyOnceItsJobsAreBack() {
     Story story = new Story(1);
     SmallCluster cluster = story.cluster;

@@ -9,7 +9,9 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -104,6 +106,17 @@ final class SmallCluster {
     askShard(
         JobKey.hashOf(id),
         shard -> new ShardRequest.Cancel(1, shard, queue, id),
+        ShardReply.Page.class);
+  }
+
+  void purgeShardOf(String id) {
+    long hash = JobKey.hashOf(id);
+    long last = Objects.requireNonNull(anyNode().topology().shardOf(hash)).lastHash();
+    var all = new Selection(QUEUE, "", 0, Long.MAX_VALUE, List.of());
+    askShard(
+        hash,
+        shard ->
+            new ShardRequest.Sweep(1, shard, Operation.PURGE, all, false, 10, new byte[0], last),
         ShardReply.Page.class);
   }
 

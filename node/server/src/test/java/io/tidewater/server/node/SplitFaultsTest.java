@@ -6,6 +6,7 @@ import io.tidewater.control.CannotServeException;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.ControlRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitFaultsTest {
   private static final List<String> IDS = IntStream.range(0, 50).mapToObj(i -> "job" + i).toList();
@@ -77,11 +77,36 @@ class SplitFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "split-child-lost-blocks-removal", withExceptions = AssertionError.class)
   void nodesThatDieWithMostOfANewShardAreRemoved() {
     SmallCluster cluster = afterNewNodesDieInASplit();
     cluster.world.runFor(120_000);
     assertThat(map(cluster).members()).hasSize(3);
+    assertThat(map(cluster).forming()).isEmpty();
+    assertEveryJobIsThere(cluster);
+  }
+
+  @ParameterizedTest(name = "cut off {0} ms into the split")
+  @ValueSource(ints = {0, 5, 10, 20, 40, 80})
+  void aChildThatReturnsAfterItsSplitWasCalledOffTakesNothing(int millis) {
+    SmallCluster cluster = growing(1);
+    cluster.world.await("a split starts", () -> !map(cluster).splits().isEmpty(), 10_000);
+    cluster.world.runFor(millis);
+    for (int node : List.of(1, 2, 3)) {
+      List.of(4, 5).forEach(other -> cluster.world.network().cut(node, other));
+    }
+    cluster.world.runFor(60_000);
+    cluster.world.network().heal();
+    cluster.world.runFor(60_000);
+
+    assertThat(map(cluster).forming()).isEmpty();
+    assertEveryJobIsThere(cluster);
+    assertThat(
+            cluster.hosts.stream()
+                .flatMap(host -> host.program().node().stats(false).replicas().stream())
+                .filter(NodeStats.Replica::leading)
+                .mapToLong(NodeStats.Replica::unfinished)
+                .sum())
+        .isEqualTo(IDS.size());
   }
 
   @Test

@@ -24,13 +24,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Jobs from producers to workers, all with the real client's core. At first one a millisecond. */
 final class Traffic {
+  /** A type whose handler never returns. */
+  static final String HUNG = "hung";
+
   final List<Long> enqueueMillis = new ArrayList<>();
   final List<Long> waitMillis = new ArrayList<>();
+  final Map<String, Long> longestWaitByType = new HashMap<>();
   final Map<String, Long> unstarted = new HashMap<>();
   final List<Host<?>> clients = new ArrayList<>();
   int dials;
   int completed;
   int reruns;
+  int hung;
+
+  /** Of every ten jobs, so many are of that type. */
+  int hungTenths;
+
   boolean resendsAfterTimeouts;
   final List<Long> startMillis = new ArrayList<>();
   int runningPeak;
@@ -145,8 +154,8 @@ final class Traffic {
     }
 
     private void send(String id) {
-      core.enqueue(
-          new NewJob(id, "default", "type" + sent % types, 0, 0, Map.of(), new byte[500]), this);
+      String type = sent % 10 < hungTenths ? HUNG : "type" + sent % types;
+      core.enqueue(new NewJob(id, "default", type, 0, 0, Map.of(), new byte[500]), this);
     }
 
     void work() {
@@ -168,9 +177,14 @@ final class Traffic {
 
     @Override
     public void start(Lease lease) {
+      if (lease.delivery().job().type().equals(HUNG)) {
+        hung++;
+        return;
+      }
       String id = lease.delivery().job().id();
       reruns += unstarted.remove(id) == null ? 1 : 0;
       waitMillis.add(ageOf(id));
+      longestWaitByType.merge(lease.delivery().job().type(), ageOf(id), Math::max);
       startMillis.add(world.nowMillis());
       runningPeak = Math.max(runningPeak, ++running);
       world.afterMillis(

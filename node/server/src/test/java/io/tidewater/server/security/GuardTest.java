@@ -174,6 +174,19 @@ class GuardTest {
   }
 
   @Test
+  void aSubscriptionKeepsAllThatItSaysOfItsWorker() {
+    Client client = new Client("mail", Right.WORK);
+    var foreign = new WorkerRequest.LongJobs(Map.of("slow", 2), 1);
+    var request =
+        new WorkerRequest.Subscribe(
+            1, "mail", List.of(), 4, 0, List.of(LEASE), null, true, Map.of(3L, "type"), foreign);
+
+    client.guard.receive(request.withBusy(List.of(client.lease("mail"))));
+
+    assertThat(client.passed).containsExactly(request);
+  }
+
+  @Test
   void everyRightOnOneQueueReachesNeitherOtherQueuesNorTheCluster() {
     Client client = new Client("mail", Right.values());
     var liftQuota = new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.QUEUE_QUOTA_BYTES));

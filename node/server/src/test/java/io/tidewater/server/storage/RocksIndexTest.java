@@ -12,6 +12,9 @@ import io.tidewater.platform.Index.Delete;
 import io.tidewater.platform.Index.DeleteRange;
 import io.tidewater.platform.Index.Put;
 import io.tidewater.platform.Index.PutBlob;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Program;
+import io.tidewater.world.World;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -371,10 +374,45 @@ class RocksIndexTest {
       index.write(
           List.of(new PutBlob(key(1, 0), blob(100_000)), new PutBlob(key(2, 0), blob(100))));
     }
-    try (OldRocksIndex old = new OldRocksIndex(folder)) {
+    try (OldRocksIndex old = openOld(_ -> {})) {
       assertThat(old.read(key(1, 0), 0, 100_000)).isEqualTo(blob(100_000));
       assertThat(old.read(key(2, 0), 0, 100)).isEqualTo(blob(100));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "MANIFEST", ".log"})
+  void anOldIndexWaitsForAFileThatCannotBeReadForAWhile(String name) throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(puts(0, 10));
+    }
+    // Reads of a folder fail.
+    Path file = largest(name);
+    Path aside = Files.move(file, folder.resolve("aside"));
+    Files.createDirectory(file);
+    int[] pauses = {0};
+    PatientReads.Pause endsTheFault =
+        _ -> {
+          if (++pauses[0] == 30) {
+            assertThat(file.toFile().delete() && aside.toFile().renameTo(file.toFile())).isTrue();
+          }
+        };
+
+    try (OldRocksIndex old = openOld(endsTheFault)) {
+      assertThat(old.get(key(2, 0))).isEqualTo(prefix(1));
+    }
+  }
+
+  @Test
+  void anOldIndexThatIsMissingCountsAsDamagedAtOnce() throws IOException {
+    NativeLibraries.load(folder);
+    assertThatThrownBy(() -> openOld(_ -> fail("it waits")))
+        .isInstanceOf(DamagedIndexException.class);
+  }
+
+  private OldRocksIndex openOld(PatientReads.Pause pause) throws IOException {
+    Drive unused = new World(1).addHost(1, _ -> new Program() {}).drive();
+    return new OldRocksIndex(folder, new PatientReads(unused, "index", pause));
   }
 
   private Path largest(String suffix) throws IOException {

@@ -11,10 +11,11 @@ import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks, while calm, what the end of each lease cost its job, and that suspects are kept apart.
@@ -25,8 +26,15 @@ record Charges(History history, Verdict verdict, Faults faults) {
   /** After so many losses in company, a job is charged regardless. */
   private static final int SHARED_LOSSES_MAX = 8;
 
-  /** A suspect that has run for this long may be joined by another. */
+  /** A suspect that has run for this long may be joined by another. It grows with each loss. */
   private static final long TURN = 5 * Faults.SECOND;
+
+  /** Suspects run in groups once so many of their type have completed, or have run for so long. */
+  private static final int SINGLY_JOBS = 32;
+
+  private static final long SINGLY_FOR = 5 * Faults.SECOND;
+
+  private record Suspect(Run run, Job job, int losses) {}
 
   /** A dispatcher that is later than this in ending a lease has stalled, and that is not calm. */
   private static final long NOTICED_WITHIN = Faults.SECOND / 4;
@@ -36,7 +44,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
   }
 
   void run() {
-    Map<Run, Job> suspects = new LinkedHashMap<>();
+    Map<Run, Suspect> suspects = new LinkedHashMap<>();
     for (Job job : history.jobs.values()) {
       History.Id id = history.id(job.send.id());
       int losses = 0;
@@ -49,12 +57,18 @@ record Charges(History history, Verdict verdict, Faults faults) {
           break;
         }
         if (losses >= LOSSES_OF_A_SUSPECT) {
-          suspects.put(run, job);
+          suspects.put(run, new Suspect(run, job, losses));
         }
         boolean spared =
-            i < SHARED_LOSSES_MAX && (wasLostInCompany(run) || wasLostBesideOlder(run));
+            losses < SHARED_LOSSES_MAX && (wasLostInCompany(run) || wasLostBesideOlder(run));
         if (!isLast) {
-          checkCost(id, run, spared, job.runs.get(i + 1).delivery().attempt());
+          int cost = job.runs.get(i + 1).delivery().attempt() - run.delivery().attempt();
+          checkCost(id, run, spared, losses, cost);
+          if (run.confirmed(Action.FAIL).findAny().isPresent()) {
+            losses = 0;
+          } else if (cost == 0 && expired(run)) {
+            losses++;
+          }
         } else if (spared) {
           verdict.expect(
               CRASH_ISOLATION,
@@ -62,52 +76,71 @@ record Charges(History history, Verdict verdict, Faults faults) {
               "a job died of a crash that it shared with others",
               id);
         }
-        losses = spared ? losses + 1 : run.reports().isEmpty() ? losses : 0;
       }
     }
-    suspects.forEach((run, job) ->
+    suspects.forEach((run, suspect) ->
         verdict.expect(
             CRASH_ISOLATION,
             ofSameProcess(run)
-                .filter(other -> suspects.containsKey(other) && ranTogether(run, other))
-                .allMatch(other -> mayJoin(run, job, other, suspects.get(other))),
+                .filter(other -> ranTogether(run, other))
+                .map(suspects::get)
+                .filter(Objects::nonNull)
+                .allMatch(other -> mayJoin(suspect, other) || mayJoin(other, suspect)),
             "two jobs that had twice been lost in company were not kept apart",
-            history.id(job.send.id())));
+            history.id(suspect.job.send.id())));
   }
 
   /** After its turn, or in a group of a type whose suspects have begun to prove harmless. */
-  private boolean mayJoin(Run run, Job job, Run other, @Nullable Job otherJob) {
-    long lastStart = Math.max(run.delivery().end(), other.delivery().end());
-    return lastStart - Math.min(run.delivery().start(), other.delivery().start()) >= TURN
-        || (otherJob != null
-            && otherJob.send.kind() == job.send.kind()
-            && history.jobs.values().stream()
-                .filter(any -> any.send.kind() == job.send.kind())
-                .flatMap(any -> any.runs.stream().skip(LOSSES_OF_A_SUSPECT))
-                .flatMap(rerun -> rerun.said(Action.COMPLETE))
-                .anyMatch(completion -> completion.start() < lastStart));
+  private boolean mayJoin(Suspect later, Suspect earlier) {
+    long joinedBy = later.run.delivery().end();
+    long turn = TURN << (2 * (earlier.losses - LOSSES_OF_A_SUSPECT));
+    return (earlier.losses < SHARED_LOSSES_MAX && joinedBy - earlier.run.delivery().start() >= turn)
+        || (later.job.send.kind() == earlier.job.send.kind()
+            && later.losses == earlier.losses
+            && mayHaveProvedHarmless(later.job.send.kind(), joinedBy));
   }
 
-  private void checkCost(History.Id id, Run run, boolean spared, int nextAttempt) {
-    int cost = nextAttempt - run.delivery().attempt();
+  private boolean mayHaveProvedHarmless(Kind kind, long by) {
+    // A fault may have hidden earlier runs.
+    List<Long> runTimes =
+        history.jobs.values().stream()
+            .filter(job -> job.send.kind() == kind && !job.runs.isEmpty())
+            .flatMap(job ->
+                job.runs.stream()
+                    .skip(
+                        faults.isCalm(job.send.start(), job.runs.getLast().delivery().end())
+                            ? LOSSES_OF_A_SUSPECT
+                            : 0))
+            .flatMap(run ->
+                run.said(Action.COMPLETE)
+                    .filter(completion -> completion.start() < by)
+                    .map(completion -> completion.end() - run.delivery().start()))
+            .toList();
+    return runTimes.size() >= SINGLY_JOBS
+        || runTimes.stream().mapToLong(time -> time).sum() >= SINGLY_FOR;
+  }
+
+  private void checkCost(History.Id id, Run run, boolean spared, int losses, int cost) {
     if (spared) {
       verdict.expect(
           CRASH_ISOLATION, cost == 0, "a job was charged for a crash that it shared", id);
     } else {
       verdict.expect(
           ATTEMPTS,
-          costsOf(run).contains(cost),
+          costsOf(run, losses).contains(cost),
           "a job's own failure did not cost one attempt, or something else cost one",
           id);
     }
   }
 
   /** Two values mean that clients cannot tell whether another lease was open as this one ended. */
-  private Set<Integer> costsOf(Run run) {
+  private Set<Integer> costsOf(Run run, int losses) {
     if (run.said(Action.RELEASE).anyMatch(report -> report.status() != Status.STALE)) {
       return Set.of(0);
     }
-    if (run.confirmed(Action.FAIL).findAny().isPresent() || run.delivery().via() == Via.SQS) {
+    if (run.confirmed(Action.FAIL).findAny().isPresent()
+        || run.delivery().via() == Via.SQS
+        || losses >= SHARED_LOSSES_MAX) {
       return Set.of(1);
     }
     // A fault may have swallowed the reply to an earlier poll from the same place.
@@ -133,23 +166,36 @@ record Charges(History history, Verdict verdict, Faults faults) {
         && endedBy >= other.delivery().start() + silence;
   }
 
+  /** Its holder said nothing that ended it. */
+  private static boolean expired(Run run) {
+    return endingsOf(run).allMatch(report -> report.status() == Status.STALE);
+  }
+
+  private static Stream<Report> endingsOf(Run run) {
+    return run.said(Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE);
+  }
+
+  private static boolean isUnreportedAtEndOf(Run run, Run ending) {
+    return endingsOf(run).allMatch(report -> report.start() > ending.endsBy() + NOTICED_WITHIN);
+  }
+
   private boolean wasLostInCompany(Run run) {
-    return run.reports().isEmpty()
+    return expired(run)
         && run.delivery().via() != Via.SQS
         && ofSameProcess(run)
             .anyMatch(other ->
-                other.reports().isEmpty()
+                (isUnreportedAtEndOf(other, other) || isUnreportedAtEndOf(other, run))
                     && ranTogether(run, other)
                     && faults.isCalm(other.delivery().start(), other.delivery().end()));
   }
 
   /** Whether another lease at its address had surely been out for long when this one expired. */
   private boolean wasLostBesideOlder(Run run) {
-    return run.reports().isEmpty()
+    return expired(run)
         && run.delivery().via() != Via.SQS
         && history.company.near(run).stream()
             .anyMatch(other ->
-                other.reports().isEmpty()
+                isUnreportedAtEndOf(other, run)
                     && other.delivery().dispatcher() == run.delivery().dispatcher()
                     && other.delivery().end() + silenceFor(run) < faults.deadline(run, false)
                     && faults.deadline(other, false) > run.endsBy() + NOTICED_WITHIN
@@ -168,9 +214,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
   }
 
   private long heldUntil(Run run) {
-    return run.reports().stream()
-        .mapToLong(Report::start)
-        .reduce(faults.deadline(run, false), Math::min);
+    return endingsOf(run).mapToLong(Report::start).reduce(faults.deadline(run, false), Math::min);
   }
 
   private Stream<Run> ofSameProcess(Run run) {

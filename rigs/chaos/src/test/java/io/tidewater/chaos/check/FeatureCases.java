@@ -125,6 +125,41 @@ final class FeatureCases {
               s.finish(second, 1, s.pick(18_100, 18_000));
             }),
         new Case(
+            CRASH_ISOLATION,
+            "suspects run in a group after one quick completion",
+            s -> {
+              List<Copy> jobs = Stream.of("a", "b", "c").map(id -> s.saved(id, 0)).toList();
+              List.of(10L, 9_000L).forEach(time -> jobs.forEach(job -> s.lease(job, 1, time)));
+              s.finish(jobs.get(0), 1, 18_000);
+              s.finish(jobs.get(1), 1, 18_100);
+              s.finish(jobs.get(2), 1, s.pick(18_200, 18_100));
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "jobs that were extended, and then lost together, are charged",
+            s -> {
+              Copy first = s.saved("a", 0);
+              Copy second = s.saved("b", 0);
+              s.report(s.lease(first, 1, 10), Action.EXTEND, 100, Status.OK);
+              s.report(s.lease(second, 1, 10), Action.EXTEND, 100, Status.OK);
+              s.finish(first, 1, 9_000);
+              s.finish(second, s.pick(1, 2), 9_100);
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "releases use up a job's free losses",
+            s -> {
+              Copy first = s.saved("a", 0);
+              Copy second = s.saved("b", 0);
+              for (long time = 10; time < 90; time += 10) {
+                s.report(s.lease(second, 1, time), Action.RELEASE, time + 2, Status.OK);
+              }
+              s.lease(first, 1, 100);
+              s.lease(second, 1, 100);
+              s.finish(first, 1, 9_000);
+              s.finish(second, s.pick(1, 2), 9_100);
+            }),
+        new Case(
             ATTEMPTS,
             "a job that crashes its worker alone is never charged",
             s -> {

@@ -34,7 +34,6 @@ public final class WatchedNode implements Program {
     this.audits = audits;
     this.afterTick = afterTick;
     memoryBytesMax = settings.dispatchMemoryBytes();
-    witness = new Witness(host.self(), audits.history(), audits.runs(), audits.relays());
     AddressBook book = Node.identify(host.disk(), settings, host.random());
     Network network = new ByAddress(host.network(), book);
     Platform platform =
@@ -47,6 +46,13 @@ public final class WatchedNode implements Program {
             host.disk(),
             host.index());
     node = new Node(platform, settings, book);
+    witness =
+        new Witness(
+            host.self(),
+            audits.history(),
+            audits.runs(),
+            audits.relays(),
+            () -> node().topology().map().hasFormat(4));
   }
 
   public Node node() {

@@ -154,6 +154,10 @@ final class DataFaults {
   private void returnOnBackup(Host<WatchedNode> host, long downMillis) {
     stage.kill(host);
     host.drive().rollBackTo(Objects.requireNonNull(backups.get(host.id())));
+    if (host.drive().usableBytes() == 0) {
+      // The older files must fit, though another program has since taken what they gave up.
+      host.drive().setCapacityBytes(host.drive().usedBytes());
+    }
     stage.restartAfter(downMillis, host);
     forgiveOnceWell(host, 0);
   }

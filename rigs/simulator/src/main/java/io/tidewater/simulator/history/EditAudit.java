@@ -33,7 +33,11 @@ final class EditAudit {
 
   /** The payload that a lease runs, which for any other kind of job is its first. */
   Submission of(LeaseToken lease, Submission first) {
-    return edits.getOrDefault(Version.of(lease), first);
+    Submission edit = edits.get(Version.of(lease));
+    Check.PAYLOAD_INTACT.require(
+        edit != null || (first.kind != Kind.EDITED && lease.version() == null),
+        () -> "a lease names a payload that was never seen: " + Version.of(lease));
+    return edit != null ? edit : first;
   }
 
   /** A worker has completed it, or it is a dead letter. */

@@ -27,7 +27,7 @@ public final class History {
   static final long NEVER = Long.MAX_VALUE;
   static final long MILLI = 1_000_000;
 
-  /** How long after a node hears a cancel or purge it may still take effect. */
+  /** How long after a node hears a cancel, purge or retry-now it may still take effect. */
   private static final long REMOVAL_REACH_NANOS = 5_000 * MILLI;
 
   /** A shard's answer about an ID, which must have been true at some moment of its handling. */
@@ -52,7 +52,7 @@ public final class History {
   private final TreeSet<Long> purges = new TreeSet<>();
   private @Nullable TickAudit ticks;
   final EditAudit edits = new EditAudit();
-  private long retryNowAt = NEVER;
+  private long lastRetryNowAt = -NEVER;
   private long skewNanos;
   private long borrowedNanos;
   private int unanswered;
@@ -259,12 +259,24 @@ public final class History {
   }
 
   void retryNowHeard() {
-    retryNowAt = Math.min(retryNowAt, now());
+    lastRetryNowAt = now();
   }
 
-  /** Only the flaky type is ever retried ahead of its time. */
-  boolean mayRunEarly(Submission submission) {
-    return submission.kind == Kind.FLAKY && retryNowAt != NEVER;
+  /** Whether a backoff that began then may have been ended. Only the flaky type's ever is. */
+  boolean mayBeRetriedNow(Submission submission, long failedAt) {
+    return submission.kind == Kind.FLAKY && lastRetryNowAt >= failedAt - REMOVAL_REACH_NANOS;
+  }
+
+  /** Whether another payload may have taken the place of this one by that time. */
+  boolean mayBeReplacedBy(Submission edit, long time) {
+    return submissions.stream()
+        .anyMatch(other ->
+            other.kind == Kind.EDITED
+                && !other.equals(edit)
+                && other.job.id().equals(edit.job.id())
+                && other.job.queue().equals(edit.job.queue())
+                && other.calledAt <= time
+                && other.savedAt >= edit.calledAt);
   }
 
   /** When a cancel or purge that could have removed this job was first heard. */

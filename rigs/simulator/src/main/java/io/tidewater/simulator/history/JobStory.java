@@ -21,6 +21,9 @@ final class JobStory {
 
     boolean releaseConfirmed;
 
+    /** Whether a node has heard its worker extend it. */
+    boolean renewed;
+
     /** Whether its handler has started. */
     boolean started;
 

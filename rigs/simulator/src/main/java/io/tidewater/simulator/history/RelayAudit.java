@@ -76,10 +76,10 @@ public final class RelayAudit {
           reports.put(name, new Reported(report.outcome(), history.now()));
         }
         if (report.outcome().action() == Action.EXPIRE) {
-          losses.expired(report.outcome().lease(), report.sharedLoss());
-        }
-        if (report.sharedLoss()) {
-          sharedLosses.add(report.outcome().lease());
+          losses.expired(report.outcome().lease(), report.sharedLoss(), report.losses() != null);
+          if (report.sharedLoss()) {
+            sharedLosses.add(report.outcome().lease());
+          }
         }
         asked(report.outcome());
       }
@@ -150,16 +150,18 @@ public final class RelayAudit {
       return;
     }
     for (Confirmed confirmed : earlier) {
-      if (confirmed.reign.binds(reign)
-          && (confirmed.outcome.action() == Action.EXTEND
-              || Objects.equals(confirmed.outcome.lease().version(), job.job().version()))) {
-        checkHonoured(confirmed, story, job.attempts(), "n" + node + " in " + reign);
+      if (confirmed.reign.binds(reign)) {
+        checkHonoured(confirmed, story, job, "n" + node + " in " + reign);
       }
     }
   }
 
-  private void checkHonoured(Confirmed confirmed, JobStory story, int attempts, String relay) {
+  private void checkHonoured(
+      Confirmed confirmed, JobStory story, RelayMessage.Relayed job, String relay) {
     Outcome outcome = confirmed.outcome;
+    int attempts = job.attempts();
+    // A newer payload may start from its first attempt, but keeps to leases and waits.
+    boolean isNewer = !Objects.equals(outcome.lease().version(), job.job().version());
     Supplier<String> evidence =
         () ->
             "%s relays with %d attempts, after %s of attempt %d was confirmed at %s in %s: %s"
@@ -173,38 +175,46 @@ public final class RelayAudit {
                     story);
     long latest = history.now() + history.clockToleranceNanos();
     switch (outcome.action()) {
-      case COMPLETE, FAIL_PERMANENTLY -> Check.COMPLETED_STAYS_COMPLETED.require(false, evidence);
+      case COMPLETE, FAIL_PERMANENTLY -> Check.COMPLETED_STAYS_COMPLETED.require(isNewer, evidence);
       case EXPIRE -> {
         int spared = sharedLosses.contains(outcome.lease()) ? 1 : 0;
-        Check.ATTEMPTS_EXACT.require(attempts >= outcome.lease().attempt() - spared, evidence);
+        Check.ATTEMPTS_EXACT.require(
+            isNewer || attempts >= outcome.lease().attempt() - spared, evidence);
       }
       case FAIL -> {
-        Check.ATTEMPTS_EXACT.require(attempts >= outcome.lease().attempt(), evidence);
-        Check.NOTHING_EARLY.require(latest >= retryDueAt(story, outcome), evidence);
+        Check.ATTEMPTS_EXACT.require(isNewer || attempts >= outcome.lease().attempt(), evidence);
+        Check.NOTHING_EARLY.require(latest >= retryDueAt(story, confirmed), evidence);
       }
       case EXTEND -> {
         long endsAt = leaseEnds.getOrDefault(outcome.lease(), 0L);
         Check.LONG_LEASE_SURVIVES.require(latest >= endsAt, evidence);
       }
-      case RELEASE -> Check.NOTHING_EARLY.require(latest >= retryDueAt(story, outcome), evidence);
+      case RELEASE -> Check.NOTHING_EARLY.require(latest >= retryDueAt(story, confirmed), evidence);
     }
   }
 
-  private long retryDueAt(JobStory story, Outcome failure) {
-    int attempt = failure.lease().attempt();
-    Run run = story.runOf(failure.lease());
+  private long retryDueAt(JobStory story, Confirmed confirmed) {
+    Outcome ending = confirmed.outcome;
+    int attempt = ending.lease().attempt();
+    Run run = story.runOf(ending.lease());
     Kind kind = story.submission.kind;
-    if (run == null || history.mayRunEarly(story.submission)) {
+    // A dispatcher itself releases a lease that never reached its worker.
+    if (ending.action() == Action.RELEASE && ending.millis() <= 0) {
       return 0;
     }
-    if (failure.action() == Action.RELEASE) {
-      return failure.millis() > 0 ? run.givenBackAt + failure.millis() * History.MILLI : 0;
-    }
-    if (attempt >= kind.attemptsMax()) {
+    long givenBackAt = Objects.requireNonNull(run).givenBackAt;
+    if (ending.action() == Action.FAIL
+        && (attempt >= kind.attemptsMax()
+            || history.mayBeRetriedNow(story.submission, givenBackAt))) {
       return 0;
     }
-    long waitMillis =
-        failure.millis() == Outcome.BY_POLICY ? kind.retryMillisAfter(attempt) : failure.millis();
-    return run.givenBackAt + waitMillis * History.MILLI;
+    if (ending.millis() != Outcome.BY_POLICY) {
+      return givenBackAt + ending.millis() * History.MILLI;
+    }
+    // The policy's wait is not for a payload that has yet to run.
+    Submission ran = history.edits.of(ending.lease(), story.submission);
+    return kind == Kind.EDITED && history.mayBeReplacedBy(ran, confirmed.at)
+        ? 0
+        : givenBackAt + kind.retryMillisAfter(attempt) * History.MILLI;
   }
 }

@@ -85,7 +85,7 @@ public final class RunAudit {
       }
       case FAIL_PERMANENTLY -> story.mortalAt = Math.min(story.mortalAt, now);
       case FAIL, RELEASE, EXPIRE -> run.givenBackAt = Math.min(run.givenBackAt, now);
-      case EXTEND -> {}
+      case EXTEND -> run.renewed = true;
     }
   }
 
@@ -104,7 +104,7 @@ public final class RunAudit {
   private void checkTiming(JobStory story, Submission submission) {
     long dueAt = submission.calledAt + submission.job.delayMillis() * History.MILLI;
     Check.NOTHING_EARLY.require(
-        history.now() >= dueAt - history.clockToleranceNanos() || history.mayRunEarly(submission),
+        history.now() >= dueAt - history.clockToleranceNanos(),
         () -> "due at " + History.at(dueAt) + ": " + story);
     if (submission.kind == Kind.BEACON
         && story.runs.isEmpty()
@@ -118,7 +118,9 @@ public final class RunAudit {
 
   private void checkNotExpired(JobStory story, Run run, Job job) {
     long expiresInMillis = story.submission.expiresInMillis();
-    if (expiresInMillis > 0 && run.lease.attempt() == 1) {
+    if (expiresInMillis > 0
+        && run.lease.attempt() == 1
+        && story.runs.stream().noneMatch(earlier -> earlier.renewed)) {
       long lateMillis = Host.EPOCH_MILLIS + world.nowMillis() - job.dueAtMillis() - expiresInMillis;
       Check.EXPIRES_ON_TIME.require(
           lateMillis * History.MILLI <= history.clockToleranceNanos(),

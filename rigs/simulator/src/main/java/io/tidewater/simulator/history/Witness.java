@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Watches what one life of one node hears from clients and tells them. */
@@ -35,11 +36,18 @@ public final class Witness {
   private final History history;
   private final RunAudit runs;
   private final RelayAudit relays;
+  private final BooleanSupplier repeatsAnswers;
   private final Map<Call, Heard> open = new HashMap<>();
   private final Set<Link> passedOn = new HashSet<>();
   private final Set<EditAudit.Version> completionsConfirmed = new HashSet<>();
 
-  public Witness(int node, History history, RunAudit runs, RelayAudit relays) {
+  /**
+   * @param repeatsAnswers whether a resend may get the answer of an earlier copy, as it does from
+   *     cluster format 4
+   */
+  public Witness(
+      int node, History history, RunAudit runs, RelayAudit relays, BooleanSupplier repeatsAnswers) {
+    this.repeatsAnswers = repeatsAnswers;
     this.node = node;
     this.history = history;
     this.runs = runs;
@@ -53,18 +61,17 @@ public final class Witness {
       Request request = (Request) message;
       open.putIfAbsent(new Call(client, request.requestId()), new Heard(request, history.now()));
     }
+    if (message instanceof WorkerRequest request) {
+      relays.losses.heard(node, client, request);
+    }
     switch (message) {
       case Routing.PassOn _ -> passedOn.add(client);
-      case WorkerRequest.Report report -> {
-        report.outcomes().forEach(runs::reported);
-        report.outcomes().forEach(outcome -> relays.losses.reported(node, outcome));
-      }
-      case WorkerRequest.Subscribe subscribe ->
-          subscribe.busy().forEach(lease -> relays.losses.heldOn(client, lease));
+      case WorkerRequest.Report report -> report.outcomes().forEach(runs::reported);
       case WorkerRequest.Lost _ -> runs.connectionLost(node);
       case ShardRequest.Settle settle -> {
         settle.outcomes().forEach(runs::reported);
         settle.outcomes().forEach(relays::asked);
+        settle.outcomes().forEach(relays.losses::settling);
       }
       case ShardRequest.Enqueue enqueue -> enqueue.jobs().forEach(history::named);
       case ShardRequest.Cancel cancel -> history.cancelHeard(cancel.queue(), cancel.id());
@@ -132,7 +139,9 @@ public final class Witness {
         history.sighted(
             jobs.get(i).id(),
             new History.Sighting(
-                history.submissionOf(job.payload()).heardAt,
+                repeatsAnswers.getAsBoolean()
+                    ? history.submissionOf(job.payload()).heardAt
+                    : heard.at,
                 history.now(),
                 job.queue(),
                 name,

@@ -80,10 +80,15 @@ public final class Checkpointer {
     statusesWanted = !store.cold().unflushed().isEmpty();
   }
 
-  /** The memory that {@link #spillAll} would free, given the room on the disk. */
-  public long freeableBytes() {
-    boolean spills = !outOfSpace && store.hot().lanes().total().jobs() > 0;
+  /** The memory that {@link #spillAll} would free, if the disk had room. */
+  public long heldBytes() {
+    boolean spills = store.hot().lanes().total().jobs() > 0;
     return store.cold().unflushedMemoryBytes() + (spills ? store.hot().memoryBytes() : 0);
+  }
+
+  /** The part of that which the disk has room for. */
+  public long freeableBytes() {
+    return outOfSpace ? store.cold().unflushedMemoryBytes() : heldBytes();
   }
 
   /** The last attempt at a checkpoint could not be written. */
@@ -147,6 +152,7 @@ public final class Checkpointer {
     boolean routine =
         now >= routineAtMillis + intervalMillis()
             || store.cold().unflushed().size() >= UNFLUSHED_MAX
+            || store.cold().unflushedMemoryBytes() >= store.storage().statusBytesPerWrite()
             || store.cold().unflushedErrorBytes() >= store.errorBytesPerWrite()
             || trimmer.trailsDrain();
     boolean wanted =

@@ -24,8 +24,11 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** What memory holds of a shard's spilled jobs. */
 public final class ColdJobs {
-  /** The job, its status, its name and its entry in the map. */
-  private static final long BYTES_PER_UNFLUSHED = 300;
+  /**
+   * 300 for the job, its status, its name and its entry in the map, but for their characters. The
+   * rest is for the six changes of the index that its checkpoint gathers.
+   */
+  private static final long BYTES_PER_UNFLUSHED = 800;
 
   private final NavigableMap<Long, SpillFile> filesByFirst = new TreeMap<>();
 
@@ -36,6 +39,7 @@ public final class ColdJobs {
   private final Map<Long, JobRef> unflushed = new LinkedHashMap<>();
 
   private final ColdLanes lanes;
+  private final StatusHistory history;
 
   // The same as filesByFirst, for the search that each cold job needs several times.
   private final List<SpillFile> ordered = new ArrayList<>();
@@ -47,9 +51,11 @@ public final class ColdJobs {
   private long deadCount;
   private long copiedLiveBytes;
   private long unflushedErrorBytes;
+  private long unflushedNameBytes;
 
-  public ColdJobs(ColdLanes lanes) {
+  public ColdJobs(ColdLanes lanes, long historyBytesMax) {
     this.lanes = lanes;
+    history = new StatusHistory(historyBytesMax);
   }
 
   public NavigableMap<Long, SpillFile> filesByFirst() {
@@ -136,6 +142,7 @@ public final class ColdJobs {
     firsts[at] = file.first();
     ordered.add(at, file);
     filesByFirst.put(file.first(), file);
+    file.beginHistory();
     fileSum += file.id();
     countJobs(file, 1);
     fileBytes += file.sizeBytes();
@@ -167,7 +174,20 @@ public final class ColdJobs {
     countJob(file, sequence, -1);
     file.setStatus(sequence, status, logIndex);
     countJob(file, sequence, 1);
+    history.add(sequence, logIndex);
     markDirty(file);
+  }
+
+  /** The file's jobs whose status was set after a log index, and possibly others that have one. */
+  public RoaringBitmap changedSince(long logIndex, SpillFile file) {
+    if (file.statusIndex() <= logIndex) {
+      return new RoaringBitmap();
+    }
+    RoaringBitmap jobs = RoaringBitmap.and(file.withStatus(), file.live());
+    if (file.historyIndex() <= logIndex) {
+      history.keepChangedSince(logIndex, jobs, file.first());
+    }
+    return jobs;
   }
 
   private void countJob(SpillFile file, long sequence, int sign) {
@@ -207,7 +227,7 @@ public final class ColdJobs {
 
   /** Returns the one that it replaces. */
   public @Nullable JobRef putUnflushed(JobRef job) {
-    unflushedErrorBytes += Status.errorBytesOf(job.status());
+    countUnflushed(job, 1);
     return uncount(unflushed.put(job.sequence(), job));
   }
 
@@ -216,12 +236,19 @@ public final class ColdJobs {
   }
 
   private @Nullable JobRef uncount(@Nullable JobRef job) {
-    unflushedErrorBytes -= job == null ? 0 : Status.errorBytesOf(job.status());
+    if (job != null) {
+      countUnflushed(job, -1);
+    }
     return job;
   }
 
+  private void countUnflushed(JobRef job, long sign) {
+    unflushedErrorBytes += sign * Status.errorBytesOf(job.status());
+    unflushedNameBytes += sign * job.name().sizeBytes();
+  }
+
   public long unflushedMemoryBytes() {
-    return unflushed.size() * BYTES_PER_UNFLUSHED + unflushedErrorBytes;
+    return unflushed.size() * BYTES_PER_UNFLUSHED + 2 * unflushedErrorBytes + unflushedNameBytes;
   }
 
   public long unflushedErrorBytes() {

@@ -313,7 +313,7 @@ public final class ColdLanes {
 
   private static void addBytes(Map<String, Long> byQueue, Rows.Lane lane, int sign) {
     byQueue.computeIfPresent(
-        lane.name().queue(), (_, bytes) -> bytes + sign * lane.tally().bytes());
+        lane.name().queue(), (_, bytes) -> bytes + sign * lane.tally().jobBytes());
   }
 
   private void cache(Rows.Lane lane) {

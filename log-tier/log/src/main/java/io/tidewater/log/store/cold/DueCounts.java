@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class DueCounts {
   private static final int ROWS_PER_STEP = 50_000;
 
+  /** A row has its job's last error, so a step's rows do not fit in memory together. */
+  private static final int ROWS_PER_READ = 512;
+
   /** What a seek costs, in rows. */
   private static final int ROWS_PER_SEEK = 20;
 
@@ -75,12 +78,13 @@ public final class DueCounts {
 
     /** Blocks. It follows the checkpoint's write. */
     public void advance() throws IOException {
-      for (int i = 0, rowsLeft = ROWS_PER_STEP; i < ripe.size() && rowsLeft > 0; i++) {
+      for (int i = 0, rowsLeft = ROWS_PER_STEP; i < ripe.size() && rowsLeft > 0; ) {
+        int rowsMax = Math.min(rowsLeft, ROWS_PER_READ);
         Mark mark = markOf(ripe.get(i));
-        List<Rows.Stored> rows = index.readTimed(ripe.get(i), mark.upTo(), nowMillis, rowsLeft);
+        List<Rows.Stored> rows = index.readTimed(ripe.get(i), mark.upTo(), nowMillis, rowsMax);
         Position upTo = mark.upTo();
         long count = mark.count();
-        long nextMillis = rows.size() < rowsLeft ? Long.MAX_VALUE : 0;
+        long nextMillis = rows.size() < rowsMax ? Long.MAX_VALUE : 0;
         for (Rows.Stored row : rows) {
           Status status = Objects.requireNonNull(row.status());
           if (status.atMillis() > nowMillis) {
@@ -92,6 +96,7 @@ public final class DueCounts {
         }
         after.put(ripe.get(i), new Mark(upTo, count, nextMillis));
         rowsLeft -= rows.size() + ROWS_PER_SEEK;
+        i += nextMillis > nowMillis ? 1 : 0;
       }
     }
 

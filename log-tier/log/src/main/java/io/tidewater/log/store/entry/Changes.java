@@ -158,19 +158,20 @@ public record Changes(
       boolean strays,
       @Extension(85) @Nullable Ticked ticked,
       @Extension(130) @Nullable Long seal,
-      @Extension(131) @Nullable List<Survival> survivals) {
+      @Extension(131) @Nullable List<Survival> survivals,
+      @Extension(201) @Nullable Integer calledOffChild) {
     public boolean contains(long hash) {
       return hash >= firstHash && hash <= lastHash;
     }
 
     public Range with(Ticked later) {
-      return new Range(firstHash, lastHash, strays, later, seal, survivals);
+      return new Range(firstHash, lastHash, strays, later, seal, survivals, calledOffChild);
     }
 
     public Range with(Survival kept) {
       List<Survival> all = new ArrayList<>(survivals == null ? List.of() : survivals);
       all.add(kept);
-      return new Range(firstHash, lastHash, strays, ticked, seal, List.copyOf(all));
+      return new Range(firstHash, lastHash, strays, ticked, seal, List.copyOf(all), calledOffChild);
     }
 
     public @Nullable Survival survivalOf(long epoch) {
@@ -180,7 +181,7 @@ public record Changes(
     }
 
     public Range withSeal(long drawn) {
-      return new Range(firstHash, lastHash, strays, ticked, drawn, survivals);
+      return new Range(firstHash, lastHash, strays, ticked, drawn, survivals, calledOffChild);
     }
 
     /** A shard draws its seal as soon as the cluster has that format. */
@@ -189,12 +190,17 @@ public record Changes(
     }
 
     public Range endingAt(long last, boolean withStrays) {
-      return new Range(firstHash, last, withStrays, ticked, seal, survivals);
+      return new Range(firstHash, last, withStrays, ticked, seal, survivals, calledOffChild);
+    }
+
+    /** That child of a split, and every earlier one, will never get a part of this range. */
+    public Range callingOff(int child) {
+      return new Range(firstHash, lastHash, strays, ticked, seal, survivals, child);
     }
 
     /** For the child of a split, which has a history of its own. */
     public Range part(long first, long last) {
-      return new Range(first, last, false, ticked, seal, null);
+      return new Range(first, last, false, ticked, seal, null, null);
     }
   }
 

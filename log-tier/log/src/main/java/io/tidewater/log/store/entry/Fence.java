@@ -2,6 +2,10 @@ package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Horizon;
+import io.tidewater.protocol.wire.Extension;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard has logged about one queue's concurrency limits.
@@ -10,6 +14,7 @@ import io.tidewater.protocol.Horizon;
  * @param horizon that of every shard, as far as this one was told
  * @param allowedSinceMillis when its own horizon last rose after having passed
  * @param allowedUntilMillis its own horizon, past which it records no limited lease
+ * @param keptSlots null for none. Stored from cluster format 4
  */
 public record Fence(
     String queue,
@@ -17,35 +22,65 @@ public record Fence(
     long epochSinceMillis,
     Horizon horizon,
     long allowedSinceMillis,
-    long allowedUntilMillis) {
+    long allowedUntilMillis,
+    @Extension(210) @Nullable List<KeptSlot> keptSlots) {
+  /**
+   * The lease of a job that was removed while it ran.
+   *
+   * @param leaseId 0 if this stands for many, whose hashes are then unknown
+   */
+  public record KeptSlot(String type, long hash, long leaseId, int leases, long untilMillis) {}
+
   /** Longer than an issuer keeps an unused epoch. */
   private static final long KEPT_MILLIS = 120_000;
 
   public static Fence first(String queue, Epoch epoch, long nowMillis) {
-    return new Fence(queue, epoch, nowMillis, Horizon.NONE, 0, 0);
+    return new Fence(queue, epoch, nowMillis, Horizon.NONE, 0, 0, null);
   }
 
   public Fence in(Epoch later, long nowMillis) {
-    return new Fence(queue, later, nowMillis, horizon, allowedSinceMillis, allowedUntilMillis);
+    return new Fence(
+        queue, later, nowMillis, horizon, allowedSinceMillis, allowedUntilMillis, keptSlots);
   }
 
   public Fence with(Horizon raised) {
     return new Fence(
-        queue, epoch, epochSinceMillis, raised, allowedSinceMillis, allowedUntilMillis);
+        queue, epoch, epochSinceMillis, raised, allowedSinceMillis, allowedUntilMillis, keptSlots);
   }
 
   public Fence allowing(long untilMillis, long nowMillis) {
     long since = nowMillis > allowedUntilMillis ? nowMillis : allowedSinceMillis;
-    return new Fence(queue, epoch, epochSinceMillis, horizon, since, untilMillis);
+    return new Fence(queue, epoch, epochSinceMillis, horizon, since, untilMillis, keptSlots);
+  }
+
+  public Fence keeping(List<KeptSlot> slots) {
+    return new Fence(
+        queue,
+        epoch,
+        epochSinceMillis,
+        horizon,
+        allowedSinceMillis,
+        allowedUntilMillis,
+        slots.isEmpty() ? null : slots);
+  }
+
+  /** Those whose leases have not ended. */
+  public Stream<KeptSlot> keptAt(long nowMillis) {
+    return keptSlots == null
+        ? Stream.empty()
+        : keptSlots.stream().filter(slot -> slot.untilMillis > nowMillis);
   }
 
   /** When encoded. */
   public int bytesMax() {
-    return 100 + 3 * queue.length() + 20 * horizon.gaps().size();
+    return 100
+        + 3 * queue.length()
+        + 20 * horizon.gaps().size()
+        + keptAt(0).mapToInt(slot -> 40 + 3 * slot.type.length()).sum();
   }
 
   public boolean mayBeForgotten(long nowMillis) {
     long last = Math.max(epochSinceMillis, Math.max(horizon.untilMillis(), allowedUntilMillis));
-    return nowMillis - last > KEPT_MILLIS;
+    return nowMillis - last > KEPT_MILLIS && keptAt(nowMillis).findAny().isEmpty();
   }
 }

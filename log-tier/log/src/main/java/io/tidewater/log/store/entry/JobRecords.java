@@ -46,6 +46,11 @@ public final class JobRecords {
     out.setInt(start, Checksums.ofRest(out.nioBuffer(start, length), 0, length));
   }
 
+  /** Of the job's record, with a seal. */
+  public static int lengthOf(Job job) {
+    return JOB_AT + Long.BYTES + JOB.encode(job).length;
+  }
+
   public static int lengthAt(byte[] bytes, int offset) {
     return ByteBuffer.wrap(bytes).getInt(offset + LENGTH_AT);
   }

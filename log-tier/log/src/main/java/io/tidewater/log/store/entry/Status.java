@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * All that can change about a job. A job that was never delayed, failed or long leased has none.
  *
  * @param atMillis when it is due, its lease is over by any clock, it died, or its ID is forgotten
- * @param leaseId the lease that is open or that reported the last failure; else 0
+ * @param leaseId the lease that is open or that reported the last failure; {@link #SNOOZED}; else 0
  * @param sharedLosses how often its lease was lost along with others, which costs no attempt, since
  *     a worker last reported on it; null for never
  * @param expiresInMillis a copy of the job's, so that finding it takes no read of the record
@@ -37,6 +37,12 @@ public record Status(
     @Extension(154) @Nullable Long leaseMillis) {
   /** The status of a record that is only a later payload of another job, and goes with that job. */
   public static final Status PAYLOAD = new Status(State.REMEMBERED, 0, Long.MAX_VALUE, 0, "");
+
+  /** In place of a lease, from cluster format 4: the job's wait is no backoff. */
+  public static final long SNOOZED = -1;
+
+  /** As the start of its expiry, from cluster format 4: a worker has begun it, so never. */
+  private static final long BEGUN = Long.MAX_VALUE / 2;
 
   private static final String CANCELLED = "cancelled";
 
@@ -137,6 +143,16 @@ public record Status(
             : earlier.fellDueAtMillis);
   }
 
+  /** Its payload may be half done, so it does not expire even if it is given its attempt back. */
+  public Status begun() {
+    return expiringFrom(BEGUN);
+  }
+
+  /** For a lease whose job gets a newer payload, which nobody has begun. */
+  public Status notBegun() {
+    return Objects.equals(fellDueAtMillis, BEGUN) ? expiringFrom(null) : this;
+  }
+
   public Status expiringFrom(@Nullable Long fellDueAt) {
     return new Status(
         state,
@@ -226,6 +242,11 @@ public record Status(
     return state == State.REMEMBERED && error.equals(CANCELLED);
   }
 
+  /** Whether that lease is on record. */
+  public boolean isUnder(long lease) {
+    return state == State.LEASED && leaseId == lease;
+  }
+
   /** Whether the recorded lease is of an older version. */
   public boolean awaitsRerun() {
     return state == State.LEASED && version != null && version.rerunAtMillis() > 0;
@@ -264,7 +285,9 @@ public record Status(
 
   /** A payload that can expire resets the attempts, but leaves the failure's lease and error. */
   public boolean hasFailed() {
-    return state == State.WAITING && (attempts > 0 || leaseId != 0 || !error.isEmpty());
+    return state == State.WAITING
+        && leaseId != SNOOZED
+        && (attempts > 0 || leaseId != 0 || !error.isEmpty());
   }
 
   /** For a job that {@link #isUnstarted}. */

@@ -1,10 +1,26 @@
 package io.tidewater.log.store.entry;
 
+import io.tidewater.protocol.wire.Extension;
 import org.jspecify.annotations.Nullable;
 
-/** Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one. */
-public record Tally(long plain, long timed, long leased, long dead, long remembered, long bytes) {
+/**
+ * Counts of jobs by state. {@code plain} ones have no status; {@code timed} ones wait with one.
+ *
+ * @param standInBytes the part of the bytes that has a {@link StandInMark}; null for none
+ */
+public record Tally(
+    long plain,
+    long timed,
+    long leased,
+    long dead,
+    long remembered,
+    long bytes,
+    @Extension(230) @Nullable Long standInBytes) {
   public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0);
+
+  public Tally(long plain, long timed, long leased, long dead, long remembered, long bytes) {
+    this(plain, timed, leased, dead, remembered, bytes, null);
+  }
 
   Tally plus(@Nullable Status status, int length, int sign) {
     Status.State state = status == null ? null : status.state();
@@ -14,7 +30,8 @@ public record Tally(long plain, long timed, long leased, long dead, long remembe
         leased + (state == Status.State.LEASED ? sign : 0),
         dead + (state == Status.State.DEAD ? sign : 0),
         remembered + (state == Status.State.REMEMBERED ? sign : 0),
-        bytes + (long) sign * length);
+        bytes + (long) sign * length,
+        standInBytesPlus(StandInMark.isOn(status) ? (long) sign * length : 0));
   }
 
   public Tally plus(Tally other) {
@@ -24,7 +41,8 @@ public record Tally(long plain, long timed, long leased, long dead, long remembe
         leased + other.leased,
         dead + other.dead,
         remembered + other.remembered,
-        bytes + other.bytes);
+        bytes + other.bytes,
+        standInBytesPlus(other.bytes - other.jobBytes()));
   }
 
   public Tally minus(Tally other) {
@@ -34,7 +52,18 @@ public record Tally(long plain, long timed, long leased, long dead, long remembe
         leased - other.leased,
         dead - other.dead,
         remembered - other.remembered,
-        bytes - other.bytes);
+        bytes - other.bytes,
+        standInBytesPlus(other.jobBytes() - other.bytes));
+  }
+
+  private @Nullable Long standInBytesPlus(long more) {
+    long sum = bytes - jobBytes() + more;
+    return sum == 0 ? null : sum;
+  }
+
+  /** What counts against a queue's quota. */
+  public long jobBytes() {
+    return standInBytes == null ? bytes : bytes - standInBytes;
   }
 
   public long unfinished() {

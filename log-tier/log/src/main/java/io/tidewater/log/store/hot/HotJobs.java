@@ -220,6 +220,12 @@ public final class HotJobs {
     return changed == null ? null : changed.status();
   }
 
+  /** The due time that a job's own record gives it is no change. */
+  public boolean hasChangedSince(long logIndex, long sequence) {
+    Changed changed = statuses.get(sequence);
+    return changed != null && changed.index() > logIndex;
+  }
+
   /** The job must be here. */
   public HotJob get(long sequence) {
     HotPage page = pages.get(pageOf(sequence));

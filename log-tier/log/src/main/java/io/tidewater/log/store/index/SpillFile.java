@@ -53,6 +53,9 @@ public final class SpillFile {
   /** No status here was set by a later log entry, so catch-up can pass over the file. */
   private long statusIndex;
 
+  /** The shard's history lacks the statuses that the file came with, up to this log entry. */
+  private long historyIndex;
+
   private long sweptAtMillis;
 
   /** How many of its jobs {@code SharedScan} has fetched singly since it last read them all. */
@@ -162,6 +165,14 @@ public final class SpillFile {
 
   public long statusIndex() {
     return statusIndex;
+  }
+
+  public long historyIndex() {
+    return historyIndex;
+  }
+
+  public void beginHistory() {
+    historyIndex = statusIndex;
   }
 
   public long sweptAtMillis() {

@@ -81,6 +81,14 @@ public final class SenderMarks {
     }
   }
 
+  public int size() {
+    return senders.size();
+  }
+
+  public boolean knows(long senderId) {
+    return senders.containsKey(senderId);
+  }
+
   public boolean isSaved(long senderId, long serial) {
     return EnqueueResult.SAVED.equals(answerTo(senderId, serial));
   }

@@ -1,0 +1,76 @@
+package io.tidewater.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.message.WorkerRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Late jobs that end without completing, for reasons that are not their downstream's. */
+class FalseOverloadTest {
+  enum End {
+    SNOOZE,
+    PERMANENT_FAILURE,
+    CANCEL
+  }
+
+  private final Rig rig = new Rig(1, 8_000_000, 1, 1);
+  private final FakeShard shard = rig.shards.getFirst();
+  private final Probe poller = new Probe(rig);
+  private long request = 1_000;
+
+  @Test
+  @ExpectedToFail(value = "snoozes-back-off-type", withExceptions = AssertionError.class)
+  void snoozesDoNotBackTheirTypeOff() {
+    assertNoBackOffAfter(End.SNOOZE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "snoozes-back-off-type", withExceptions = AssertionError.class)
+  void permanentFailuresDoNotBackTheirTypeOff() {
+    assertNoBackOffAfter(End.PERMANENT_FAILURE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "snoozes-back-off-type", withExceptions = AssertionError.class)
+  void cancellationsDoNotBackTheirTypeOff() {
+    assertNoBackOffAfter(End.CANCEL);
+  }
+
+  private void assertNoBackOffAfter(End end) {
+    shard.retryNanos = 3_600 * Nanos.SECOND;
+    for (int i = 0; i < 5; i++) {
+      enqueueAndTakeAfter(10);
+      poller.report(poller.leases.getLast(), Action.COMPLETE);
+    }
+    for (int i = 0; i < 6; i++) {
+      FakeJob job = enqueueAndTakeAfter(700);
+      rig.runMillis(500);
+      switch (end) {
+        case SNOOZE ->
+            poller.report(new Outcome(poller.leases.getLast(), Action.RELEASE, "", 3_600_000));
+        case PERMANENT_FAILURE -> poller.report(poller.leases.getLast(), Action.FAIL_PERMANENTLY);
+        case CANCEL -> shard.cancel(job);
+      }
+    }
+    for (int i = 0; i < 4; i++) {
+      enqueueAndTakeAfter(10);
+    }
+  }
+
+  private FakeJob enqueueAndTakeAfter(long millis) {
+    FakeJob job = shard.enqueue("t", 100, 0);
+    rig.runMillis(millis);
+    int before = poller.leases.size();
+    poller.link.request(new WorkerRequest.Poll(++request, Rig.QUEUE, List.of(), 1, 1_000, 600_000));
+    for (int waited = 0; waited < 1_000 && poller.leases.size() == before; waited++) {
+      rig.runMillis(1);
+    }
+    assertThat(poller.leases).as("a lone poller gets the job within a second").hasSize(before + 1);
+    return job;
+  }
+}

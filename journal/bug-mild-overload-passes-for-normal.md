@@ -1,0 +1,12 @@
+# A downstream that is mildly overloaded from the start passes for normal
+
+**Open.** **Found by** the slot controller's author, and shown in the dispatcher's model.
+
+**How it shows.** A database does best with 50 calls at once, and a backlog gives it 80 from the type's first job. It stays at 62% of its best. After a calm minute the same backlog gets 91%, and an overload of four times is found even from the first job.
+A hundred calm jobs were too few: the backlog's first half second outweighed them in the habit.
+
+**Cause.** The search runs only for types whose jobs take longer than their habit, and here the habit is learnt under the overload.
+
+**Considered, not built.** Searching for every backlog. Each healthy one would then pay the search's 2%, and leave slots idle, against the promise that a lone type gets every slot.
+
+**Test.** `BlindSpotsTest.aMildOverloadIsFoundFromTheFirstJob`, which is expected to fail.

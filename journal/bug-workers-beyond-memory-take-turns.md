@@ -1,0 +1,11 @@
+# Workers that do not fit in dispatch memory take turns of seconds
+
+**Open.** **Found by** a model's comparison of promise 5 with the manual, and shown in the dispatcher's model.
+
+**How it shows.** Workers may take 7/16 of dispatch memory. Past that they take turns, and a job waits over a second if no worker of its queue has one. Those workers are told `dispatch_memory_full`. Every job still runs.
+
+**Cause.** A subscription needs a record, and the bound on memory is a promise too.
+
+**Considered, not built.** Shorter turns. All who were refused would have to ask several times a second, at the node that is already the fullest. Calling a refused worker back when its queue has a job needs a record of it, though a smaller one, so it only moves the bound.
+
+**Test.** `CrowdingTest.everyQueueIsServedWithinASecondThoughTheirWorkersDoNotAllFit`, which is expected to fail.

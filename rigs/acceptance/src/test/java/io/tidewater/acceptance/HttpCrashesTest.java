@@ -1,0 +1,27 @@
+package io.tidewater.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import java.util.UUID;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ExtendWith(SharedCluster.class)
+class HttpCrashesTest {
+  @ParameterizedTest(name = "of {0}")
+  @CsvSource({"1,2", "2,1"})
+  void aLoneExpiryIsChargedUnlessItsProcessWorksOnSeveralQueues(
+      String queues, int nextAttempt, LocalCluster cluster) {
+    Api api = new Api(cluster);
+    String queue = UUID.randomUUID().toString();
+    api.enqueue(queue, "t", 1);
+    var lost =
+        api.with("Tidewater-Queues", queues)
+            .post("/v1/leases", "{'queue':%s,'worker':%s,'lease_ms':100}", queue, queue);
+    assertThat(lost.ok().get("jobs")).hasSize(1);
+
+    assertThat(api.lease(queue, 1).getFirst().get("attempt").asInt()).isEqualTo(nextAttempt);
+  }
+}

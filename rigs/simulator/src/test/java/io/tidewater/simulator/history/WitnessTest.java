@@ -1,0 +1,51 @@
+package io.tidewater.simulator.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.message.Link;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.world.World;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WitnessTest {
+  private static final class IdleLink implements Link {
+    @Override
+    public void send(Message message) {}
+
+    @Override
+    public void send(Message message, Runnable gone) {}
+
+    @Override
+    public void close() {}
+  }
+
+  @ParameterizedTest(name = "answers are repeated: {0}")
+  @ValueSource(booleans = {true, false})
+  void aResendsAnswerMayDateFromAnEarlierCopyOnlyWhereAnswersAreRepeated(boolean repeated) {
+    World world = new World(1);
+    History history = new History(world);
+    var relays = new RelayAudit(history, (_, _) -> 0);
+    var witness = new Witness(1, history, new RunAudit(history, world), relays, () -> repeated);
+    NewJob job = history.submit("id", "q", Kind.BACKLOG, 0, 10).job;
+    Link client = new IdleLink();
+
+    long firstAt = history.now();
+    witness.heard(client, new ShardRequest.Enqueue(1, 1, 7, 1, new long[] {1}, List.of(job)));
+    world.runFor(100);
+    long resentAt = history.now();
+    witness.heard(client, new ShardRequest.Enqueue(2, 1, 7, 1, new long[] {1}, List.of(job)));
+    witness.told(
+        client, new ShardReply.Enqueued(2, List.of(EnqueueResult.duplicateOf("q", job.type()))));
+
+    assertThat(resentAt).isGreaterThan(firstAt);
+    assertThat(history.sightingsOf("q", "id"))
+        .extracting(History.Sighting::from)
+        .containsExactly(repeated ? firstAt : resentAt);
+  }
+}
