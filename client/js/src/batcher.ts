@@ -19,6 +19,8 @@ interface Item {
   serial: number;
   deadline: number;
   mayBeDone: boolean;
+  /** What became of its last try. */
+  trouble?: string;
   /** By the calendar, which also counts the time for which the machine was suspended. */
   resendUntil: number;
   resolve(result: Result): void;
@@ -93,7 +95,7 @@ export class Batcher {
   /** The process may have stood still for so long that the shards have forgotten the earlier try. */
   #giveUpIfLate(item: Item): boolean {
     const late = item.mayBeDone && (performance.now() >= item.deadline || Date.now() >= item.resendUntil);
-    if (late) item.reject(new Unknown('unavailable', 'no try had a definite answer in time'));
+    if (late) item.reject(new Unknown('unavailable', `no try had a definite answer in time: ${item.trouble}`));
     return late;
   }
 
@@ -159,6 +161,7 @@ export class Batcher {
       item.resolve(verdict);
       return true;
     }
+    item.trouble = verdict.message;
     if (verdict instanceof Unknown) {
       item.mayBeDone = true;
       if (this.#fence) this.#fence.inDoubt = true;

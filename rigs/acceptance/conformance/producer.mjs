@@ -9,7 +9,7 @@ try {
     const [id, payload, ifRunning] = line.split(' ');
     client.enqueue({ queue, type: 't', id: id === '-' ? null : id, payload, ifRunning }).then(
       (receipt) => console.log('result', receipt.status, receipt.id),
-      (error) => console.log('result', error.name, error.jobId),
+      (error) => console.log('result', error.name, mode === 'explain' ? error.message : error.jobId),
     );
   }
   await client.close();

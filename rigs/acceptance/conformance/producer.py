@@ -21,7 +21,7 @@ def report(future: Future[Receipt]) -> None:
             client.enqueue("t", queue=queue, id=f"after-{receipt.id}")
         say(receipt.status, receipt.id)
     except TidewaterError as error:
-        say(type(error).__name__, error.job_id)
+        say(type(error).__name__, error.message if mode == "explain" else error.job_id)
 
 
 try:

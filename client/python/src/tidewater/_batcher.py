@@ -33,6 +33,8 @@ class _Item:
     deadline: float
     done: Callable[[Verdict], None]
     may_be_done: bool = False
+    # What became of its last try.
+    trouble: str = ""
     # By the calendar, which also counts the time for which the machine was suspended.
     resend_until: float = math.inf
 
@@ -112,8 +114,10 @@ class Batcher:
         """The process may have stood still for so long that the shards have forgotten the earlier try."""
         now, today = time.monotonic(), time.time()
         is_late = [item.may_be_done and (now >= item.deadline or today >= item.resend_until) for item in batch]
-        message = "no try had a definite answer in time"
-        self._end([(item, Unknown("unavailable", message)) for item, late in zip(batch, is_late) if late])
+        message = "no try had a definite answer in time: "
+        self._end(
+            [(item, Unknown("unavailable", message + item.trouble)) for item, late in zip(batch, is_late) if late]
+        )
         return [item for item, late in zip(batch, is_late) if not late]
 
     def _fill(self, batch: list[_Item]) -> list[_Item]:
@@ -177,6 +181,7 @@ class Batcher:
         """None if the item is to be sent again."""
         if not isinstance(verdict, TidewaterError):
             return verdict
+        item.trouble = verdict.message
         if isinstance(verdict, Unknown):
             item.may_be_done = True
             if self._fence:

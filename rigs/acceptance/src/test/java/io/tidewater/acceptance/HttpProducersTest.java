@@ -272,6 +272,15 @@ class HttpProducersTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void anEnqueueThatRunsOutOfTimeNamesTheLastTrouble(Client client) throws Exception {
+    proxy.always(_ -> new Reply(503, "{\"error\":{\"code\":\"busy\",\"message\":\"the cause\"}}"));
+    assertThat(enqueue(start(client, proxy.address(), 3_000, "explain"), "a x"))
+        .startsWith("Unknown")
+        .contains("the cause");
+  }
+
   @Test
   void aPythonCallbackMayWaitForAnotherEnqueue() throws Exception {
     Program producer = start(Client.PYTHON, proxy.address(), 60_000, "follow-up");
