@@ -211,6 +211,23 @@ test('Cancel takes only the job that is shown', async () => {
   assert.equal((await call('GET', `jobs/reused?queue=${queue}`)).status, 404);
 });
 
+test('Cancel leaves a payload that has replaced the one shown', async () => {
+  const edit = (payload) => call('POST', 'jobs', { jobs: [{ id: 'edited', queue, type: 't', payload, if_running: 'run_again' }] });
+  await edit('old');
+  await page.goto(base);
+  await lookUp('edited');
+  await edit('new');
+  page.on('dialog', (dialog) => dialog.accept());
+  await page.click('#job-action');
+  await page.locator('#job h2', { hasText: /cancelled/i }).waitFor();
+  assert.equal((await call('GET', `jobs/edited?queue=${queue}`)).payload, 'new');
+  await page.keyboard.press('Escape');
+  await lookUp('edited');
+  await page.click('#job-action');
+  await page.locator('#job h2', { hasText: 'Cancelled edited' }).waitFor();
+  assert.equal((await call('GET', `jobs/edited?queue=${queue}`)).status, 404);
+});
+
 test('rows keep their places under the pointer', async () => {
   const names = ['above', 'aimed', 'below'];
   await openWith((stats) => (stats.types = names.map((type) => typeWith({ type, cause: 'paused' }))));

@@ -116,8 +116,8 @@ enum BulkApi {
       }
     }
     boolean named = !queue.isEmpty() || !type.isEmpty();
-    if (keys != null && (!type.isEmpty() || all || fromMillis > 0 || toMillis < Long.MAX_VALUE)) {
-      throw HttpError.invalid("keys must not be combined with type, all, from_ms or to_ms");
+    if (keys != null && (!type.isEmpty() || all)) {
+      throw HttpError.invalid("keys must not be combined with type or all");
     }
     if (keys == null && !all && (removes ? queue.isEmpty() : !named)) {
       throw HttpError.invalid("queue or keys is required, or \"all\": true for every queue");

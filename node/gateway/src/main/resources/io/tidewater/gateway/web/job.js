@@ -27,10 +27,10 @@ export async function redriveOne({ id, key, queue }) {
   return redriven ? `Redrove ${id}` : `${id} was not redriven: it is gone, or a live job has its ID`;
 }
 
-/** By key, since the ID may be another job's by now. */
-async function cancel({ id, key, queue }) {
-  const { purged } = await call('POST', 'purge', { queue, keys: [key] });
-  return purged ? `Cancelled ${id}` : `${id} was not cancelled: it has finished`;
+/** By key, since the ID may be another job's by now, and by time, since a later payload keeps the key. */
+async function cancel({ id, key, queue, enqueued_at_ms }) {
+  const { purged } = await call('POST', 'purge', { queue, keys: [key], from_ms: enqueued_at_ms, to_ms: enqueued_at_ms + 1 });
+  return purged ? `Cancelled ${id}` : `${id} was not cancelled: it has finished, or has a newer payload`;
 }
 
 export function showJob(job) {
