@@ -28,9 +28,18 @@ public record Policy(
       new Policy(null, null, null, null, null, null, null, null, null, null, null, null);
 
   /** The label of a queue's policy that holds its SQS retention period, in seconds. */
-  public static final String RETENTION_LABEL = "sqs:MessageRetentionPeriod";
+  private static final String RETENTION_LABEL = "sqs:MessageRetentionPeriod";
 
-  public static final long RETENTION_SECONDS_DEFAULT = 1_209_600;
+  public static final long RETENTION_SECONDS_MAX = 999_999_999_999L;
+
+  private static final long RETENTION_SECONDS_DEFAULT = 1_209_600;
+
+  /** A label can hold any text, so one that is no period counts as absent. */
+  public long retentionSeconds() {
+    String text = labels == null ? "" : labels.getOrDefault(RETENTION_LABEL, "");
+    long seconds = text.matches("\\d{1,12}") ? Long.parseLong(text) : 0;
+    return seconds > 0 ? seconds : RETENTION_SECONDS_DEFAULT;
+  }
 
   public Policy withRetries(@Nullable List<Long> waitsMillis) {
     return Records.with(Policy.class, this, "retryMillis", waitsMillis);

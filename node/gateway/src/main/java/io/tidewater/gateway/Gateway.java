@@ -36,8 +36,12 @@ public final class Gateway implements AutoCloseable {
             settings.threads(), new DefaultThreadFactory("tidewater-json", true));
     clusters =
         new Clusters(
-            settings.tokens(), transport, () -> settings.clients().get().timeout(CALL_TIMEOUT));
-    server = new HttpServer(settings.limits(), heavyWork);
+            settings.tokens(),
+            transport,
+            () -> settings.clients().get().timeout(CALL_TIMEOUT),
+            settings.cutOff(),
+            settings.clock());
+    server = new HttpServer(settings.limits(), heavyWork, settings.clock());
 
     Metrics metrics =
         new Metrics(
@@ -62,17 +66,7 @@ public final class Gateway implements AutoCloseable {
         transport
             .group()
             .scheduleWithFixedDelay(
-                () -> turnAwayIf(settings.cutOff().getAsBoolean()),
-                0,
-                CUT_OFF_CHECK_MILLIS,
-                TimeUnit.MILLISECONDS);
-  }
-
-  /** Callers stay with a node until it fails them, and another may be able to serve them now. */
-  private void turnAwayIf(boolean cutOff) {
-    if (cutOff) {
-      clusters.giveUp("this node is cut off from a majority of every shard; try another node");
-    }
+                clusters::giveUpIfCutOff, 0, CUT_OFF_CHECK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override

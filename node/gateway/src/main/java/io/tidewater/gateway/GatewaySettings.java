@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param clients begins a client of the cluster; the gateway adds its token, threads and timeout
  * @param ready whether the node has caught up and is serving
  * @param cutOff whether the node reaches a majority of no shard
+ * @param clock cluster time, in milliseconds since 1970
  * @param localStats this node's own statistics, with types
  */
 public record GatewaySettings(
@@ -34,4 +36,5 @@ public record GatewaySettings(
     Supplier<Tidewater.Builder> clients,
     BooleanSupplier ready,
     BooleanSupplier cutOff,
+    LongSupplier clock,
     Supplier<CompletableFuture<ClusterStats>> localStats) {}

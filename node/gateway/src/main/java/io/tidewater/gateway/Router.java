@@ -118,6 +118,9 @@ final class Router implements Route.Picker {
     return new PlainRoute(
         endpoint.kind(),
         request -> {
+          if (endpoint.isAboutSettings()) {
+            clusters.refuseIfCutOff();
+          }
           if (endpoint.isOperatorsChange()) {
             request.audit(cluster.token(), endpoint.method() + " " + head.uri());
           }

@@ -35,6 +35,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,8 +57,12 @@ final class Life implements AutoCloseable {
   private volatile boolean ready;
   private volatile boolean cutOff;
 
+  /** The gateway listens before there is a node to give cluster time. */
+  private volatile LongSupplier time;
+
   /** Binds the ports and recovers from the disk. */
   Life(ServerConfig config, DataDirectory disk, Security security, Clock clock) throws IOException {
+    time = clock::wallMillis;
     this.security = security;
     MemoryPlan memory = config.memory().withinHeap(Runtime.getRuntime().maxMemory());
     NodeSettings settings = settingsOf(config, memory, disk);
@@ -99,6 +104,7 @@ final class Life implements AutoCloseable {
       Pools pools = open(new Pools(loop, cores));
       var platform = new Platform(book.self(), clock, random, peers, pools, disk, index);
       node = new Node(platform, settings, book);
+      time = node::timeMillis;
       chores = new Chores(platform, index, security, clients);
       lagProbe = new LagProbe(front.group(), loops, node::lagged);
       acceptor.startServing();
@@ -141,6 +147,7 @@ final class Life implements AutoCloseable {
         () -> Tidewater.builder(config.advertise()).tls(tls == null ? null : tls.dialling()),
         () -> ready,
         () -> cutOff,
+        () -> time.getAsLong(),
         this::ownStats);
   }
 

@@ -25,12 +25,17 @@ record DatedNode(Server server, String address, Tidewater client) implements Aut
 
   /** Founds a cluster only if the directory has none. */
   static DatedNode start(Path data, Instant now) throws IOException, InterruptedException {
-    ServerConfig config = ServerConfig.alone(data, QUOTA_BYTES);
+    return start(ServerConfig.alone(data, QUOTA_BYTES), "", now);
+  }
+
+  static DatedNode start(ServerConfig config, String token, Instant now)
+      throws IOException, InterruptedException {
     Server server = Server.start(config, () -> new DatedClock(now, new SystemClock()));
-    try (Founder founder = new Founder(null, "")) {
+    try (Founder founder = new Founder(null, token)) {
       founder.found(config.advertise(), 1, 1, Instant.now().plusSeconds(60));
     }
-    return new DatedNode(server, config.advertise(), Tidewater.builder(config.advertise()).build());
+    return new DatedNode(
+        server, config.advertise(), Tidewater.builder(config.advertise()).token(token).build());
   }
 
   @Override

@@ -34,6 +34,17 @@ class CutOffGatewayTest {
           .contains("cut off");
       assertThat(api.post("/v1/jobs", "{'jobs':[{'type':'t'}]}").error(503)).contains("cut off");
       assertThat(api.report(job, "extend", "")).isEqualTo("unknown");
+      assertThat(api.get("/v1/policies").error(503)).contains("cut off");
+      assertThat(api.get("/v1/policies/q/t").error(503)).contains("cut off");
+      assertThat(api.call("PUT", "/v1/policies/q/t", "{'paused':true}").error(503))
+          .contains("cut off");
+      assertThat(api.get("/v1/limits").error(503)).contains("cut off");
+      assertThat(
+              api.with("x-amz-target", "AmazonSQS.SetQueueAttributes")
+                  .post("/", "{'QueueUrl':'/0/q','Attributes':{'DelaySeconds':'1'}}")
+                  .text())
+          .contains("cut off");
+      assertThat(api.get("/v1/stats?partial=true").ok().get("missing_shards")).isNotEmpty();
 
       cluster.restart(2);
       cluster.restart(3);

@@ -7,6 +7,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 @ExtendWith(SharedCluster.class)
@@ -41,6 +42,36 @@ class SqsRetentionTest {
       assertThat(job.path("error").asString("")).contains("expired");
       assertThat(job.get("state").asString().equals("dead")).isEqualTo(dies);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "-1", "abc", "1.5", "99999999999999"})
+  void aPeriodThatIsNoneIsRefused(String seconds) {
+    Api.Reply reply =
+        api.with("x-amz-target", "AmazonSQS.CreateQueue")
+            .post(
+                "/", "{'QueueName':%s,'Attributes':{'MessageRetentionPeriod':%s}}", queue, seconds);
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.text()).contains("InvalidAttributeValue", "MessageRetentionPeriod");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "abc"})
+  void oneThatWasStoredUncheckedCountsAsAbsent(String seconds) {
+    api.call(
+            "PUT",
+            "/v1/policies/" + queue + "/*",
+            "{'labels':{'sqs:MessageRetentionPeriod':%s}}",
+            seconds)
+        .ok();
+    assertThat(
+            sqs(
+                    "GetQueueAttributes",
+                    "{'QueueUrl':%s,'AttributeNames':['MessageRetentionPeriod']}",
+                    "/0/" + queue)
+                .at("/Attributes/MessageRetentionPeriod")
+                .asString())
+        .isEqualTo("1209600");
   }
 
   private JsonNode sqs(String action, String template, Object... values) {

@@ -44,19 +44,13 @@ public final class Policies {
     return topology.policyOf(name.queue(), name.type()).retryMillis();
   }
 
-  /** The label is stored unchecked, so one that is no period counts as absent. */
   long retentionMillis(String queue) {
-    Map<String, String> labels =
-        topology
+    return 1_000
+        * topology
             .map()
             .policies()
             .getOrDefault(new TypeName(queue, TypeName.ANY), Policy.EMPTY)
-            .labels();
-    String seconds = labels == null ? "" : labels.getOrDefault(Policy.RETENTION_LABEL, "");
-    return 1_000
-        * (seconds.matches("\\d{1,12}")
-            ? Long.parseLong(seconds)
-            : Policy.RETENTION_SECONDS_DEFAULT);
+            .retentionSeconds();
   }
 
   long leaseMillis(TypeName name) {

@@ -74,6 +74,10 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
     return !method.equals("GET") && !PATHS_OF_A_JOB.contains(path);
   }
 
+  public boolean isAboutSettings() {
+    return Stream.of("/v1/policies", "/v1/limits", "/v1/schedules").anyMatch(path::startsWith);
+  }
+
   public Route.Kind kind() {
     return switch (path) {
       case "/v1/jobs" -> Route.Kind.ENQUEUE;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.client.Tidewater;
+import io.tidewater.gateway.http.HttpError;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.transport.Transport;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * thread that read it. Thread-safe.
  */
 public final class Clusters implements AutoCloseable {
+  private static final String CUT_OFF =
+      "this node is cut off from a majority of every shard; try another node";
+
   /** The secret is empty if none is needed. */
   private record Key(String secret, EventLoop loop) {}
 
@@ -29,10 +35,18 @@ public final class Clusters implements AutoCloseable {
   private final Semaphore moveBytes =
       new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 128 << 20));
   private final Supplier<Tidewater.Builder> builders;
+  private final BooleanSupplier cutOff;
+  private final LongSupplier clock;
   private final Map<Key, Tidewater> clients = new ConcurrentHashMap<>();
 
   public Clusters(
-      Supplier<Tokens> tokens, Transport transport, Supplier<Tidewater.Builder> builders) {
+      Supplier<Tokens> tokens,
+      Transport transport,
+      Supplier<Tidewater.Builder> builders,
+      BooleanSupplier cutOff,
+      LongSupplier clock) {
+    this.cutOff = cutOff;
+    this.clock = clock;
     this.tokens = tokens;
     this.transport = transport;
     this.builders = builders;
@@ -49,9 +63,23 @@ public final class Clusters implements AutoCloseable {
     return new Cluster(known != null ? known : open(key), token, typeLists, moveBytes);
   }
 
-  /** Fails the requests that wait for shards or jobs. */
-  public void giveUp(String reason) {
-    clients.values().forEach(client -> client.giveUp(reason));
+  /** Cluster time. */
+  public long nowMillis() {
+    return clock.getAsLong();
+  }
+
+  /** Such a node can change nothing, and what it knows of policies may be out of date. */
+  public void refuseIfCutOff() {
+    if (cutOff.getAsBoolean()) {
+      throw new HttpError(503, "unavailable", CUT_OFF);
+    }
+  }
+
+  /** Callers stay with a node until it fails them, and another may be able to serve them now. */
+  public void giveUpIfCutOff() {
+    if (cutOff.getAsBoolean()) {
+      clients.values().forEach(client -> client.giveUp(CUT_OFF));
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import io.tidewater.gateway.http.Watchdog.Phase;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -42,6 +43,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<Exchange> running = new ArrayDeque<>();
   private @Nullable Exchange reading;
   private @Nullable Future<?> strangersTimer;
+  private boolean watchingPace;
   private boolean ending;
   private boolean inputEnded;
   private boolean advancing;
@@ -136,6 +138,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       watchdog.enter(Phase.READER);
     } else if (reading != null && held.isEmpty()) {
       watchdog.enter(Phase.BODY);
+      watchPace(reading);
     } else {
       watchdog.enter(running.isEmpty() && held.isEmpty() && !ending ? Phase.REQUEST : Phase.SERVER);
     }
@@ -204,6 +207,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.eventLoop().schedule(check, Strangers.GRACE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** For as long as it is the sender that a body waits for. */
+  private void watchPace(Exchange exchange) {
+    if (watchingPace || !exchange.mayBeSpooled()) {
+      return;
+    }
+    watchingPace = true;
+    Runnable check =
+        () -> {
+          watchingPace = false;
+          if (reading != null) {
+            reading.spoolIfInTheWay();
+            advance();
+          }
+        };
+    var _ = channel.eventLoop().schedule(check, HttpLimits.SLOW_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
   private boolean mustGiveWay(Exchange exchange) {
     if (!exchange.isInTheWay()) {
       return false;
@@ -228,8 +248,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void take(Exchange exchange, HttpContent content) {
     boolean hadBytes = content.content().isReadable();
-    boolean fits = exchange.append(content.content());
-    content.release();
+    boolean fits;
+    try {
+      fits = exchange.append(content.content());
+    } catch (IOException e) {
+      LOG.warn("Could not keep a slow sender's body in a temporary file: {}", e.toString());
+      end(new HttpError(503, "busy", "this node could not keep the body; send it again"));
+      return;
+    } finally {
+      content.release();
+    }
     if (!fits) {
       end(tooLarge());
     } else if (content instanceof LastHttpContent && hadBytes) {
@@ -298,6 +326,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     held.forEach(ReferenceCountUtil::release);
     held.clear();
     if (reading != null) {
+      reading.dropBody();
       reading.keepOnly(0);
       reading.endBody();
       reading = null;

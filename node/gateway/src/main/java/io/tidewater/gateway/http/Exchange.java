@@ -11,12 +11,18 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One request on its way to a reply. Only its connection's event loop touches it. */
 final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
   /** Reading more JSON than this takes about a millisecond. */
   private static final int LIGHT_BYTES_MAX = 256 << 10;
 
@@ -33,9 +39,13 @@ final class Exchange {
   /** Null unless the route runs while its body arrives. */
   final @Nullable Upload upload;
 
+  private final HttpServer server;
+  private final long arrivedAtNanos = System.nanoTime();
   private final BodyBudget bodies;
   private final BodyBudget.Claim bodyClaim;
   private final BodyBudget.Claim workClaim;
+  private BodyBudget.@Nullable Claim spoolClaim;
+  private boolean spoolFailed;
   private boolean arrivesInPieces;
   private boolean whole;
   private boolean waitsForRoom;
@@ -46,6 +56,7 @@ final class Exchange {
   private @Nullable Response response;
 
   Exchange(HttpServer server, Route.Picker routes, Request request, boolean fromStranger) {
+    this.server = server;
     this.request = request;
     HttpRequest head = request.head();
     boolean sound = head.decoderResult().isSuccess();
@@ -81,6 +92,7 @@ final class Exchange {
 
   /** A connection's last reply, for input that never became a request. */
   Exchange(HttpServer server, Response farewell) {
+    this.server = server;
     request =
         new Request(
             new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
@@ -157,6 +169,9 @@ final class Exchange {
     if (!keepsBody()) {
       return true;
     }
+    if (request.isSpooled()) {
+      return requireNonNull(spoolClaim).growTo((long) request.length() + bytes, askAgain);
+    }
     int capacity = request.capacityWith(bytes, lengthMax());
     // Each connection may hold one read, so a small request never waits for a slow sender.
     arrivesInPieces = capacity > HttpLimits.READ_BYTES_MIN && !(last && request.length() == 0);
@@ -190,6 +205,49 @@ final class Exchange {
     return arrivesInPieces && !whole && bodies.hasWaiters();
   }
 
+  /** Whether its unfinished body could leave memory. A stranger gets no disk space. */
+  boolean mayBeSpooled() {
+    return arrivesInPieces
+        && !whole
+        && !spoolFailed
+        && !bodies.equals(server.traffic.strangersBodies);
+  }
+
+  /**
+   * Moves a slow sender's body out of memory that others wait for. It takes memory again only once
+   * it is whole, and so at the node's pace.
+   */
+  void spoolIfInTheWay() {
+    if (!mayBeSpooled()
+        || !isInTheWay()
+        || sendersNanos() < TimeUnit.MILLISECONDS.toNanos(HttpLimits.SLOW_MILLIS)) {
+      return;
+    }
+    if (spoolClaim == null) {
+      spoolClaim = server.traffic.spooled.new Claim();
+    }
+    if (!spoolClaim.growTo(request.length(), () -> {})) {
+      return;
+    }
+    try {
+      request.moveToSpool();
+      arrivesInPieces = false;
+      bodyClaim.shrinkTo(0);
+    } catch (IOException e) {
+      LOG.warn(
+          "A slow sender delays others, as its body cannot go to a temporary file: {}",
+          e.toString());
+      spoolFailed = true;
+    }
+  }
+
+  void dropBody() {
+    request.dropBody();
+    if (spoolClaim != null) {
+      spoolClaim.shrinkTo(0);
+    }
+  }
+
   /** Gives back its memory, but for so much. */
   void keepOnly(long bytes) {
     bodyClaim.shrinkTo(0);
@@ -204,7 +262,7 @@ final class Exchange {
   }
 
   /** Returns false if the body has grown too large. */
-  boolean append(ByteBuf bytes) {
+  boolean append(ByteBuf bytes) throws IOException {
     if (!keepsBody() || !bytes.isReadable()) {
       return true;
     }
@@ -225,11 +283,32 @@ final class Exchange {
       return completedFuture(requireNonNull(response));
     }
     Route chosen = route;
+    if (kind() == Route.Kind.LISTING) {
+      return list(chosen);
+    }
     CompletableFuture<Response> answer =
         request.length() > LIGHT_BYTES_MAX
             ? completedFuture(chosen).thenComposeAsync(this::answer, heavyWork)
             : answer(chosen);
-    return answer.handle((reply, failure) -> failure == null ? reply : chosen.explain(failure));
+    return answer.exceptionally(chosen::explain);
+  }
+
+  /** Listings take turns. Those in line behind one that got no answer would each wait as long. */
+  private CompletableFuture<Response> list(Route chosen) {
+    if (server.traffic.listingFailedAtNanos - arrivedAtNanos > server.limits.patience().toNanos()) {
+      return completedFuture(
+          chosen.explain(
+              new HttpError(
+                  503, "unavailable", "the cluster did not answer the listing ahead of this one")));
+    }
+    return answer(chosen)
+        .exceptionally(failure -> {
+          Response refusal = chosen.explain(failure);
+          if (refusal.status() == 503) {
+            server.traffic.listingFailedAtNanos = System.nanoTime();
+          }
+          return refusal;
+        });
   }
 
   private CompletableFuture<Response> answer(Route chosen) {
@@ -238,7 +317,7 @@ final class Exchange {
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     } finally {
-      request.dropBody();
+      dropBody();
       if (chosen.kind() == Route.Kind.POLL) {
         keepOnly(0);
       }

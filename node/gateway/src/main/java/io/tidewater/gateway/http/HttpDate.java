@@ -13,8 +13,8 @@ record HttpDate(long second, AsciiString text) {
           .withZone(ZoneOffset.UTC);
   private static volatile HttpDate latest = new HttpDate(-1, AsciiString.EMPTY_STRING);
 
-  static AsciiString now() {
-    long second = System.currentTimeMillis() / 1000;
+  static AsciiString of(long millis) {
+    long second = millis / 1000;
     HttpDate date = latest;
     if (date.second != second) {
       date = new HttpDate(second, AsciiString.of(FORMAT.format(Instant.ofEpochSecond(second))));

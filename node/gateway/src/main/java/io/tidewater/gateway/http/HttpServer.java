@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts connections, and holds what they share. */
@@ -28,10 +29,14 @@ public final class HttpServer implements AutoCloseable {
   final Executor heavyWork;
   final HttpTraffic traffic;
 
+  /** For the Date header, by which SQS clients correct the time that they sign. */
+  final LongSupplier clock;
+
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
   /** {@code heavyWork} takes requests so large that reading them would hold up an event loop. */
-  public HttpServer(HttpLimits limits, Executor heavyWork) {
+  public HttpServer(HttpLimits limits, Executor heavyWork, LongSupplier clock) {
+    this.clock = clock;
     this.limits = limits;
     this.heavyWork = heavyWork;
     traffic = new HttpTraffic(limits.bufferBytes());

@@ -22,6 +22,11 @@ public final class HttpTraffic {
   /** For bodies whose senders may have no token. */
   final BodyBudget strangersBodies;
 
+  final BodyBudget spooled = new BodyBudget(HttpLimits.SPOOL_BYTES);
+
+  /** When the cluster last failed to answer a listing. */
+  volatile long listingFailedAtNanos = System.nanoTime();
+
   /** For bodies that take several reads, and so are held at their senders' pace. */
   private final Map<Route.Kind, BodyBudget> bodies = new EnumMap<>(Route.Kind.class);
 

@@ -121,7 +121,7 @@ final class ReplyWriter {
 
   private void describe(Exchange exchange, Response response, HttpHeaders headers) {
     headers.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-    headers.add(HttpHeaderNames.DATE, HttpDate.now());
+    headers.add(HttpHeaderNames.DATE, HttpDate.of(server.clock.getAsLong()));
     headers.add("x-content-type-options", "nosniff");
     response.headers().forEach(headers::add);
     if (!exchange.keepsAlive() || !exchange.request.head().protocolVersion().isKeepAliveDefault()) {

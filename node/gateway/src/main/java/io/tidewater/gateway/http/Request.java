@@ -1,12 +1,15 @@
 package io.tidewater.gateway.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.access.Token;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
@@ -32,6 +35,7 @@ public final class Request {
   private int length;
   private long overheadBytes;
   private @Nullable Upload upload;
+  private @Nullable Spool spool;
 
   Request(HttpRequest head, boolean secure, @Nullable SocketAddress from, Runnable vouch) {
     this.vouch = vouch;
@@ -74,11 +78,11 @@ public final class Request {
 
   /** Valid only until {@link Route#answer} returns, like {@link #json}. */
   public ByteBuffer body() {
-    return ByteBuffer.wrap(body, 0, length);
+    return ByteBuffer.wrap(wholeBody(), 0, length);
   }
 
   public <T> T json(Function<JsonInput, T> reader) {
-    return JsonInput.read(body, length, reader);
+    return JsonInput.read(wholeBody(), length, reader);
   }
 
   /** The body of a {@link Route.Kind#UPLOAD}. Reading it blocks. */
@@ -119,7 +123,42 @@ public final class Request {
     return overheadBytes;
   }
 
-  void append(ByteBuf bytes, long lengthMax) {
+  boolean isSpooled() {
+    return spool != null;
+  }
+
+  /** Keeps the body in a file until it is read. If that fails, nothing has changed. */
+  void moveToSpool() throws IOException {
+    Spool opened = new Spool();
+    try {
+      opened.append(body, length);
+    } catch (IOException e) {
+      opened.close();
+      throw e;
+    }
+    spool = opened;
+    body = NO_BODY;
+  }
+
+  private byte[] wholeBody() {
+    if (spool != null && body.length < length) {
+      try {
+        body = spool.read(length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return body;
+  }
+
+  void append(ByteBuf bytes, long lengthMax) throws IOException {
+    if (spool != null) {
+      byte[] piece = ByteBufUtil.getBytes(bytes);
+      spool.append(piece, piece.length);
+      length += piece.length;
+      overheadBytes += JsonInput.overheadOf(piece, 0, piece.length);
+      return;
+    }
     int from = length;
     int capacity = capacityWith(bytes.readableBytes(), lengthMax);
     length += bytes.readableBytes();
@@ -131,6 +170,10 @@ public final class Request {
   }
 
   void dropBody() {
+    if (spool != null) {
+      spool.close();
+      spool = null;
+    }
     body = NO_BODY;
     length = 0;
   }

@@ -108,7 +108,7 @@ final class Messages {
         : new NewJob(id, queue, job.type(), 0, 0, job.headers(), job.payload());
   }
 
-  static JsonObject toMessage(Delivery delivery, SqsInput request) {
+  static JsonObject toMessage(Delivery delivery, SqsInput request, long nowMillis) {
     Job job = delivery.job();
     boolean text = JobForms.isUtf8(job.payload());
     byte[] body = text ? job.payload() : Base64.getEncoder().encode(job.payload());
@@ -129,7 +129,8 @@ final class Messages {
       out.writeName("Body");
       out.writeUTF8String(body, 0, body.length);
       if (!request.attributeNames.isEmpty()) {
-        SqsReplies.strings("Attributes", systemAttributesOf(delivery, request)).writeFields(out);
+        SqsReplies.strings("Attributes", systemAttributesOf(delivery, request, nowMillis))
+            .writeFields(out);
       }
       if (!attributes.isEmpty()) {
         out.writeStringProperty("MD5OfMessageAttributes", MessageAttribute.md5Of(attributes));
@@ -140,7 +141,8 @@ final class Messages {
     };
   }
 
-  private static Map<String, String> systemAttributesOf(Delivery delivery, SqsInput request) {
+  private static Map<String, String> systemAttributesOf(
+      Delivery delivery, SqsInput request, long nowMillis) {
     Job job = delivery.job();
     int attempt = delivery.lease().attempt();
     Map<String, String> all = new LinkedHashMap<>();
@@ -154,7 +156,7 @@ final class Messages {
     // The time of the first receive is not kept; the due time is its lower bound.
     all.put(
         "ApproximateFirstReceiveTimestamp",
-        Long.toString(attempt == 1 ? System.currentTimeMillis() : job.dueAtMillis()));
+        Long.toString(attempt == 1 ? nowMillis : job.dueAtMillis()));
     all.put("SenderId", QueueNames.ACCOUNT);
     if (!job.type().equals(DEFAULT_TYPE)) {
       all.put("MessageGroupId", job.type());

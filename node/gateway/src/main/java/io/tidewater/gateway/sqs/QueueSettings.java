@@ -30,6 +30,7 @@ record QueueSettings(Policy policy) {
   private static final String VISIBILITY = "VisibilityTimeout";
   private static final String DELAY = "DelaySeconds";
   private static final String WAIT = "ReceiveMessageWaitTimeSeconds";
+  private static final String RETENTION = "MessageRetentionPeriod";
   private static final String REDRIVE = "RedrivePolicy";
   private static final int RECEIVES_DEFAULT = 10;
   private static final int RECEIVES_MAX = 1_000;
@@ -40,7 +41,6 @@ record QueueSettings(Policy policy) {
   /** Kept and read back, so that set-up tools run, but with no effect here. */
   private static final List<String> INERT =
       List.of(
-          "MessageRetentionPeriod",
           "MaximumMessageSize",
           "Policy",
           "RedriveAllowPolicy",
@@ -120,7 +120,7 @@ record QueueSettings(Policy policy) {
     attributes.put(DELAY, Long.toString(delaySeconds()));
     attributes.put(WAIT, Long.toString(waitSeconds()));
     attributes.put("MaximumMessageSize", Integer.toString(Limits.PAYLOAD_BYTES_MAX));
-    attributes.put("MessageRetentionPeriod", Long.toString(Policy.RETENTION_SECONDS_DEFAULT));
+    attributes.put(RETENTION, Long.toString(policy.retentionSeconds()));
     attributes.put("SqsManagedSseEnabled", "false");
     for (String name : Stream.concat(INERT.stream(), Stream.of(REDRIVE)).toList()) {
       String value = label(name);
@@ -150,20 +150,18 @@ record QueueSettings(Policy policy) {
   }
 
   /** A deleted queue keeps only the time, and its disk quota, which is not its admin's to lift. */
-  QueueSettings deleted() {
+  QueueSettings deleted(long nowMillis) {
     return new QueueSettings(Policy.EMPTY.withQueueQuota(policy.queueQuotaBytes()))
-        .with(null, Map.of(PREFIX + DELETED, Long.toString(System.currentTimeMillis())));
+        .with(null, Map.of(PREFIX + DELETED, Long.toString(nowMillis)));
   }
 
   boolean isDeleted() {
     return label(DELETED) != null;
   }
 
-  boolean isJustDeleted() {
+  boolean isJustDeleted(long nowMillis) {
     String at = label(DELETED);
-    return at != null
-        && System.currentTimeMillis() - checked(DELETED, at, 0, Long.MAX_VALUE)
-            < DELETED_FOR_MILLIS;
+    return at != null && nowMillis - checked(DELETED, at, 0, Long.MAX_VALUE) < DELETED_FOR_MILLIS;
   }
 
   QueueSettings withoutDeletion() {
@@ -194,6 +192,7 @@ record QueueSettings(Policy policy) {
     return switch (name) {
       case DELAY -> Long.toString(checked(name, value, 0, Messages.DELAY_SECONDS_MAX));
       case WAIT -> Long.toString(checked(name, value, 0, WAIT_SECONDS_MAX));
+      case RETENTION -> Long.toString(checked(name, value, 1, Policy.RETENTION_SECONDS_MAX));
       case REDRIVE -> value.isEmpty() ? "" : checkedRedrive(queue, value);
       case "FifoQueue",
           "ContentBasedDeduplication",

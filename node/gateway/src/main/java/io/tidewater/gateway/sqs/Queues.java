@@ -134,7 +134,9 @@ final class Queues {
   static CompletableFuture<Response> delete(SqsCall call) {
     StoredSettings.forgetDeleted(call);
     return purge(call)
-        .thenCompose(_ -> StoredSettings.update(call, call.queue(), QueueSettings::deleted))
+        .thenCompose(_ ->
+            StoredSettings.update(
+                call, call.queue(), settings -> settings.deleted(call.nowMillis())))
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 

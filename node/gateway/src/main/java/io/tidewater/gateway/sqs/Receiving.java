@@ -7,6 +7,7 @@ import io.tidewater.gateway.cluster.Batches;
 import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Failures;
 import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
@@ -38,7 +39,8 @@ final class Receiving {
                     * input.number("VisibilityTimeout", 0, QueueSettings.VISIBILITY_SECONDS_MAX, 0))
             : 0;
     long askedSeconds = input.number("WaitTimeSeconds", 0, QueueSettings.WAIT_SECONDS_MAX, -1);
-    SqsCall call = new SqsCall(whole.request(), whole.cluster(), input.wantedNames());
+    SqsCall call =
+        new SqsCall(whole.request(), whole.cluster(), input.wantedNames(), whole.clock());
     return call.settings(queue)
         .thenCompose(settings -> {
           long waitMillis = 1000 * (askedSeconds < 0 ? settings.waitSeconds() : askedSeconds);
@@ -47,13 +49,24 @@ final class Receiving {
               new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis, true),
               settings);
         })
+        .thenApply(leased -> keepWhatFits(call.cluster(), leased))
         .thenApply(jobs ->
             SqsReplies.ok(
                     jobs.isEmpty()
                         ? SqsReplies.EMPTY
                         : JsonObject.listing(
-                            "Messages", jobs, job -> Messages.toMessage(job, call.input())))
+                            "Messages",
+                            jobs,
+                            job -> Messages.toMessage(job, call.input(), call.nowMillis())))
                 .ifUndelivered(() -> call.cluster().release(jobs)));
+  }
+
+  private static List<Delivery> keepWhatFits(Cluster cluster, List<Delivery> leased) {
+    int fit = JobForms.countThatFit(leased, Delivery::job);
+    if (fit < leased.size()) {
+      cluster.release(leased.subList(fit, leased.size()));
+    }
+    return leased.subList(0, fit);
   }
 
   private static CompletableFuture<List<Delivery>> poll(

@@ -13,10 +13,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request and its parameters. */
-record SqsCall(Request request, Cluster cluster, SqsInput input) {
+record SqsCall(Request request, Cluster cluster, SqsInput input, LongSupplier clock) {
   /** An action that has a single and a batch form. It gives a result for each entry, in order. */
   interface EntryAction {
     CompletableFuture<List<Result>> apply(SqsCall call, List<SqsInput> entries);
@@ -24,6 +25,10 @@ record SqsCall(Request request, Cluster cluster, SqsInput input) {
 
   /** An entry as the client will take it, or else why it is refused. */
   private record Entry<T>(@Nullable T value, @Nullable Result refusal) {}
+
+  long nowMillis() {
+    return clock.getAsLong();
+  }
 
   String queue() {
     String url = input.optional("QueueUrl");

@@ -25,6 +25,8 @@ public final class SqsRoute implements Route {
           "UntagQueue",
           "PurgeQueue",
           "DeleteQueue");
+  private static final Set<String> READS_OF_SETTINGS =
+      Set.of("GetQueueAttributes", "ListQueueTags");
 
   private final String action;
   private final Clusters clusters;
@@ -69,9 +71,14 @@ public final class SqsRoute implements Route {
     Token token =
         tokens.isOpen()
             ? null
-            : SignatureV4.verify(request.head(), request.body(), tokens, Instant.now());
+            : SignatureV4.verify(
+                request.head(), request.body(), tokens, Instant.ofEpochMilli(clusters.nowMillis()));
     request.vouch();
-    SqsCall call = new SqsCall(request, clusters.of(token), request.json(SqsInput::read));
+    if (OPERATORS_CHANGES.contains(action) || READS_OF_SETTINGS.contains(action)) {
+      clusters.refuseIfCutOff();
+    }
+    SqsCall call =
+        new SqsCall(request, clusters.of(token), request.json(SqsInput::read), clusters::nowMillis);
     if (OPERATORS_CHANGES.contains(action)) {
       request.audit(token, "the SQS action " + action);
     }

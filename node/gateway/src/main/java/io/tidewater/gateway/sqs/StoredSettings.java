@@ -27,7 +27,7 @@ final class StoredSettings {
   static CompletableFuture<QueueSettings> ofExisting(SqsCall call, String queue) {
     return of(call, queue)
         .thenApply(settings -> {
-          if (settings.isJustDeleted()) {
+          if (settings.isJustDeleted(call.nowMillis())) {
             throw SqsError.queueDoesNotExist("the queue " + queue + " has been deleted");
           }
           return settings;
@@ -77,7 +77,7 @@ final class StoredSettings {
                       QueueSettings settings = new QueueSettings(policy);
                       if (name.type().equals(TypeName.ANY)
                           && settings.isDeleted()
-                          && !settings.isJustDeleted()) {
+                          && !settings.isJustDeleted(call.nowMillis())) {
                         var _ = replace(call, name.queue(), settings, settings.withoutDeletion());
                       }
                     }));

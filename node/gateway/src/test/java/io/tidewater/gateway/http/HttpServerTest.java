@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,10 +22,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // Each test starts the server with its own patience.
@@ -50,7 +51,9 @@ class HttpServerTest {
   private void start(Duration patience) throws IOException {
     server =
         new HttpServer(
-            new HttpLimits(CONNECTIONS, BUFFER_BYTES, patience, Duration.ofMinutes(1)), threads);
+            new HttpLimits(CONNECTIONS, BUFFER_BYTES, patience, Duration.ofMinutes(1)),
+            threads,
+            System::currentTimeMillis);
     address =
         server.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -175,13 +178,78 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "slow-producer-stops-http", withExceptions = AssertionError.class)
   void manySendersThatStallHoldUpNoLargeRequest() throws Exception {
     start();
     stall("/echo", "", 8);
     String large = post("/echo", "x".repeat(2 * BUFFER_BYTES));
     assertThat(threads.submit(() -> connect().send(large).reply()))
         .succeedsWithin(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void slowBodiesThatTogetherExceedTheBudgetArriveWholeInAnyOrder() throws Exception {
+    start();
+    Random random = new Random(1);
+    int rest = 100_000;
+    List<String> bodies = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      bodies.add(
+          random
+              .ints(BUFFER_BYTES / 2, 0, 10)
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining()));
+      String request = post("/echo", bodies.get(i));
+      RawHttp sender = connect();
+      assertThat(threads.submit(() -> sender.send(request.substring(0, request.length() - rest))))
+          .succeedsWithin(Duration.ofSeconds(20));
+    }
+    for (int i = 5; i >= 0; i--) {
+      RawHttp sender = clients.get(i);
+      String body = bodies.get(i);
+      assertThat(
+              threads.submit(() ->
+                  sender.send(body.substring(body.length() - rest)).reply().body().equals(body)))
+          .succeedsWithin(Duration.ofSeconds(20))
+          .isEqualTo(true);
+    }
+    assertThat(server.traffic.spooled.usedBytes()).isZero();
+  }
+
+  @Test
+  void slowSendersThatHangUpGiveBackTheirFiles() throws Exception {
+    start();
+    stall("/echo", "", 8);
+    while (server.traffic.spooled.usedBytes() == 0) {
+      Thread.sleep(10);
+    }
+    for (RawHttp client : clients) {
+      client.close();
+    }
+    while (server.traffic.connections() > 0 || server.traffic.bufferedBytes() > 0) {
+      Thread.sleep(10);
+    }
+    for (int i = 0; i < 2_000 && server.traffic.spooled.usedBytes() != 0; i++) {
+      Thread.sleep(10);
+    }
+    assertThat(server.traffic.spooled.usedBytes()).isZero();
+  }
+
+  @Test
+  void listingsInLineBehindOneThatGetsNoAnswerDoNotEachWaitAsLong() throws Exception {
+    start(Duration.ofSeconds(1));
+    RawHttp first = connect().send(post("/list", ""));
+    Call unanswered = calls.take();
+    RawHttp second = connect().send(post("/list", ""));
+    assertThat(calls.poll(3, TimeUnit.SECONDS)).isNull();
+    unanswered.reply().completeExceptionally(new HttpError(503, "unavailable", "no leader"));
+    assertThat(first.reply().status()).isEqualTo(503);
+    assertThat(threads.submit(() -> second.reply().status()))
+        .succeedsWithin(Duration.ofSeconds(10))
+        .isEqualTo(503);
+
+    RawHttp later = connect().send(post("/list", ""));
+    calls.take().answer("jobs");
+    assertThat(later.reply().body()).isEqualTo("jobs");
   }
 
   @Test
@@ -375,7 +443,11 @@ class HttpServerTest {
     return new Route() {
       @Override
       public Kind kind() {
-        return head.uri().equals("/enqueue") ? Kind.ENQUEUE : Kind.OTHER;
+        return switch (head.uri()) {
+          case "/enqueue" -> Kind.ENQUEUE;
+          case "/list" -> Kind.LISTING;
+          default -> Kind.OTHER;
+        };
       }
 
       @Override
