@@ -99,7 +99,10 @@ final class StatusCommand extends ClientCommand {
       lines.add(Text.printable(refusal));
     }
     if (!stats.shardsMissing().isEmpty()) {
-      lines.add("The counts leave out shards " + stats.shardsMissing() + ", which have no leader.");
+      lines.add(
+          "The types leave out shards "
+              + stats.shardsMissing()
+              + ", which have no leader. For those, the totals go by a follower, if one answers.");
     }
     if (stats.dispatchTypes().stream()
         .anyMatch(type -> type.cause() == NodeStats.Cause.SLOTS_HUNG)) {

@@ -171,7 +171,7 @@ final class Sweeps {
           !request.dryRun()
               && leader.idHolders.rememberedUntilMillis(job) > leader.clock.wallMillis();
       case PURGE -> !request.dryRun() && leader.idHolders.mayShareId(job);
-      case RETRY_NOW -> !request.dryRun() && Versions.mayBeDelayed(job);
+      case RETRY_NOW -> Versions.mayBeDelayed(job);
     };
   }
 
@@ -212,10 +212,10 @@ final class Sweeps {
       CurrentJob.load(leader, toLoad, loaded -> redrive(call, request, chosen, loaded, cursor));
     } else if (operation == Operation.DELETE_DEAD && !toLoad.isEmpty()) {
       CurrentJob.load(leader, toLoad, loaded -> delete(call, request, chosen, loaded, cursor));
-    } else if (request.dryRun()) {
-      reply(call, chosen.size(), cursor);
     } else if (operation == Operation.RETRY_NOW) {
       retry(call, request, current, 0, cursor);
+    } else if (request.dryRun()) {
+      reply(call, chosen.size(), cursor);
     } else if (!toLoad.isEmpty()) {
       // A job's own record stays even if its payload is replaced during the read.
       List<JobRef> records = toLoad.stream().map(CurrentJob::job).toList();
@@ -257,7 +257,7 @@ final class Sweeps {
     for (CurrentJob job : jobs) {
       if (loads(request, job.job())) {
         toLoad.add(job);
-      } else if (Versions.endBackoff(leader, job.job(), 0)) {
+      } else if (Versions.endBackoff(leader, job.job(), 0, request.dryRun())) {
         count++;
       }
     }
@@ -288,7 +288,8 @@ final class Sweeps {
                       call.redirect();
                       return;
                     } else if (payload != null
-                        && Versions.endBackoff(leader, job, payload.dueAtMillis())) {
+                        && Versions.endBackoff(
+                            leader, job, payload.dueAtMillis(), request.dryRun())) {
                       retried++;
                     }
                   }

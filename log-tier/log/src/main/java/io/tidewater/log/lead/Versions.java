@@ -77,11 +77,15 @@ final class Versions {
   }
 
   /** Ends a job's backoff, but not the delay of its payload. False if that changes nothing. */
-  static boolean endBackoff(ShardLeader leader, JobRef job, long payloadDueAtMillis) {
+  static boolean endBackoff(
+      ShardLeader leader, JobRef job, long payloadDueAtMillis, boolean dryRun) {
     Status status = job.statusOrInitial();
     long now = leader.clock.wallMillis();
     if (payloadDueAtMillis >= status.atMillis() && status.heldUntilMillis() == null) {
       return false;
+    }
+    if (dryRun) {
+      return true;
     }
     Status retried =
         status.next(
