@@ -1,7 +1,5 @@
 # A completed job started at a dispatcher that had been written off
 
-Partly open: the completion of a recorded lease at its shard does not wait yet, and its test is expected to fail.
-
 **Found by** following a lead from an independent, model-run test that checks a record of clients' requests under faults.
 
 **How it showed.** After a one-way cut, a poll made 2 ms after a confirmed completion got that job again. That record fits [a gap that had since been closed](bug-repeated-late-completion-confirms-early.md).

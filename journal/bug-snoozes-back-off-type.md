@@ -1,7 +1,5 @@
 # A few snoozes backed a healthy type off
 
-Open: the fix below is not yet in, and its tests are expected to fail.
-
 **Found by** an independent, model-run test that checks a record of clients' requests.
 
 **How it showed.** A poller snoozed six late jobs after half a second each. The type's only due job then waited 30 s beside that poller, as `backed_off`.

@@ -8,7 +8,6 @@ import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Late jobs that end without completing, for reasons that are not their downstream's. */
 class FalseOverloadTest {
@@ -24,19 +23,16 @@ class FalseOverloadTest {
   private long request = 1_000;
 
   @Test
-  @ExpectedToFail(value = "snoozes-back-off-type", withExceptions = AssertionError.class)
   void snoozesDoNotBackTheirTypeOff() {
     assertNoBackOffAfter(End.SNOOZE);
   }
 
   @Test
-  @ExpectedToFail(value = "snoozes-back-off-type", withExceptions = AssertionError.class)
   void permanentFailuresDoNotBackTheirTypeOff() {
     assertNoBackOffAfter(End.PERMANENT_FAILURE);
   }
 
   @Test
-  @ExpectedToFail(value = "snoozes-back-off-type", withExceptions = AssertionError.class)
   void cancellationsDoNotBackTheirTypeOff() {
     assertNoBackOffAfter(End.CANCEL);
   }

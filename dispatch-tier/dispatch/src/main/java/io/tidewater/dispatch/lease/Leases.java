@@ -298,6 +298,7 @@ public final class Leases {
   public void drop(Lease lease, long now) {
     boolean ran = lease.running();
     if (ran) {
+      lease.run().ignoreAsLoad();
       abandon(lease, now);
     }
     losses.forget(lease);
@@ -423,6 +424,8 @@ public final class Leases {
         type.firstAttemptFailed(now);
         agenda.offer(type);
       }
+    } else {
+      lease.run().ignoreAsLoad();
     }
   }
 

@@ -96,7 +96,10 @@ final class Classifier {
             && conduct.hasHabit()
             && conduct.recentRun() > sluggishRun;
     // One late completion may be chance, but where there is an overload no type may escape.
-    boolean telling = !completed || search.hasFoundOverload() || flow.strikes(now) == STRIKES_MAX;
+    boolean telling =
+        (!completed && run.tellsOfLoad())
+            || search.hasFoundOverload()
+            || flow.strikes(now) == STRIKES_MAX;
     if (allSlowed || (!onTime && telling)) {
       setSluggish(flow, true, now);
     }

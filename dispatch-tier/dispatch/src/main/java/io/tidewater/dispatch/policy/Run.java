@@ -45,7 +45,8 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
   }
 
   /**
-   * SQS consumers keep the messages that they have failed, so their number in flight is no load.
+   * Its end says nothing of its downstream, as when it is released or cancelled. Nor does that of
+   * any SQS message, since consumers keep those that they have failed.
    */
   public void ignoreAsLoad() {
     ignoredAsLoad = true;

@@ -196,14 +196,12 @@ public final class Settlement {
   }
 
   /**
-   * Unless the log shows this lease, its job may wait at a dispatcher, which must first drop it.
-   * That also holds if an earlier copy of the completion has removed the job.
+   * The job may also wait at a dispatcher, even at one that has been written off, which must first
+   * drop it. That also holds if an earlier copy of the completion has removed the job.
    */
-  private Waiting answeredAfterDrops(Waiting next, @Nullable JobRef job) {
+  private Waiting answeredAfterDrops(Waiting next) {
     Outcome outcome = next.outcome();
-    if (outcome.action() != Outcome.Action.COMPLETE
-        || !next.source().refers()
-        || (job != null && job.statusOrInitial().isUnder(outcome.lease().leaseId()))) {
+    if (outcome.action() != Outcome.Action.COMPLETE || !next.source().refers()) {
       return next;
     }
     Consumer<Outcome.Status> done =
@@ -212,7 +210,7 @@ public final class Settlement {
   }
 
   private void decide(Waiting asked, @Nullable JobRef job) {
-    Waiting next = answeredAfterDrops(asked, job);
+    Waiting next = answeredAfterDrops(asked);
     JobKey key = next.outcome().lease().key();
     boolean completes = next.outcome().action() == Outcome.Action.COMPLETE;
     Outcome.Action ending = completes ? null : endings.of(next.outcome().lease());

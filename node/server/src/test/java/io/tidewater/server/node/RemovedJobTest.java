@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
@@ -106,9 +105,6 @@ class RemovedJobTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "completed-job-starts-at-lost-dispatcher",
-      withExceptions = AssertionError.class)
   void norOnceThatRunIsRecordedAndItsShardConfirmsIt() {
     LeaseToken lease = leaseAtStandby();
     cluster.tellDispatcher(new Outcome(lease, Outcome.Action.EXTEND, "", 60_000));
