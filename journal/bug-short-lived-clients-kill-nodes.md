@@ -6,7 +6,7 @@
 
 **Fix.** Past a count that follows from its memory, a leader makes no mark for a new client that has nothing in doubt. It records only that it has left one out, in one mark that stands for them all.
 While that mark lasts, a resent job with no recorded answer is answered `unknown`. Clients say which jobs are resent. One that has ever resent always gets a mark, so its late copies undo nothing.
-At twice the count, new senders that need a mark wait. That also bounds the marks of Java clients.
+At twice the count, new senders that need a mark wait. That also bounds the marks of Java clients. The first form of this fix [reordered one ID's jobs](bug-crowd-reorders-one-id.md) and [shut out gateways](bug-java-crowd-stops-http-enqueues.md).
 
 **Rejected.** Making every new client wait would stop such producers at some 25 a second for each shard, with no fault. Forgetting the oldest marks needs the time of each first try, and a new client's clock is not yet checked.
 Freeing a mark at `close()` misses processes that just end.

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses jobs on their callers' threads, hands them to the core, and bounds the bytes that
@@ -67,7 +68,7 @@ final class Producer {
     return result;
   }
 
-  CompletableFuture<List<Receipt>> submitAll(List<NewJob> given, List<Origin> origins) {
+  CompletableFuture<List<Receipt>> submitAll(List<NewJob> given, @Nullable List<Origin> origins) {
     List<NewJob> jobs = given.stream().map(this::prepare).toList();
     if (jobs.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());

@@ -118,11 +118,16 @@ public final class Tidewater implements AutoCloseable {
   /** Like {@link #submit}, for jobs that apply in order. Each has its own receipt. */
   public CompletableFuture<List<Receipt>> submitAll(List<NewJob> jobs) {
     if (enqueueHook == null) {
-      return producer.submitAll(jobs, Collections.nCopies(jobs.size(), Origin.NONE));
+      return producer.submitAll(jobs, null);
     }
     List<CompletableFuture<Receipt>> receipts = jobs.stream().map(this::submit).toList();
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new))
         .thenApply(all -> receipts.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** For Tidewater's own gateway: {@link #passOn(List, List)} of jobs that have no origins. */
+  public CompletableFuture<List<Receipt>> passOn(List<NewJob> jobs) {
+    return passOn(jobs, Collections.nCopies(jobs.size(), Origin.NONE));
   }
 
   /**

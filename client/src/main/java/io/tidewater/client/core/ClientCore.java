@@ -113,9 +113,9 @@ public final class ClientCore {
     enqueues.enqueue(job, listener);
   }
 
-  /** Saves jobs in order. Each has an origin, and a listener, at its place. */
+  /** Saves jobs in order. Each has a listener at its place, and an origin if it is passed on. */
   public void enqueueAll(
-      List<NewJob> jobs, List<Origin> origins, IntFunction<EnqueueListener> listeners) {
+      List<NewJob> jobs, @Nullable List<Origin> origins, IntFunction<EnqueueListener> listeners) {
     enqueues.enqueueAll(jobs, origins, listeners);
   }
 

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names, checks and saves jobs. A job keeps its serial, by which a shard knows a resend. Jobs with
@@ -25,6 +26,9 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
 
   /** Jobs that were handed over together. */
   private static final class Group {
+    /** By a gateway, which a shard knows by the origins in its requests. */
+    boolean isPassedOn;
+
     /** One has run out of time. Its caller may repeat it, so no later one may go ahead. */
     boolean isLate;
   }
@@ -74,10 +78,12 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   }
 
   void enqueueAll(
-      List<NewJob> jobs, List<Origin> origins, IntFunction<ClientCore.EnqueueListener> listeners) {
+      List<NewJob> jobs, @Nullable List<Origin> origins, IntFunction<ClientCore.EnqueueListener> listeners) {
     Group group = new Group();
+    group.isPassedOn = origins != null;
     for (int i = 0; i < jobs.size(); i++) {
-      enqueue(jobs.get(i), origins.get(i), group, listeners.apply(i));
+      Origin origin = origins == null ? Origin.NONE : origins.get(i);
+      enqueue(jobs.get(i), origin, group, listeners.apply(i));
     }
   }
 
@@ -159,7 +165,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
       Pending pending = items.get(i);
       serials[i] = pending.serial();
       jobs.add(pending.job);
-      hasOrigins |= !pending.origin.equals(Origin.NONE);
+      hasOrigins |= pending.group.isPassedOn;
       pending.mayHaveLandedBefore = pending.mayHaveLanded();
       lastOutByHash.put(pending.hash, pending);
     }

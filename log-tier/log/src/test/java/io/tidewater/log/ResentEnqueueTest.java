@@ -92,6 +92,34 @@ class ResentEnqueueTest {
     assertThat(passOn(20, new Origin(9, 1, 1, THIS_JOB), 1)).isEqualTo(EnqueueResult.Status.SAVED);
   }
 
+  @Test
+  void aResendThatCannotBeDecidedHoldsBackTheNextJobWithItsId() {
+    cluster.setFormat(4);
+    crowd(3_000, NOTHING);
+    var jobs = List.of(job("t", 1, true), job("t", 2, true), job("t", 3, true).withId("other"));
+    var origins =
+        List.of(
+            new Origin(9, 1, 1, THIS_JOB),
+            new Origin(9, 1, 2, OTHER_JOBS),
+            new Origin(9, 1, 3, OTHER_JOBS));
+    assertThat(ask(1, new Enqueue(1, 1, 20, 1, new long[] {1, 2, 3}, jobs, origins)))
+        .extracting(EnqueueResult::status)
+        .containsExactly(
+            EnqueueResult.Status.UNKNOWN, EnqueueResult.Status.UNKNOWN, EnqueueResult.Status.SAVED);
+    assertThat(cluster.lookUp("doc")).isEmpty();
+  }
+
+  @Test
+  void aCrowdOfSendersLeavesRoomForANewGateway() {
+    cluster.setFormat(4);
+    crowd(3_000, OTHER_JOBS);
+    List<NewJob> jobs = List.of(job("t", 1, false));
+    assertThat(ask(1, new Enqueue(1, 1, 20, 1, new long[] {1}, jobs)).getFirst().status())
+        .isEqualTo(EnqueueResult.Status.UNKNOWN);
+    var passedOn = new Enqueue(1, 1, 21, 1, new long[] {1}, jobs, List.of(Origin.NONE));
+    assertThat(ask(1, passedOn)).containsExactly(EnqueueResult.SAVED);
+  }
+
   private int marks() {
     return requireNonNull(cluster.host(1).program().leader).store().marks().size();
   }

@@ -12,10 +12,8 @@ import io.tidewater.protocol.message.ControlRequest.SetDuty;
 import io.tidewater.protocol.wire.Codec;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** When each policy, limit, schedule and duty last changed, so that a late edit undoes nothing. */
@@ -26,11 +24,6 @@ final class RecentEdits {
   /** The version on top of which each was last changed, oldest first. */
   private final LinkedHashMap<List<Object>, Long> changedOn = new LinkedHashMap<>();
 
-  /** What changes on top of {@link #draftedOn}. None of it is confirmed, so it fences nothing. */
-  private final Set<List<Object>> drafted = new LinkedHashSet<>();
-
-  private long draftedOn;
-
   /** Anything may have changed up to this version. Null until this leader's first edit. */
   private @Nullable Long knownSince;
 
@@ -40,14 +33,6 @@ final class RecentEdits {
     if (knownSince == null) {
       knownSince = version;
     }
-    if (version > draftedOn) {
-      drafted.forEach(target -> changedOn.putLast(target, draftedOn));
-      drafted.clear();
-      draftedOn = version;
-    }
-    while (changedOn.size() > REMEMBERED_MAX) {
-      knownSince = changedOn.pollFirstEntry().getValue() + 1;
-    }
     if (changesNothing(edit, draft)) {
       return true;
     }
@@ -56,7 +41,10 @@ final class RecentEdits {
     if (known != null && (known < knownSince || known <= changedOn.getOrDefault(target, -1L))) {
       return false;
     }
-    drafted.add(target);
+    changedOn.putLast(target, version);
+    if (changedOn.size() > REMEMBERED_MAX) {
+      knownSince = changedOn.pollFirstEntry().getValue() + 1;
+    }
     return true;
   }
 

@@ -72,13 +72,16 @@ class LateEditTest {
   }
 
   @Test
-  void editsThatGoIntoOneVersionOfTheMapDoNotFenceEachOther() {
+  void aConfirmedEditThatChangedNothingDoesNotUndoOneInTheSameDraft() {
     RecentEdits edits = new RecentEdits();
     Draft draft = new Draft(cluster.map());
-    Edit edit = REMEMBER.knowing(cluster.map().version());
-    assertThat(List.of(edits.admit(edit, draft), edits.admit(edit, draft))).containsOnly(true);
-    make(new PutLimit(1, "a", new Limit(0, 1)));
-    assertThat(edits.admit(edit, new Draft(cluster.map()))).isFalse();
+    long known = cluster.map().version();
+    Edit delete = new ChangePolicy(1, MAIL, PolicyChange.DELETE).knowing(known);
+    assertThat(edits.admit(delete, draft)).isTrue();
+
+    assertThat(edits.admit(REMEMBER.knowing(known), draft)).isTrue();
+    draft.putPolicy(MAIL, Policy.EMPTY.withRemember(5L), 0);
+    assertThat(edits.admit(delete, draft)).isFalse();
   }
 
   /** Returns the copy that took effect. */

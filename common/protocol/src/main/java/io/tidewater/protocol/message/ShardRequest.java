@@ -23,7 +23,7 @@ public sealed interface ShardRequest extends Request {
    * only grow.
    *
    * @param floor the sender's lowest serial that still awaits an answer
-   * @param origins one for each job, if the sender passes on jobs that their producers may resend
+   * @param origins one for each job, if the sender is a gateway, whose producers may resend them
    */
   @Tag(12)
   record Enqueue(

@@ -17,7 +17,9 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -152,8 +154,18 @@ final class Admission {
     }
     queueQuotas.recountIfDue();
     List<EnqueueResult> results = new ArrayList<>(next.ids().size());
+    // A job that is left open will come again, and must not then follow a later one with its ID.
+    Map<ScopedId, EnqueueResult> open = new HashMap<>();
     for (int i = 0; i < next.ids().size(); i++) {
-      results.add(decide(next, i, jobsWithId, hasRoom));
+      ScopedId id = next.ids().get(i);
+      EnqueueResult result = open.isEmpty() ? null : open.get(id);
+      if (result == null) {
+        result = decide(next, i, jobsWithId, hasRoom);
+      }
+      if (result.status() == Status.UNKNOWN) {
+        open.put(id, result);
+      }
+      results.add(result);
     }
     proposals.afterCommit(() -> {
       times.add(leader.clock.monotonicMillis() - next.sinceMillis(), results.size());

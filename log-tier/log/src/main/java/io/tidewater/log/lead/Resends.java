@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Short-lived clients would fill the heap with marks. So past a count of senders, a new origin
  * with nothing in doubt gets none, and while any such job is recent, a resend that has no recorded
- * answer cannot be decided. At twice that count, every new sender that needs a mark waits.
+ * answer cannot be decided. At twice that count, every new sender that needs a mark waits, except
+ * gateways, which each stand for many producers.
  */
 final class Resends {
   private static final EnqueueResult OVERTAKEN =
@@ -67,9 +68,9 @@ final class Resends {
     }
     // Commits do this too, but there are none while every sender waits.
     marks.forgetOld(leader.clock.monotonicMillis());
-    if (marks.size() >= 2 * senders
-        && (!marks.knows(request.sender())
-            || (origin != null && needsMark(origin) && !marks.knows(origin.sender())))) {
+    boolean isGateway = request.origins() != null;
+    if (!hasRoomFor(request.sender(), isGateway ? 3 : 2)
+        || (origin != null && needsMark(origin) && !hasRoomFor(origin.sender(), 2))) {
       return NO_ROOM_FOR_SENDER;
     }
     return origin != null && origin.doubt() == Origin.Doubt.THIS_JOB && marks.knows(UNMARKED)
@@ -120,6 +121,11 @@ final class Resends {
     } else if (origin != null) {
       mark(UNMARKED, 0, 0, 0, null);
     }
+  }
+
+  private boolean hasRoomFor(long sender, int timesTheCount) {
+    SenderMarks marks = leader.proposals.marks();
+    return marks.size() < timesTheCount * senders || marks.knows(sender);
   }
 
   private boolean needsMark(Origin origin) {

@@ -143,7 +143,7 @@ final class Receiving {
   private static CompletableFuture<?> move(Cluster cluster, List<Delivery> jobs, String target) {
     return cluster
         .client()
-        .submitAll(Batches.map(jobs, job -> Messages.movedTo(target, job)))
+        .passOn(Batches.map(jobs, job -> Messages.movedTo(target, job)))
         .thenCompose(copies ->
             cluster.report(
                 IntStream.range(0, jobs.size())

@@ -39,7 +39,7 @@ final class Sending {
   private static CompletableFuture<List<Result>> enqueue(Cluster cluster, List<Message> messages) {
     return cluster
         .client()
-        .submitAll(Batches.map(messages, Message::job))
+        .passOn(Batches.map(messages, Message::job))
         .thenApply(answers ->
             IntStream.range(0, messages.size())
                 .mapToObj(i -> resultOf(messages.get(i), answers.get(i)))

@@ -1,5 +1,7 @@
 package io.tidewater.chaos.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.chaos.history.Promise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.load.Web;
@@ -95,8 +97,18 @@ final class Node {
     process = null;
     history.breach(
         Promise.AVAILABLE,
-        "node " + id + " exited by itself with code " + running.exitValue() + "; see " + log);
+        "node " + id + " exited by itself with code " + running.exitValue() + endOfLog());
     return true;
+  }
+
+  /** The report may outlive the directory. */
+  private String endOfLog() {
+    try {
+      String text = new String(Files.readAllBytes(log), UTF_8);
+      return "; " + log + " ends:\n" + text.substring(Math.max(0, text.length() - 4_000));
+    } catch (IOException e) {
+      return "; see " + log;
+    }
   }
 
   void kill() {
