@@ -62,8 +62,8 @@ class MergeTest {
     List.of(source, target).forEach(user -> user.cluster.setFormat(4));
     source.cluster.enqueue(expiring.withOptions(replaced ? 0 : 20_000, false));
     LeaseToken lease = source.lease("doc");
-    source.report(lease, Action.EXTEND, 60_000);
     if (replaced) {
+      source.report(lease, Action.EXTEND, 60_000);
       source.cluster.enqueue(expiring.withOptions(20_000, true));
     }
     List.of(source, target).forEach(user -> user.cluster.world.runFor(12_000));
