@@ -78,7 +78,9 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
   }
 
   void enqueueAll(
-      List<NewJob> jobs, @Nullable List<Origin> origins, IntFunction<ClientCore.EnqueueListener> listeners) {
+      List<NewJob> jobs,
+      @Nullable List<Origin> origins,
+      IntFunction<ClientCore.EnqueueListener> listeners) {
     Group group = new Group();
     group.isPassedOn = origins != null;
     for (int i = 0; i < jobs.size(); i++) {
