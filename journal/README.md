@@ -159,69 +159,100 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
 - [Most mistakes in a node's settings exited 1, which systemd retries for ever](bug-bad-settings-restart-for-ever.md)
 - [One sender's enqueues of an ID swapped at a split](bug-batch-out-of-order-after-split.md)
+- [A good job waits behind the held jobs of a failing type](bug-breaker-holds-good-jobs.md)
 - [A cancel left an ID held by a dead letter](bug-cancel-leaves-id-held.md)
-- [Open: a job that is cancelled while it runs frees its slot at once](bug-cancelled-job-frees-its-slot.md)
+- [A good job was charged for a crash that a cancelled job caused](bug-cancelled-culprit-kills-good-job.md)
+- [A job that was cancelled while it ran freed its slot at once](bug-cancelled-job-frees-its-slot.md)
 - [A returning node ran out of heap as it caught up](bug-catch-up-out-of-memory.md)
+- [A returning node fetched every status when a few had changed](bug-catch-up-with-retries.md)
+- [After a failed sync and a power cut, a whole log passed for damaged](bug-cleared-segment-returns.md)
+- [The Node.js and Python clients hid why an enqueue timed out](bug-client-timeout-hides-cause.md)
+- [Two collapsing downstreams share one limit](bug-collapses-share-a-limit.md)
 - [Room that was kept for a compaction stopped the log for good](bug-compaction-claim-stops-log.md)
+- [A completed job started at a dispatcher that had been written off](bug-completed-job-starts-at-lost-dispatcher.md)
 - [Concurrent listings ran the node out of heap](bug-concurrent-listings.md)
 - [Hundreds of different writes of one policy at once timed out](bug-contended-policy-writes-time-out.md)
 - [A copy of a data directory could take its node's place](bug-copy-takes-its-nodes-place.md)
 - [A job was charged, and died, for another job's crash](bug-crash-kills-innocent-job.md)
 - [A step beside a weekday ticks on days that Vixie cron would not](bug-cron-unlike-unix.md)
 - [A range of days could not start with `SUN`](bug-cron-week-from-sunday.md)
+- [After a crowd of new clients, an older payload overwrote a newer one](bug-crowd-reorders-one-id.md)
 - [A crowd at the HTTP port used up the descriptors, and the node exited](bug-crowd-uses-up-descriptors.md)
 - [One cut link in a split's last pass stopped the child's range](bug-cut-link-in-split-stops-range.md)
 - [One cut link kept jobs from the pollers at both its ends](bug-cut-link-starves-pollers.md)
 - [A cut-off dispatcher handed out cancelled jobs](bug-cut-off-dispatcher-runs-finished-job.md)
 - [Renewals waited 15 s at a cut-off node](bug-cut-off-node-ends-leases.md)
+- [A cut-off node gave old policies, and took 15 s to refuse new ones](bug-cut-off-node-serves-policies.md)
 - [A worker that could reach no node never told its handler that the lease was lost](bug-cut-off-worker-not-told.md)
 - [Damage in the last batch, with a power cut, was dropped in silence](bug-damage-taken-for-torn-write.md)
 - [An index that had gone back made the node delete its backlog](bug-damaged-index-deletes-backlog.md)
 - [One damaged job stopped every job of its type](bug-damaged-job-stops-its-type.md)
 - [One damaged job kept its node from being drained](bug-damaged-job-stops-moves.md)
+- [One damaged job kept a shard from going on after `accept-risk`](bug-damaged-job-stops-survivor.md)
+- [The copy of a damaged log can pass the quota](bug-damaged-log-copy-passes-quota.md)
 - [A damaged log on a full disk was cut with no copy](bug-damaged-log-on-full-disk.md)
+- [The dashboard's Cancel deleted a payload that it had not shown](bug-dashboard-cancels-newer-payload.md)
 - [The dashboard's actions hit what the page had not shown](bug-dashboard-hits-other-jobs.md)
 - [The dashboard's forecasts were wrong, and parts of it could not be used](bug-dashboard-misleads.md)
+- [Healthy delayed jobs waited seconds while a mass of others fell due](bug-delayed-jobs-wait-among-pulls.md)
 - [After `node remove`, `dev` could not open its directory again](bug-dev-cannot-reopen-after-remove.md)
 - [One stopped shard ended a worker's leases on the others](bug-down-shard-ends-other-leases.md)
+- [`node drain --wait` never ended on three nodes](bug-drain-waits-for-ever.md)
+- [Jobs waited beside a drained dispatcher when the only other one crashed](bug-drained-dispatcher-stands-by.md)
 - [A clock that went wrong in small steps was followed for good](bug-drifting-clock.md)
 - [An old payload ran long after it was replaced](bug-edit-between-rounds.md)
 - [A job that was edited often never started](bug-edited-job-starves.md)
 - [An embedded node outlived `close()` on an interrupted thread](bug-embedded-node-outlives-close.md)
-- [With `remember_ms`, an empty queue stays at its quota](bug-empty-queue-at-quota.md)
+- [With `remember_ms`, an empty queue stayed at its quota](bug-empty-queue-at-quota.md)
 - [`enqueue` saved one job of a JSON array, and overrode a line's delay of zero](bug-enqueue-misreads-lines.md)
 - [An extension cut a long lease short once its dispatcher had died](bug-extend-shortens-after-failover.md)
 - [One failed read destroyed intact jobs](bug-failed-read-erases-jobs.md)
 - [After an accepted loss, a replica that was merely far behind is set aside](bug-far-behind-replica-diverges.md)
 - [Requests that were answered 403 had taken effect](bug-forbidden-yet-done.md)
+- [A backup went on in its old format after `raise-format`](bug-format-raised-in-a-backup.md)
+- [A replica on a full disk applied its log without any bound on memory](bug-full-disk-fills-memory.md)
 - [A shard waits when its majority needs a full replica that lacks jobs](bug-full-majority-lacks-jobs.md)
+- [A full node whose ballast is spent cannot start once its index is damaged](bug-full-node-cannot-start-anew.md)
 - [A handler that was a generator completed its job without running](bug-generator-handler-completes-job.md)
 - [A handler that gave up on a lost lease completed its job](bug-giving-up-completes-job.md)
 - [A drain of grown payloads killed every node](bug-grown-payloads-drain.md)
 - [Grown payloads ran a listing or a backup out of memory](bug-grown-payloads.md)
+- [With tokens, a dispatcher did not hear that a worker has other sources](bug-guard-drops-other-sources.md)
 - [Open: a job that hangs at an unnamed poller may be spared its attempt](bug-hang-beside-long-lease.md)
 - [Open: a long lease that has ended still holds up limited jobs](bug-horizon-outlasts-its-lease.md)
+- [Short-lived Java clients stopped plain HTTP enqueues](bug-java-crowd-stops-http-enqueues.md)
 - [A Java handler that answered an interrupt by returning completed its job](bug-java-cut-short-completes.md)
 - [An interrupted Java enqueue did not name its job](bug-java-interrupted-enqueue-has-no-id.md)
 - [A Java job was saved with another job's bytes](bug-java-unknown-keeps-buffer.md)
 - [A killed node waits for a peer that is down](bug-killed-node-waits-for-peer.md)
+- [A standing lag holds senders back where only some types are slow](bug-lag-holds-slow-types-senders.md)
 - [Raising the quota of a node on a full file system crashed it](bug-larger-quota-on-full-disk.md)
 - [A late cancel removed a newer job](bug-late-cancel-deletes-new-job.md)
 - [A late completion let an edit make a second job with one ID](bug-late-complete-doubles-id.md)
+- [A concurrency that was set later counted running jobs twice](bug-late-concurrency-counts-jobs-twice.md)
 - [Jobs that were only late drained one to a poll](bug-late-jobs-drain-singly.md)
 - [A concurrency that was set later missed running jobs](bug-late-limit-misses-leases.md)
 - [A late edit undid a pause, and brought back a schedule](bug-late-policy-undoes-newer.md)
 - [A late purge removed jobs that were saved after it had returned](bug-late-purge-deletes-new-jobs.md)
+- [A late copy of a resume undid a later, confirmed pause](bug-late-resume-undoes-pause.md)
 - [The launcher changed variables of the commands that `work` ran](bug-launcher-changes-variables.md)
 - [Listings that ran at the same time ran the node out of heap](bug-listings-kill-node.md)
+- [Listings each waited 15 s, one after another](bug-listings-wait-in-turn.md)
 - [Damage in the only log undid every later completion](bug-log-damage-undoes-completions.md)
+- [A long job was charged for the crashes of another dispatcher's job](bug-long-job-beside-other-dispatchers-culprit.md)
 - [A look-up missed a job that was being redriven](bug-lookup-during-redrive.md)
+- [An only copy that lost its index in a move stayed down](bug-lost-index-in-a-move.md)
+- [Many jobs that expired together ran a small node out of heap](bug-mass-expiry-fills-memory.md)
 - [A merge or a salvage dropped the earlier of two jobs with one ID](bug-merge-drops-earlier-job.md)
+- [A merge stopped halfway through its policies](bug-merge-refused-halfway.md)
 - [A merge deleted a waiting job for a remembered ID](bug-merge-remembered-id-drops-job.md)
 - [Finishing a restore that was cut short ran finished jobs again](bug-merge-reruns-finished-jobs.md)
 - [A merge ran a finished job again if its payload had been replaced](bug-merge-reruns-replaced-job.md)
+- [A merge skipped jobs that had been purged after a partial restore](bug-merge-skips-purged-jobs.md)
+- [A merge undid a pause](bug-merge-undoes-pause.md)
 - [`/metrics` said `no_workers` for every healthy queue that had a job](bug-metrics-false-no-workers.md)
 - [`tidewater_jobs_running` lacked the leases that outlived their dispatcher](bug-metrics-forget-running-jobs.md)
+- [A downstream that is mildly overloaded from the start passes for normal](bug-mild-overload-passes-for-normal.md)
 - [Two nodes that moved at one restart never found each other](bug-moved-together.md)
 - [A file system with no inodes left stopped enqueues and completions](bug-no-inodes-stops-draining.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](bug-node-batch-starves-renewals.md)
@@ -235,7 +266,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Under lasting overload, jobs were saved after their callers gave up](bug-overload-saves-given-up-jobs.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](bug-paused-client-resends-too-late.md)
 - [Policies within their limit ran small nodes out of heap](bug-policies-fill-the-heap.md)
-- [Open: a poller's job can be charged for a crash that another dispatcher's job caused](bug-poller-of-two-dispatchers.md)
+- [A poller's job was charged for a crash that another dispatcher's job caused](bug-poller-of-two-dispatchers.md)
 - [After a graceful restart, polls waited at the wrong dispatcher](bug-polls-stranded-after-restart.md)
 - [A purge by time removed a payload that came after the cutoff](bug-purge-by-time-takes-newer.md)
 - [A purge left an ID held by an older dead letter](bug-purge-leaves-id-held.md)
@@ -243,19 +274,27 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A Python handler's forked children survived SIGTERM, and the worker hung](bug-python-children-ignore-sigterm.md)
 - [A proxy's JSON error ended the Python client's threads](bug-python-dies-of-proxy-error.md)
 - [A Python enqueue after `fork()` hung](bug-python-enqueue-after-fork.md)
+- [One batch passed a queue's quota several times over](bug-queue-quota-passed-by-batch.md)
+- [A queue was refused for its quota while it held a quarter of it](bug-queue-quota-refuses-early.md)
 - [Types with low rates filled the dispatcher, and other queues stopped](bug-rate-limit-pins-types.md)
+- [A node said that it was ready before it had begun to catch up](bug-ready-before-catch-up.md)
 - [An SQS redrive policy dropped a newer payload](bug-redrive-policy-drops-newer-payload.md)
 - [An enqueue was refused for its token, and saved](bug-refused-after-token-change.md)
+- [On a file system smaller than the quota, jobs are refused before the log has shrunk](bug-refused-before-the-log-shrinks.md)
+- [A type on trial that had to wait held up all those behind it](bug-refused-trial-blocks-others.md)
 - [A plain restore deleted a waiting job for a remembered ID](bug-remembered-id-drops-job-in-restore.md)
 - [`node remove` let a node go in the middle of its salvage](bug-remove-abandons-salvage.md)
 - [A removed replica's log was reused under its last checkpoint](bug-removed-replica-frees-log.md)
+- [A repeated completion was confirmed before its job was dropped](bug-repeated-late-completion-confirms-early.md)
+- [A purge's count is low across a failover](bug-repeated-step-counts-too-few.md)
+- [An old payload started after its replacement was confirmed](bug-replaced-payload-still-starts.md)
 - [The end of an older run restarted a new payload's expiry](bug-rerun-restarts-expiry.md)
 - [A late first try brought back a cancelled job](bug-resend-revives-cancelled-job.md)
 - [A Node.js or Python resend put an old payload back](bug-resend-undoes-newer-payload.md)
 - [An expiry that was sent again took effect again](bug-resent-expiry.md)
 - [A resent replacement was answered `saved`](bug-resent-run-again.md)
 - [On an ext4 with blocks kept for root, a full disk stopped all completions](bug-reserved-blocks-stop-draining.md)
-- [After a restart, a hung type takes the reserved slots](bug-restart-gives-reserve-to-hung-type.md)
+- [After a restart, a hung type took the reserved slots](bug-restart-gives-reserve-to-hung-type.md)
 - [A node could not start on a full disk that also held its temporary folder](bug-restart-on-full-disk.md)
 - [A restart ran out of heap as it replayed many failures](bug-restart-replays-errors.md)
 - [A restore buried a replaced job under an old dead letter](bug-restore-buries-replaced-job.md)
@@ -263,46 +302,71 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A restore stored expiries in a cluster of format 2](bug-restore-ignores-format.md)
 - [A backup whose policies were at their limit could not be restored](bug-restore-refuses-full-policies.md)
 - [The backup of an upgraded cluster could not be restored](bug-restore-refuses-upgraded-policy.md)
+- [A restore restarted the expiry of a job](bug-restore-restarts-expiry.md)
 - [A restored rerun started an hour early](bug-restore-runs-rerun-early.md)
 - [A purge that started from a dry run's cursor left no audit line](bug-resumed-purge-not-audited.md)
+- [A dry run of `retry-now` counted too many](bug-retry-now-dry-run-counts-too-many.md)
+- [`retry-now` ended the snooze of a job that had once failed](bug-retry-now-ends-snooze.md)
 - [`retry-now` misjudged a job whose payload had been replaced](bug-retry-now-misjudges-replaced-job.md)
+- [A due retry waited behind a delayed job that the breaker held](bug-retry-waits-behind-held-job.md)
 - [A lost disk that turned up was erased if its replicas had moved](bug-returning-disk-is-erased.md)
 - [A node on a lost disk kept a forked map](bug-returning-disk-keeps-forked-map.md)
 - [A lost disk that turned up replaced the cluster's map](bug-returning-disk-rolls-back-map.md)
 - [A new payload could not shorten a delay](bug-run-again-keeps-old-delay.md)
 - [A shard that moved during its salvage answered without its jobs](bug-salvage-answers-after-move.md)
 - [Salvage dropped a later payload whose status it could not read](bug-salvage-drops-later-payload.md)
+- [A moment of failed reads made a salvage give up an intact index](bug-salvage-gives-up-on-index.md)
 - [Salvage could make a job out of a payload's bytes](bug-salvage-invents-jobs.md)
+- [A salvage runs a finished job again if every record of its finish is lost](bug-salvage-lacks-every-finish.md)
+- [Below cluster format 4, a disk that turns up brings back finished jobs](bug-salvage-reruns-below-format-4.md)
 - [Salvage ran jobs again whose completion had been confirmed](bug-salvage-reruns-completed-jobs.md)
 - [One failed read in a salvage destroyed intact jobs](bug-salvage-skips-failed-read.md)
 - [The locale changed the IDs and payloads that `enqueue` saved](bug-shell-changes-non-ascii.md)
+- [Short-lived Node.js or Python clients ran the nodes out of heap](bug-short-lived-clients-kill-nodes.md)
+- [A good job was charged when its worker died with its connection open](bug-silent-crash-kills-good-job.md)
+- [A slot was lost if its job ended while the subscription was connecting](bug-slot-leaks-while-connecting.md)
+- [A slow answer set a right clock back, and a retry ran early](bug-slow-answer-sets-clock-back.md)
 - [One slow HTTP producer stopped every other enqueue at its node](bug-slow-producer-stops-http.md)
 - [Slow types delay healthy ones where they outnumber the slots](bug-slow-types-outnumber-slots.md)
 - [A valid 1 MiB job stopped a node whose file system was small](bug-small-disk-large-job.md)
+- [A node crashed at every start after its memory was lowered](bug-smaller-memory-crash-loop.md)
+- [After the quota was lowered, enqueues never resumed](bug-smaller-quota-never-resumes.md)
 - [A restart with a smaller quota stopped all draining](bug-smaller-quota-stops-draining.md)
-- [Two new nodes that die during a split cannot be removed](bug-split-child-lost-blocks-removal.md)
+- [A few snoozes backed a healthy type off](bug-snoozes-back-off-type.md)
+- [Two new nodes that died during a split could not be removed](bug-split-child-lost-blocks-removal.md)
+- [A split never ended while a few delayed jobs failed](bug-split-with-retries.md)
 - [A split that ended without a control majority stopped its range](bug-split-without-control.md)
+- [A burst of signed SQS sends was refused on a healthy cluster](bug-sqs-burst-refused-for-memory.md)
+- [SQS went by the machine's clock](bug-sqs-goes-by-machine-clock.md)
 - [One queue's messages in flight filled every dispatcher](bug-sqs-in-flight-stops-other-queues.md)
 - [SQS `ListQueues` listed no queues at a node that was cut off](bug-sqs-list-omits-queues.md)
 - [Waiting `ReceiveMessage` calls kept their whole bodies](bug-sqs-long-polls-kill-node.md)
 - [Moving a backlog to an SQS dead-letter queue ran the node out of heap](bug-sqs-mass-move-kills-node.md)
+- [An SQS message can reach its dead-letter queue twice](bug-sqs-message-moved-twice.md)
 - [An SQS message that always failed never ended](bug-sqs-message-never-ends.md)
+- [An SQS receive of ten large messages got no reply](bug-sqs-reply-too-large.md)
+- [`MessageRetentionPeriod` took any text](bug-sqs-retention-unchecked.md)
 - [An SQS SDK's retry can make a second message](bug-sqs-retry-makes-second-message.md)
 - [A token's first SQS call used queue attributes of any age](bug-sqs-stale-queue-delay.md)
 - [SQS messages that timed out halved their queue's limit on messages in flight](bug-sqs-timeouts-cap-in-flight.md)
-- [Expiry: late starts of limited jobs, and a begun job that expires (open)](bug-started-job-expires.md)
+- [Expiry: late starts of limited jobs, and a begun job that expired](bug-started-job-expires.md)
 - [A node that woke from a pause counted its shards' jobs twice](bug-stats-count-a-shard-twice.md)
 - [After a restart, running jobs counted as waiting](bug-stats-forget-running-jobs.md)
+- [`status` gave a full count, and said that it left out every shard](bug-status-misnames-what-it-lacks.md)
+- [`status` exited 0 while hashes had no owner](bug-status-misses-unowned-hashes.md)
+- [On a disk that another program has filled, many failures stop all calls](bug-statuses-need-free-room.md)
 - [Enqueues that were not awaited swapped order](bug-submit-swaps-order.md)
 - [A crash suspect stopped its worker's other queues](bug-suspect-stops-other-queues.md)
+- [A dispatcher that held only crash suspects called for no worker](bug-suspects-call-no-worker.md)
 - [After a salvage, every past tick made its job again](bug-ticks-after-salvage.md)
-- [The simulator wants a schedule's ticks while dead letters fill the disks](bug-ticks-wait-for-room.md)
+- [The simulator wanted a schedule's ticks while dead letters filled the disks](bug-ticks-wait-for-room.md)
 - [An enqueue that timed out unsent was a refusal](bug-timeout-is-a-refusal.md)
 - [Clients with TLS settings sent their token in clear](bug-tls-option-ignored.md)
 - [Each token kept its own copies of the cluster map](bug-tokens-copy-the-map.md)
 - [A sender that trickled held up every other large frame on the native port](bug-trickler-holds-large-frames.md)
 - [Two nodes that start cold may take the wrong one of their clocks](bug-two-clocks-at-a-cold-start.md)
 - [Two old disks, or one old and one lost, go unnoticed](bug-two-old-disks.md)
+- [A shard that never had a job made nodes give up all their replicas](bug-unformed-shard-sets-nodes-aside.md)
 - [One unreadable sector kept a node from starting](bug-unreadable-sector-keeps-node-down.md)
 - [A job that no worker saw was charged after a link cut](bug-unseen-job-dies-after-link-cut.md)
 - [A caller with no token stopped every enqueue, poll and outcome at a secure node](bug-unsigned-request-stops-http.md)
@@ -310,5 +374,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Wide damage to the index could be "mended" as one flipped bit](bug-wide-damage-mended-as-one-bit.md)
 - [`work` could not kill a command's children while its payload was unread](bug-work-cannot-kill-large-payload.md)
 - [`work --json` failed good jobs once it could not write its report](bug-work-json-fails-good-jobs.md)
+- [A worker that fails only one of its types keeps getting that type](bug-worker-fails-one-type.md)
+- [Workers that do not fit in dispatch memory take turns of seconds](bug-workers-beyond-memory-take-turns.md)
 - [Workers stayed with a cut-off node](bug-workers-stay-at-cut-off-node.md)
+- [An interrupted Java handler completed its job behind a plain `Executor`](bug-wrapped-executor-completes-interrupted-job.md)
 - [Losing a zone stopped a shard that was moving within it](bug-zone-lost-in-a-move.md)
