@@ -400,7 +400,16 @@ public final class LogTier implements Component {
   Usage usage() {
     Usage total =
         new Usage(
-            0, 0, 0, kept.heldBytes(), kept.deletingBytes(), kept.reclaimableBytes(), 0, 0, 0);
+            0,
+            0,
+            0,
+            kept.heldBytes(),
+            kept.deletingBytes(),
+            kept.reclaimableBytes(),
+            kept.vacatingBytes(),
+            0,
+            0,
+            0);
     for (Replica replica : replicas.values()) {
       total = total.plus(replica.usage());
     }

@@ -222,10 +222,9 @@ final class Quota implements Space, SpaceAdmission {
         used.hotMemoryBytes() <= sizes.memoryBytes() && used.looseBytes() <= 2L * sizes.fileBytes();
     // Copying a whole file to free a sliver of it would stall enqueues for nothing.
     worthCompacting = used.garbageBytes() > used.fileBytes() / 50;
-    boolean reclaimable =
-        worthCompacting
-            && used.garbageBytes() > -freeBytes
-            && sizes.fileBytes() <= writableBytes(used);
+    boolean compacts = worthCompacting && sizes.fileBytes() <= writableBytes(used);
+    // A compaction that has begun ends, however little it has left, and holds jobs twice meanwhile.
+    boolean reclaimable = (compacts ? used.garbageBytes() : 0) + used.vacatingBytes() > -freeBytes;
     overrun = used.hotMemoryBytes() > 2 * sizes.memoryBytes();
     if (overrun && !full) {
       room = Room.OVERRUN;

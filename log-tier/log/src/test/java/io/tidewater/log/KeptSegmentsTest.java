@@ -9,14 +9,19 @@ import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
 import io.tidewater.consensus.wal.WalSegments;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeptSegmentsTest {
   private static final long QUOTA_BYTES = 24_000_000;
@@ -71,6 +76,22 @@ class KeptSegmentsTest {
     // With no peer to mend from, its own copies must be whole.
     cluster.world.network().tap((_, _, message) -> !(message instanceof LogMessage.Fetch));
     assertIntactAfterAPowerCut(_ -> true);
+  }
+
+  @ParameterizedTest(name = "copies that wait {0} ms for the disk")
+  @ValueSource(ints = {0, 100, 300})
+  void noJobIsRefusedWhileACompactionIsMakingRoomForIt(int waitMillis) {
+    LogCluster alone = new LogCluster(1, QUOTA_BYTES, List.of(1));
+    alone.memoryBytes = 4_000_000;
+    alone.host(1).crash();
+    alone.host(1).start();
+    alone.host(1).drive().setMaintenanceQueueMillis(waitMillis);
+    EnqueueResult.Status status = EnqueueResult.Status.SAVED;
+    for (int i = 0; status == EnqueueResult.Status.SAVED; i++) {
+      status = alone.enqueue(new NewJob("a" + i, "q", "t", 0, 0, Map.of(), new byte[30_000]));
+    }
+    alone.world.runFor(5_000);
+    assertThat(alone.host(1).program().log.roomBytes()).isZero();
   }
 
   @Test

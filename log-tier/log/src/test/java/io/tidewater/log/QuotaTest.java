@@ -19,16 +19,16 @@ class QuotaTest {
   @Test
   void jobsThatCameSinceTheIndexWasMeasuredCountAgainstAWrite() {
     Quota quota = start();
-    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 1_000, 0, 0);
+    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 0, 1_000, 0, 0);
     assertThat(quota.canWrite(50_000)).isTrue();
-    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 20_000, 0, 0);
+    used = new Usage(0, 0, 0, 6_000_000, 0, 0, 0, 20_000, 0, 0);
     assertThat(quota.canWrite(50_000)).isFalse();
   }
 
   @Test
   void aCompactionThatHasNoRoomDoesNotKeepTheLogFromBeingFreed() {
     Quota quota = start();
-    used = new Usage(0, 0, 0, quota.writableBytes() - 30_000, 0, 1_000_000, 0, 0, 0);
+    used = new Usage(0, 0, 0, quota.writableBytes() - 30_000, 0, 1_000_000, 0, 0, 0, 0);
     quota.update();
     assertThat(quota.needsCompaction()).isTrue();
     assertThat(quota.canSpill(100, /* freesLog= */ true)).isTrue();
@@ -39,10 +39,10 @@ class QuotaTest {
   @Test
   void aNodeOverItsQuotaSpillsOnceItsMemoryIsOverrun() {
     Quota quota = start();
-    used = new Usage(300_000, 0, 0, 2 * QUOTA_BYTES, 0, 0, 0, 0, 0);
+    used = new Usage(300_000, 0, 0, 2 * QUOTA_BYTES, 0, 0, 0, 0, 0, 0);
     quota.update();
     assertThat(quota.canSpill(100, /* freesLog= */ false)).isFalse();
-    used = new Usage(500_000, 0, 0, 2 * QUOTA_BYTES, 0, 0, 0, 0, 0);
+    used = new Usage(500_000, 0, 0, 2 * QUOTA_BYTES, 0, 0, 0, 0, 0, 0);
     quota.update();
     assertThat(quota.canSpill(100, /* freesLog= */ false)).isTrue();
   }

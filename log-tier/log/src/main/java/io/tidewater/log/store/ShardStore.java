@@ -383,6 +383,7 @@ public final class ShardStore {
         cold.fileBytes(),
         writingBytes + deletingBytes,
         cold.fileBytes() - cold.copiedLiveBytes(),
+        0,
         unspilled.jobs() + spilled.jobs(),
         ShardIndex.bytesForStatuses(unspilled.jobs() + spilled.plain(), errorBytes),
         cold.lanes().diskBytes() + hot.lanes().diskBytes());

@@ -8,6 +8,8 @@ package io.tidewater.log.store;
  * @param hotBytes records that may yet be spilled
  * @param writingBytes files that are being written or deleted
  * @param garbageBytes the part of {@code fileBytes} that finished jobs take
+ * @param vacatingBytes the part of {@code fileBytes} whose jobs are being copied out, so that it
+ *     can go
  * @param statusBytes what the index will gain if every job fails
  * @param nameBytes what the names of queues and types take in the index, or will when spilled
  */
@@ -18,14 +20,15 @@ public record Usage(
     long fileBytes,
     long writingBytes,
     long garbageBytes,
+    long vacatingBytes,
     long jobs,
     long statusBytes,
     long nameBytes) {
-  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0, 0, 0);
+  public static final Usage ZERO = new Usage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   /** What a store that will spill and compact no more takes until it is erased. */
   public Usage onDisk() {
-    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, jobs, 0, nameBytes);
+    return new Usage(0, 0, 0, fileBytes, writingBytes, 0, 0, jobs, 0, nameBytes);
   }
 
   public Usage plus(Usage other) {
@@ -36,6 +39,7 @@ public record Usage(
         fileBytes + other.fileBytes,
         writingBytes + other.writingBytes,
         garbageBytes + other.garbageBytes,
+        vacatingBytes + other.vacatingBytes,
         jobs + other.jobs,
         statusBytes + other.statusBytes,
         nameBytes + other.nameBytes);

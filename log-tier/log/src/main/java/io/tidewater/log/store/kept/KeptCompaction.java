@@ -53,6 +53,7 @@ final class KeptCompaction {
   private final Space space;
   private final TreeMap<Long, Group> groups = new TreeMap<>();
   private final List<SpillFile> condemned = new ArrayList<>();
+  private Group condemnedGroup = new Group();
   private long reviewAtMillis = Long.MIN_VALUE;
   private long windowEndsMillis = Long.MIN_VALUE;
   private long finishedBytes;
@@ -86,6 +87,11 @@ final class KeptCompaction {
   /** The files of one group. Nothing is freed until all have been copied. */
   List<SpillFile> condemned() {
     return condemned;
+  }
+
+  /** The segments that go once they have been. */
+  long condemnedBytes() {
+    return condemned.isEmpty() ? 0 : condemnedGroup.bytes;
   }
 
   /** Whether there is a kept backlog, and it is left to empty by itself. */
@@ -157,6 +163,7 @@ final class KeptCompaction {
     }
     if (best != null && condemned.isEmpty()) {
       condemned.addAll(best.files.keySet());
+      condemnedGroup = best;
     }
   }
 }

@@ -245,4 +245,9 @@ public final class KeptSegments {
   public long reclaimableBytes() {
     return compaction.reclaimableBytes();
   }
+
+  /** The part of {@link #heldBytes} that is being copied out now. */
+  public long vacatingBytes() {
+    return compaction.condemnedBytes();
+  }
 }
