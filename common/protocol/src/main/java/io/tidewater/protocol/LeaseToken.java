@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch set if the job's concurrency is limited. It must then not start until its lease has
  *     been extended once, which puts the lease on record
  * @param version that of the {@link Job} as it was delivered
+ * @param cluster tells the issuing cluster from others, whose keys name other jobs. Older clients
+ *     drop it
  */
 public record LeaseToken(
     JobKey key,
@@ -23,7 +25,8 @@ public record LeaseToken(
     long leaseId,
     long seal,
     @Extension(80) @Nullable Epoch epoch,
-    @Extension(90) @Nullable Long version) {
+    @Extension(90) @Nullable Long version,
+    @Extension(value = 250, advisory = true) @Nullable Integer cluster) {
   private static final Codec<LeaseToken> CODEC = Codec.of(LeaseToken.class);
 
   /**
@@ -36,7 +39,7 @@ public record LeaseToken(
   }
 
   public LeaseToken(JobKey key, int attempt, int dispatcher, long leaseId, long seal) {
-    this(key, attempt, dispatcher, leaseId, seal, null, null);
+    this(key, attempt, dispatcher, leaseId, seal, null, null, null);
   }
 
   /** As in SQS, such a lease's job returns as soon as it ends, and no attempt is its last. */
@@ -45,7 +48,30 @@ public record LeaseToken(
   }
 
   public LeaseToken withSeal(long newSeal) {
-    return new LeaseToken(key, attempt, dispatcher, leaseId, newSeal, epoch, version);
+    return new LeaseToken(key, attempt, dispatcher, leaseId, newSeal, epoch, version, cluster);
+  }
+
+  /** Null below format 4, as an older node cannot parse a token that has it. */
+  public static @Nullable Integer clusterOf(ClusterMap map) {
+    return map.hasFormat(4) ? markOf(map) : null;
+  }
+
+  public boolean isForeignTo(ClusterMap map) {
+    return cluster != null && cluster != markOf(map);
+  }
+
+  /** Four bytes on the wire. */
+  private static int markOf(ClusterMap map) {
+    return Long.hashCode(map.clusterId()) >>> 5;
+  }
+
+  /** Whether it is this token, as any client may give it back. */
+  public boolean matches(LeaseToken given) {
+    return equals(given) || withoutCluster().equals(given);
+  }
+
+  private LeaseToken withoutCluster() {
+    return new LeaseToken(key, attempt, dispatcher, leaseId, seal, epoch, version, null);
   }
 
   public static LeaseToken parse(String text) {

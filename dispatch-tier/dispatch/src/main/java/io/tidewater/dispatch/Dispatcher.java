@@ -100,6 +100,7 @@ public final class Dispatcher implements Component {
   }
 
   public void topologyChanged(Topology topology) {
+    leases.mapChanged(topology.map());
     catalog.topologyChanged(topology, now());
     earlierLeases.topologyChanged();
     gossip.topologyChanged(now());

@@ -38,7 +38,7 @@ final class Dropped {
 
   @Nullable Lease find(LeaseToken token) {
     Lease lease = byId.get(token.leaseId());
-    return lease != null && lease.token().equals(token) ? lease : null;
+    return lease != null && lease.token().matches(token) ? lease : null;
   }
 
   void reported(LeaseToken token) {

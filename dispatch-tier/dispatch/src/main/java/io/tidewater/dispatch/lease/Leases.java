@@ -17,6 +17,7 @@ import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Excerpt;
 import io.tidewater.protocol.Histogram;
@@ -64,6 +65,7 @@ public final class Leases {
   private final Clock clock;
   private final Histogram waits = new Histogram();
   private final Histogram runs = new Histogram();
+  private @Nullable Integer cluster;
   private long lastLeaseId;
   private long lastReportId;
 
@@ -80,6 +82,10 @@ public final class Leases {
     lateJobs = new LateJobs(memory);
   }
 
+  public void mapChanged(ClusterMap map) {
+    cluster = LeaseToken.clusterOf(map);
+  }
+
   public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type();
     long id = ++lastLeaseId | (taker.visibilityTimeouts() ? LeaseToken.VISIBILITY_BIT : 0);
@@ -91,7 +97,8 @@ public final class Leases {
             id,
             0,
             type.throttle().started(now),
-            job.relayed().job().version());
+            job.relayed().job().version(),
+            cluster);
     long millis = taker.leaseMillis() > 0 ? taker.leaseMillis() : type.policy().leaseMillis();
     var lease =
         new Lease(
@@ -310,7 +317,7 @@ public final class Leases {
 
   private @Nullable Lease find(LeaseToken token) {
     Lease lease = byId.get(token.leaseId());
-    return lease != null && lease.token().equals(token) ? lease : null;
+    return lease != null && lease.token().matches(token) ? lease : null;
   }
 
   /** Returns the report whose verdict answers the outcome; null if only the shard can tell. */

@@ -97,6 +97,10 @@ public final class Settlement {
 
   /** Answers after the commit; with {@code ELSEWHERE} if a split has taken the job. */
   public void settle(Outcome outcome, Source source, Consumer<Outcome.Status> done) {
+    if (outcome.lease().isForeignTo(leader.topology().map())) {
+      proposals.afterCommit(() -> done.accept(Outcome.Status.STALE));
+      return;
+    }
     waiting.add(new Waiting(outcome, source, done, leader.clock.monotonicMillis()));
   }
 

@@ -32,6 +32,25 @@ class StaleTest {
   }
 
   @Test
+  void anotherClustersLeaseCompletesNoJobThatHasItsKey() {
+    SmallCluster lost = new SmallCluster(2);
+    lost.enqueue("job");
+    LeaseToken foreign = lost.lease(60_000).getFirst();
+    cluster.enqueue("job");
+
+    assertThat(cluster.tellShard(Outcome.of(foreign, Outcome.Action.COMPLETE))).isEqualTo(STALE);
+    assertThat(cluster.lease(60_000)).extracting(LeaseToken::key).containsExactly(foreign.key());
+  }
+
+  @Test
+  void aClientThatDropsTheClustersMarkKeepsItsLease() {
+    LeaseToken lease = leaseOne(60_000);
+    var bare = new LeaseToken(lease.key(), lease.attempt(), lease.dispatcher(), lease.leaseId());
+    assertThat(cluster.tellDispatcher(Outcome.of(bare, EXTEND))).isEqualTo(OK);
+    assertThat(cluster.tellShard(Outcome.of(bare, RELEASE))).isEqualTo(OK);
+  }
+
+  @Test
   void aLeaseThatIsNotYetRecordedCanFail() {
     LeaseToken lease = leaseOne(60_000);
     assertThat(cluster.tellShard(new Outcome(lease, FAIL, "it broke", 0))).isEqualTo(OK);
