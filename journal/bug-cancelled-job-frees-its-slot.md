@@ -12,5 +12,3 @@ A stand-in would have been a new kind of stored job, which a count could only fi
 **Cost.** A worker that drops a cancelled job without a report holds the slot for the rest of the lease. Past 128 such leases in one shard and queue they are merged by type, and held until the last has run out.
 
 **Test.** `LimitFailoverTest.aJobThatIsCancelledWhileItRunsKeepsItsSlotUntilItsWorkerKnows`, and those after it.
-
-**Open.** A purge in a queue that remembers no IDs does not yet note the lease: `Sweeps.remove` must call `KeptSlots.keep`. `LimitFailoverTest.soIsAPurgedOnes` is expected to fail.

@@ -228,6 +228,7 @@ final class Sweeps {
 
   private void remove(JobRef job) {
     leader.counters.of(job.name()).countRemoved();
+    leader.leaseCounts.kept.keep(job);
     proposals.finish(job);
   }
 

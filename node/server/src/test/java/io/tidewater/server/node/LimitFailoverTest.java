@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits as the workers see them, while nodes die, stand still, lose touch and join. */
 final class LimitFailoverTest {
@@ -213,7 +212,6 @@ final class LimitFailoverTest {
   }
 
   @Test
-  @ExpectedToFail(value = "cancelled-job-frees-its-slot", withExceptions = AssertionError.class)
   void soIsAPurgedOnes() {
     aRemovedJobsSlotIsFreeOnceItsHandlerHasEnded("purge", false);
   }
