@@ -17,6 +17,9 @@ BATCH_ITEMS_MAX = 1000
 BATCH_BYTES_MAX = 4 << 20
 BUFFER_BYTES_MAX = 64 << 20
 
+# A node hangs up on a larger body, and http.client then reports a broken pipe in place of the refusal.
+ITEM_BYTES_MAX = (16 << 20) - 100
+
 # Jobs go one batch at a time, which keeps them in order.
 SENDERS = {"jobs": 1, "outcomes": 2}
 
@@ -64,6 +67,9 @@ class Batcher:
     def send(self, value: Json, done: Callable[[Verdict], None]) -> None:
         """Blocks while the buffer is full. `done` runs on a sender's thread, and must not wait."""
         text = json.dumps(value).encode()
+        if len(text) > ITEM_BYTES_MAX:
+            done(NotDone("invalid", "it does not fit in a request of 16 MiB; a payload may have 1 MiB"))
+            return
         with self._added:
             # A sender that waited for room would wait for itself.
             while self._open_bytes > BUFFER_BYTES_MAX and not isinstance(threading.current_thread(), _Sender):

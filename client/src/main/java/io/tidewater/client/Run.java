@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Lease;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.concurrent.CompletionException;
@@ -18,13 +19,17 @@ final class Run {
   static final String OVERRAN = "the job ran longer than max_run_ms";
 
   final LeasedJob job;
+  private final Lease lease;
+  private final long madeAtNanos = System.nanoTime();
   private @Nullable Thread thread;
   private @Nullable CompletionStage<?> stage;
   private @Nullable Cut cut;
   private boolean leftInterrupted;
+  private boolean begun;
 
-  Run(LeasedJob job) {
-    this.job = job;
+  Run(Lease lease) {
+    this.lease = lease;
+    job = new LeasedJob(lease);
   }
 
   /** Returns what the handler threw, if anything. */
@@ -42,12 +47,15 @@ final class Run {
   }
 
   CompletionStage<?> begin(AsyncHandler handler) throws Exception {
-    job.expand();
-    CompletionStage<?> begun = handler.handle(job);
     synchronized (this) {
-      stage = begun;
+      begun = true;
     }
-    return begun;
+    job.expand();
+    CompletionStage<?> started = handler.handle(job);
+    synchronized (this) {
+      stage = started;
+    }
+    return started;
   }
 
   /** Interrupts the handler's thread, or cancels its stage. The first reason stands. */
@@ -92,7 +100,7 @@ final class Run {
     Throwable cause = unwrap(thrown);
     Cut reason = reason();
     JobFailure chosen = cause instanceof JobFailure failure ? failure : null;
-    if (reason == Cut.SHUTDOWN || (reason == null && job.wasToldLost())) {
+    if (!hasBegun() || reason == Cut.SHUTDOWN || (reason == null && job.wasToldLost())) {
       // Code that is interrupted throws all manner of things, and none is the job's fault.
       return chosen != null && chosen.isRelease() ? chosen : JobFailure.release();
     }
@@ -113,11 +121,16 @@ final class Run {
     return cut;
   }
 
+  private synchronized boolean hasBegun() {
+    return begun;
+  }
+
   private synchronized void enter() {
-    if (cut != null) {
+    if (cut != null || !lease.begin((System.nanoTime() - madeAtNanos) / 1_000_000)) {
       // It was cut short while it waited for a thread.
       throw JobFailure.release();
     }
+    begun = true;
     thread = Thread.currentThread();
   }
 

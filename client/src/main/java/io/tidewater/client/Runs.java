@@ -84,7 +84,7 @@ final class Runs implements Subscription.Listener {
 
   @Override
   public void start(Lease lease) {
-    Run run = new Run(new LeasedJob(lease));
+    Run run = new Run(lease);
     runs.put(lease, run);
     Action action = actions.apply(run.job.type());
     if (action instanceof Async async) {
@@ -94,6 +94,7 @@ final class Runs implements Subscription.Listener {
         ended(lease, run, thrown);
       }
     } else if (action instanceof Blocking blocking) {
+      lease.awaitThread();
       try {
         executor.execute(() -> ended(lease, run, run.call(blocking.handler)));
       } catch (Throwable refusal) {

@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tidewater.client.core.Dialer;
+import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.wire.Codec;
@@ -78,6 +79,8 @@ final class Sockets implements Dialer {
         String reason = String.valueOf(cause.getMessage());
         if (cause.kind() == TransportException.Kind.UNAUTHORIZED) {
           core.execute(() -> listener.denied("unauthorized", reason));
+        } else if (cause.kind() == TransportException.Kind.WRONG_CLUSTER) {
+          core.execute(() -> listener.denied(Failure.WRONG_CLUSTER, reason));
         } else if (cause.isMisconfiguration()) {
           core.execute(() -> listener.denied("misconfigured", reason));
         } else if (cause.kind() == TransportException.Kind.BUSY) {

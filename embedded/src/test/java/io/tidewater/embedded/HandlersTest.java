@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -104,6 +105,32 @@ final class HandlersTest {
     worker().onAny(this::returnWhenInterrupted).start();
     assertThat(confirmed.take()).isEqualTo("FAIL OK");
     assertThat(lookUp(id).lastError()).contains("max_run_ms");
+  }
+
+  @Test
+  void aJobThatNeverGotAThreadCostsNoAttempt() throws Exception {
+    limitRuns();
+    String id = enqueue("hangs");
+    worker().executor(_ -> {}).onAny(ran::add).start();
+    assertThat(confirmed.take()).isEqualTo("RELEASE OK");
+    assertThat(lookUp(id).lastError()).isEmpty();
+  }
+
+  @Test
+  void aWaitForAThreadIsNoPartOfARun() throws Exception {
+    Duration limit = Duration.ofSeconds(4);
+    client.admin().changePolicy(queue, "late", new PolicyEdit().maxRun(limit));
+    enqueue("late");
+    var ranFor = new CompletableFuture<Duration>();
+    worker()
+        .executor(CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS))
+        .onAny(job -> {
+          long began = System.nanoTime();
+          returnWhenInterrupted(job);
+          ranFor.complete(Duration.ofNanos(System.nanoTime() - began));
+        })
+        .start();
+    assertThat(ranFor.get()).isGreaterThan(limit.minusSeconds(1));
   }
 
   @Test

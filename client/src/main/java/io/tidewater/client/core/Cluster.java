@@ -225,14 +225,29 @@ final class Cluster {
     seeds.forEach(Peer::closeIdleChannels);
   }
 
-  /** Why nothing can be reached, if there is no map yet and every seed has failed. */
+  /** Why nothing can be reached, if every seed has failed and no map leads elsewhere. */
   @Nullable Failure seedFailure() {
-    if (hasMap() || seeds.stream().anyMatch(seed -> seed.health() != Peer.Health.DOWN)) {
+    if (hasMap()) {
+      return isReplaced()
+          ? new Failure(
+              Failure.WRONG_CLUSTER,
+              "another cluster has these addresses; start a new client" + problems(),
+              false)
+          : null;
+    }
+    if (seeds.stream().anyMatch(seed -> seed.health() != Peer.Health.DOWN)) {
       return null;
     }
     boolean allDeny = seeds.stream().allMatch(seed -> seed.denial() != null);
     String code = allDeny ? Objects.requireNonNull(seeds.get(0).denial()) : Failure.UNAVAILABLE;
     return new Failure(code, "cannot connect" + problems(), false);
+  }
+
+  /** Whether another cluster has taken this one's place, as after a restore. */
+  private boolean isReplaced() {
+    long taken = seeds.stream().filter(seed -> Failure.WRONG_CLUSTER.equals(seed.denial())).count();
+    return 2 * taken > seeds.size()
+        && peers.values().stream().noneMatch(peer -> peer.health() == Peer.Health.UP);
   }
 
   /** What is known to be wrong, to end an error message with. */

@@ -10,6 +10,7 @@ public final class Failure extends RuntimeException {
   public static final String QUOTA_EXHAUSTED = "quota_exhausted";
   public static final String FORBIDDEN = "forbidden";
   public static final String CLOSED = "closed";
+  public static final String WRONG_CLUSTER = "wrong_cluster";
   public static final String STUCK = "handlers_stuck";
 
   private final String code;

@@ -11,6 +11,8 @@ public final class Lease {
   private long renewAtMillis;
   private boolean renewing;
   private boolean overran;
+  private boolean awaitsThread;
+  private long waitedMillis;
   private boolean stuck;
   private long endsAtMillis;
   private boolean stale;
@@ -101,12 +103,33 @@ public final class Lease {
     renewing = false;
   }
 
-  boolean hasOverrun() {
+  /** Its run counts from {@link #begin}. It may wait for that for as long as it may run. */
+  public synchronized void awaitThread() {
+    awaitsThread = true;
+  }
+
+  /** False if it has waited too long, and must not run. Safe on any thread. */
+  public synchronized boolean begin(long afterMillis) {
+    if (!overran) {
+      awaitsThread = false;
+      waitedMillis = afterMillis;
+    }
+    return !overran;
+  }
+
+  synchronized boolean awaitsThread() {
+    return awaitsThread;
+  }
+
+  synchronized boolean hasOverrun() {
     return overran;
   }
 
-  void markOverrun() {
-    overran = true;
+  /** True the first time that its time is up. */
+  synchronized boolean overrunsAt(long nowMillis) {
+    boolean isNews = !overran && nowMillis >= runEndsAtMillis();
+    overran |= isNews;
+    return isNews;
   }
 
   boolean isStuck() {
@@ -131,7 +154,9 @@ public final class Lease {
     return Math.max(1, lengthMillis() / 3);
   }
 
-  long runEndsAtMillis() {
-    return receivedAtMillis + Math.min(delivery.maxRunMillis(), Limits.DELAY_MILLIS_MAX);
+  synchronized long runEndsAtMillis() {
+    return receivedAtMillis
+        + waitedMillis
+        + Math.min(delivery.maxRunMillis(), Limits.DELAY_MILLIS_MAX);
   }
 }

@@ -234,9 +234,10 @@ public final class Subscription implements Part {
   }
 
   private void keepAlive(Lease lease, long now) {
+    boolean awaitsThread = lease.awaitsThread();
+    boolean overruns = lease.overrunsAt(now);
     long stuckAt = lease.runEndsAtMillis() + UNWIND_MILLIS;
-    if (!lease.hasOverrun() && now >= lease.runEndsAtMillis()) {
-      lease.markOverrun();
+    if (overruns) {
       scheduler.defer(() -> listener.overran(lease));
     } else if (!lease.isStuck() && now >= stuckAt) {
       lease.markStuck();
@@ -258,7 +259,8 @@ public final class Subscription implements Part {
       upkeep.ringBy(lease.renewAtMillis());
       return;
     }
-    long millis = Math.min(lease.lengthMillis(), Math.max(0, stuckAt + UNWIND_MILLIS - now));
+    long neededMillis = awaitsThread ? Long.MAX_VALUE : stuckAt + UNWIND_MILLIS - now;
+    long millis = Math.min(lease.lengthMillis(), Math.max(0, neededMillis));
     lease.startRenewal(now);
     settlements
         .report(new Outcome(lease.delivery().lease(), Outcome.Action.EXTEND, "", millis))

@@ -365,6 +365,15 @@ final class EnqueuesTest {
   }
 
   @Test
+  void aClientWhoseClusterHasBeenReplacedSaysSo() {
+    warmUp();
+    cluster.denial = Failure.WRONG_CLUSTER;
+    enqueue("late", 10);
+    cluster.run(3_000);
+    assertThat(results.get("late")).endsWith("wrong_cluster");
+  }
+
+  @Test
   void closingAnswersEveryCall() {
     warmUp();
     enqueue("sent", 10);

@@ -21,6 +21,10 @@ sealed interface Opening {
       if (!(heard instanceof Handshake.Welcome welcome)) {
         throw new TransportException(Kind.MALFORMED, "a hello must be answered by a welcome");
       }
+      // It may go on to join another cluster, and the connection would then be into that one.
+      if (hello.fromNode() == 0 && hello.clusterId() != 0 && welcome.clusterId() == 0) {
+        throw new TransportException(Kind.BROKEN, "the node has not joined a cluster yet");
+      }
       connection.opened(welcome);
     }
   }

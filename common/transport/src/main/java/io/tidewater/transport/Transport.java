@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** I/O threads, and the connections that they carry. Thread-safe. */
 public final class Transport implements AutoCloseable {
+  private static final int UNSENT_BYTES_MAX = 128 << 10;
   private static final boolean EPOLL = Epoll.isAvailable();
 
   /** A listening socket. Closing it leaves its connections open. */
@@ -97,6 +98,16 @@ public final class Transport implements AutoCloseable {
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatches());
+  }
+
+  /**
+   * Lets a server see a slow reader's progress. Otherwise Linux takes more from it only once a
+   * third of a send buffer of megabytes is free.
+   */
+  public static ServerBootstrap keepingLittleUnsent(ServerBootstrap server) {
+    return EPOLL
+        ? server.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) UNSENT_BYTES_MAX)
+        : server.childOption(ChannelOption.SO_SNDBUF, UNSENT_BYTES_MAX);
   }
 
   /** Returns at once. A failure to connect reaches {@link Receiver#closed}. */

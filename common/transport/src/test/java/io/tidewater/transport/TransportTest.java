@@ -303,6 +303,18 @@ final class TransportTest {
   }
 
   @Test
+  void aClientOfAClusterLeavesANodeThatHasNoneYet() throws Exception {
+    try (ServerSocket blank = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = blank.getLocalPort();
+      dial(HELLO, PLAIN);
+      try (Socket socket = blank.accept()) {
+        socket.getOutputStream().write(frame(new Handshake.Welcome(0, NODE)));
+        assertThat(client.closed.get()).hasMessageContaining("has not joined");
+      }
+    }
+  }
+
+  @Test
   void aSilentPeerIsNoticedAndEveryMessageIsReleased() throws Exception {
     try (ServerSocket mute = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = mute.getLocalPort();

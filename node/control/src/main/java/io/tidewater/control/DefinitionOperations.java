@@ -71,6 +71,12 @@ final class DefinitionOperations {
   static @Nullable Rejected put(PutSchedule request, Draft draft, long nowMillis) {
     Definitions before = draft.definitions();
     Schedule schedule = request.schedule();
+    if (schedule != null && Ticks.needsFormatFour(schedule) && !draft.base().hasFormat(4)) {
+      return new Rejected(
+          request.requestId(),
+          "invalid",
+          ClusterMap.needsFormat("SUN for 0 at a range's start", 4));
+    }
     Scheduled old = before.schedules().get(request.name());
     // A deploy that sends the same times again must not pass over a tick that is just due.
     Scheduled next =

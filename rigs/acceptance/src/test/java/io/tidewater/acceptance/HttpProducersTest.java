@@ -282,6 +282,15 @@ class HttpProducersTest {
   }
 
   @Test
+  void aPythonJobThatFitsInNoRequestIsRefusedUnsent() throws Exception {
+    proxy.always(_ -> null);
+    Program producer = start(Client.PYTHON, proxy.address(), 3_000, "explain");
+    assertThat(enqueue(producer, "huge " + "x".repeat(17 << 20)))
+        .startsWith("NotDone")
+        .contains("16 MiB");
+  }
+
+  @Test
   void aPythonCallbackMayWaitForAnotherEnqueue() throws Exception {
     Program producer = start(Client.PYTHON, proxy.address(), 60_000, "follow-up");
     for (String id : List.of("a", "b")) {

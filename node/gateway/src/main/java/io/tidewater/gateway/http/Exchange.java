@@ -295,7 +295,8 @@ final class Exchange {
 
   /** Listings take turns. Those in line behind one that got no answer would each wait as long. */
   private CompletableFuture<Response> list(Route chosen) {
-    if (server.traffic.listingFailedAtNanos - arrivedAtNanos > server.limits.patience().toNanos()) {
+    if (server.traffic.listingFailedAtNanos.get() - arrivedAtNanos
+        > server.limits.patience().toNanos()) {
       return completedFuture(
           chosen.explain(
               new HttpError(
@@ -305,7 +306,7 @@ final class Exchange {
         .exceptionally(failure -> {
           Response refusal = chosen.explain(failure);
           if (refusal.status() == 503) {
-            server.traffic.listingFailedAtNanos = System.nanoTime();
+            server.traffic.listingFailedAtNanos.set(System.nanoTime());
           }
           return refusal;
         });

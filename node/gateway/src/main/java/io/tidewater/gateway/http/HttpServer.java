@@ -50,7 +50,7 @@ public final class HttpServer implements AutoCloseable {
       Route.Picker routes)
       throws IOException {
     var bound =
-        Transport.serverOn(loops, limits.connections())
+        Transport.keepingLittleUnsent(Transport.serverOn(loops, limits.connections()))
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)

@@ -25,7 +25,7 @@ public final class HttpTraffic {
   final BodyBudget spooled = new BodyBudget(HttpLimits.SPOOL_BYTES);
 
   /** When the cluster last failed to answer a listing. */
-  volatile long listingFailedAtNanos = System.nanoTime();
+  final AtomicLong listingFailedAtNanos = new AtomicLong(System.nanoTime());
 
   /** For bodies that take several reads, and so are held at their senders' pace. */
   private final Map<Route.Kind, BodyBudget> bodies = new EnumMap<>(Route.Kind.class);

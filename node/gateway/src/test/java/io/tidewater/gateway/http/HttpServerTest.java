@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.transport.Transport;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -415,6 +416,19 @@ class HttpServerTest {
     calls.take().reply().complete(text("x".repeat(48 << 20)).ifUndelivered(undone::countDown));
     assertThat(undone.await(20, TimeUnit.SECONDS)).isTrue();
     assertThat(server.traffic.bufferedBytes()).isZero();
+  }
+
+  @Test
+  void aSlowReaderThatNeverStopsGetsItsWholeReply() throws Exception {
+    start(Duration.ofSeconds(2));
+    InputStream in = connect().send(post("/held", "")).socket.getInputStream();
+    int bytes = 16 << 20;
+    calls.take().answer("x".repeat(bytes));
+    for (int i = 0; i < 60; i++) {
+      bytes -= in.readNBytes(24 << 10).length;
+      Thread.sleep(100);
+    }
+    assertThat(in.readNBytes(bytes).length).isEqualTo(bytes);
   }
 
   /** The body's share goes before the refusal is sent, and the refusal's own just after. */
