@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -106,30 +105,12 @@ final class NodeCommands {
       this.duty = duty;
     }
 
-    /** Why no wait would empty the node, or null. */
-    private @Nullable String obstacleTo(NodeView node, ClusterMap map) {
-      List<ClusterMap.Member> others =
-          map.members().stream()
-              .filter(other -> other.id() != id && other.duty() == ClusterMap.Duty.ACTIVE)
-              .toList();
-      if (duty != ClusterMap.Duty.DRAINING) {
-        return null;
-      }
-      if (node.replicas() > 0) {
-        return others.stream().filter(ClusterMap.Member::log).count() < map.copies()
-            ? "too few other nodes can take its replicas"
-            : null;
-      }
-      return node.control() && others.size() < map.controlGroup().target().size()
-          ? "no other node can take its place in the control group"
-          : null;
-    }
-
     /** Waits for as long as the node's view matches. A removed node has none. */
     boolean assign(Tidewater client, Predicate<NodeView> waitWhile, String result)
         throws InterruptedException {
       client.admin().setDuty(id, duty);
       int replicasShown = -1;
+      DrainWatch watch = new DrainWatch(System.nanoTime() / 1_000_000);
       while (true) {
         var view =
             client.admin().nodes().nodes().stream()
@@ -139,7 +120,14 @@ final class NodeCommands {
         if (view.isEmpty()) {
           break;
         }
-        String obstacle = obstacleTo(view.get(), client.admin().topology().map());
+        String obstacle =
+            duty == ClusterMap.Duty.DRAINING
+                ? watch.obstacleTo(
+                    id,
+                    client.admin().topology().map(),
+                    client.admin().stats(false).nodes(),
+                    System.nanoTime() / 1_000_000)
+                : null;
         if (obstacle != null) {
           throw new UserError(
               "node %d is %s, but %s; add a node, or run `node undrain %d`"
