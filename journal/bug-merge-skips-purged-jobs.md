@@ -4,8 +4,10 @@
 
 **Cause.** The [place of the restore](bug-merge-reruns-finished-jobs.md) outlived the purge, and a purged job looks like one that has finished.
 
-**Fix.** A purge, or a deletion of dead letters, first deletes such places. The next merge then takes the whole backup.
+**A wrong fix.** At first the client deleted all such places before any purge. A purge of an unrelated queue then made the merge run every finished job again. A purge by single steps, or by a token for one queue, left the place, and any failure to delete it was ignored.
 
-**Cost.** One more round trip for each purge. After any purge, that merge also brings back the restored jobs that have run. A token with no right on `tidewater.restore`, a client of an earlier release, a control group that is down, or a restore that is still running leaves the place, which must then be deleted by hand.
+**Fix.** Each shard notes, for its last 32 types, the span of enqueue times that purges and deletions of dead letters have removed, and when. A merge offers the jobs before its place again, and a shard takes only those in a span that was purged since that restore began. A purge needs nothing of the control group.
 
-**Test.** `BackupTest.aMergeBringsBackTheJobsOfAPartialRestoreThatWerePurged`.
+**Cost.** A merge sends the whole backup. A job that had finished runs again if jobs of its type from both before and after it were purged, or if the purge took over 32 types. Below cluster format 4 shards keep no such notes, so a merge takes the whole backup.
+
+**Tests.** `PurgeNotesTest`; `BackupTest.aMergeBringsBackTheJobsOfAPartialRestoreThatWerePurged`, and the two after it.

@@ -1,9 +1,11 @@
-# A purge's count is low across a failover
+# A purge's count was low across a failover
 
-**Found by** an independent, model-run test of the clients and connectors. This is open.
+**Found by** an independent, model-run test of the clients and connectors.
 
-**Cause.** A step commits and its reply is lost. The repeat finds those jobs gone, and counts only the rest. The right jobs are removed.
+**Cause.** A step committed and its reply was lost. The repeat found those jobs gone, and counted only the rest. It could also touch as many again as its limit.
 
-**What was considered, and not built.** A shard could commit each step's count with it, as it does an enqueue's answer. That needs a new stored field, and a mark for every step, where the number of marks is bounded.
+**Fix.** From cluster format 4 a shard commits a step's count with its changes, in the mark that already fences the step's late copies. A client's steps take turns at one name, so a long purge needs one mark.
 
-**Test.** `BulkCountsTest.aStepThatIsRepeatedCountsWhatItsLostTryRemoved`, which is expected to fail.
+**Cost.** A mark for each client that has run a bulk operation in the last five minutes. A shard that [has no room for more marks](bug-short-lived-clients-kill-nodes.md) counts as before.
+
+**Tests.** `BulkCountsTest.aStepThatIsRepeatedCountsWhatItsLostTryRemoved`, and the one after it.

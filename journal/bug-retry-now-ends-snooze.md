@@ -6,6 +6,6 @@
 
 **Cause.** A waiting job with an attempt or an error behind it was taken to be backing off.
 
-**Fix.** A snooze is marked in the job's status, from cluster format 4. A backup does not carry the mark, so a restored job that has failed is still taken to be backing off.
+**Fix.** A snooze is marked in the job's status, from cluster format 4. A backup and a salvage carry the mark, which at first they did not.
 
-**Test.** `ReplacedJobTest.retryNowLeavesTheSnoozeOfAJobThatOnceFailed`. The simulator's `NOTHING_EARLY` now excuses only a backoff, and only if a `retry-now` can have met it. It also follows waits across payloads.
+**Test.** `ReplacedJobTest.retryNowLeavesTheSnoozeOfAJobThatOnceFailed`, and `BackupTest.retryNowEndsARestoredBackoffButNoRestoredSnooze`. The simulator's `NOTHING_EARLY` now excuses only a backoff, and only if a `retry-now` can have met it. It also follows waits across payloads.

@@ -62,7 +62,8 @@ final class BackupFile {
       long atMillis,
       String lastError,
       @Extension(123) @Nullable Long heldUntilMillis,
-      @Extension(204) @Nullable Long expiresFromMillis) {
+      @Extension(204) @Nullable Long expiresFromMillis,
+      @Extension(263) @Nullable Boolean snoozed) {
     static Kept of(JobView view, boolean inFormat2) {
       return new Kept(
           view.job(),
@@ -71,7 +72,8 @@ final class BackupFile {
           view.atMillis(),
           view.lastError(),
           inFormat2 ? view.heldUntilMillis() : null,
-          inFormat2 ? view.expiresFromMillis() : null);
+          inFormat2 ? view.expiresFromMillis() : null,
+          inFormat2 ? view.snoozed() : null);
     }
 
     JobView toView() {
@@ -86,7 +88,8 @@ final class BackupFile {
           atMillis,
           lastError,
           heldUntilMillis,
-          expiresFromMillis);
+          expiresFromMillis,
+          snoozed);
     }
   }
 

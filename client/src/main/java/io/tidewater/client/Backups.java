@@ -96,6 +96,20 @@ public final class Backups {
         inFormat2);
 
     Export export = new Export(out, inFormat2, progress);
+    if (inFormat2) {
+      export.add(Selections.all(), Set.of());
+    } else {
+      addMoveTargetsLast(export, map);
+    }
+    if (!inFormat2 && admin.topology().map().hasFormat(4)) {
+      // Jobs may since have got waits that this file cannot hold.
+      throw new IOException("the cluster's format was raised during the backup; take it again");
+    }
+    BackupFile.write(out, new BackupFile.End(export.written));
+    return new Summary(export.written, export.damaged);
+  }
+
+  private void addMoveTargetsLast(Export export, ClusterMap map) throws IOException {
     Set<String> readLast = Set.copyOf(MoveTargets.inOrder(map.policies()));
     export.add(Selections.all(), readLast);
     // A queue that has become a target since is read twice, which a restore allows for.
@@ -104,12 +118,6 @@ public final class Backups {
     for (String queue : targets) {
       export.add(Selections.queue(queue), Set.of());
     }
-    if (!inFormat2 && admin.topology().map().hasFormat(4)) {
-      // Jobs may since have got waits that this file cannot hold.
-      throw new IOException("the cluster's format was raised during the backup; take it again");
-    }
-    BackupFile.write(out, new BackupFile.End(export.written));
-    return new Summary(export.written, export.damaged);
   }
 
   private final class Export {
@@ -194,13 +202,16 @@ public final class Backups {
           in,
           jobs -> {
             String digest = digestSoFar(in);
-            if (!done.covers(digest)) {
+            if (done.covers(digest)) {
+              long since = done.coveredSinceMillis();
+              engine.await(() -> engine.call(core -> restores.save(jobs, since)));
+            } else {
               // Settings come first, so that no job runs outside its limits. A merge that goes on
               // from a later part leaves them as they have been set since.
               if (done.isAtStart()) {
                 restoreSettings(start);
               }
-              engine.await(() -> engine.call(core -> restores.save(jobs)));
+              engine.await(() -> engine.call(core -> restores.save(jobs, null)));
             }
             done.reached(digest);
             restored[0] += jobs.size();
@@ -239,10 +250,14 @@ public final class Backups {
   private static Map<TypeName, Policy> keepingPauses(
       Map<TypeName, Policy> restored, Map<TypeName, Policy> present) {
     Map<TypeName, Policy> kept = new HashMap<>(restored);
-    kept.replaceAll((name, policy) ->
-        Boolean.TRUE.equals(present.getOrDefault(name, Policy.EMPTY).paused())
-            ? policy.withPaused(true)
-            : policy);
+    kept.replaceAll((name, policy) -> {
+      Policy own = present.getOrDefault(name, Policy.EMPTY);
+      Policy shared = present.getOrDefault(new TypeName(name.queue(), TypeName.ANY), Policy.EMPTY);
+      // A pause that it inherits must still end with its queue's.
+      return Boolean.TRUE.equals(own.over(shared).paused()) && !Boolean.TRUE.equals(policy.paused())
+          ? policy.withPaused(own.paused())
+          : policy;
+    });
     return kept;
   }
 

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operation on many jobs. Set its options, then {@link #run} or {@link #start} it, once. It goes
- * in durable steps, so one that stops or fails leaves the rest untouched and can be repeated. A
- * step that is repeated after a failover may leave some jobs out of the count.
+ * in durable steps, so one that stops or fails leaves the rest untouched and can be repeated.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the caller through the result.
 public final class BulkOperation {
@@ -72,13 +71,7 @@ public final class BulkOperation {
 
   /** The future gives the number of jobs, once it has ended or been stopped. */
   public CompletableFuture<Long> start() {
-    if (!started.compareAndSet(false, true)) {
-      return result;
-    }
-    boolean deletes = operation == Operation.PURGE || operation == Operation.DELETE_DEAD;
-    if (deletes && !dryRun) {
-      RestoreProgress.forgetAll(new AsyncAdmin(engine)).thenRun(() -> engine.run(this::step));
-    } else {
+    if (started.compareAndSet(false, true)) {
       engine.run(this::step);
     }
     return result;

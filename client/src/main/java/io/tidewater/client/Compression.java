@@ -80,7 +80,8 @@ final class Compression {
           view.atMillis(),
           view.lastError(),
           view.heldUntilMillis(),
-          view.expiresFromMillis());
+          view.expiresFromMillis(),
+          view.snoozed());
     } catch (JobFailure e) {
       return view;
     }

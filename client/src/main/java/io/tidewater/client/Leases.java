@@ -4,11 +4,14 @@ import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Poll;
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.WorkerTag;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -119,6 +122,19 @@ public final class Leases {
     Request request = new Request();
     engine.run(() -> request.start(demand, waitMillis));
     return request;
+  }
+
+  /**
+   * For Tidewater's own gateway: completes a job, and in the same step adds its payload to a queue
+   * with these headers. False if the job was gone, or had a newer payload. The lease still needs an
+   * outcome, to free its slot. From cluster format 4.
+   */
+  public CompletableFuture<Boolean> move(
+      LeaseToken lease, String queue, Map<String, String> headers) {
+    Objects.requireNonNull(lease.key(), "lease");
+    Objects.requireNonNull(queue, "queue");
+    Map<String, String> own = new LinkedHashMap<>(headers);
+    return engine.call(core -> core.move(lease, queue, own));
   }
 
   /**

@@ -13,8 +13,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The queues into which SQS redrive policies move messages. A move saves its copy before it ends
- * the original, so a backup that reads each target after its sources finds one or the other.
+ * The queues into which SQS redrive policies move messages. Below cluster format 4, a move saves
+ * its copy before it ends the original, so a backup that reads each target after its sources finds
+ * one or the other.
  */
 final class MoveTargets {
   private static final String LABEL = "sqs:RedrivePolicy";

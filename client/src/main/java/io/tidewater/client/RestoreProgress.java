@@ -5,7 +5,6 @@ import io.tidewater.protocol.PolicyChange;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,6 +28,7 @@ final class RestoreProgress {
   private final Admin admin;
   private final String source;
   private final Map<String, String> earlier;
+  private final long startedAtMillis;
   private long partsToSkip;
   private long parts;
   private String firstDigest = "";
@@ -42,23 +42,16 @@ final class RestoreProgress {
     if (!merge) {
       clear();
     }
-    earlier = Objects.requireNonNullElse(admin.policy(QUEUE, source).own().labels(), Map.of());
+    // Shards of an earlier format cannot tell a purged job from one that has run.
+    Map<String, String> labels =
+        admin.topology().map().hasFormat(4) ? admin.policy(QUEUE, source).own().labels() : null;
+    earlier = Objects.requireNonNullElse(labels, Map.of());
+    startedAtMillis = admin.stats(false).timeMillis();
   }
 
-  /**
-   * For a purge, after which a merge must not take the jobs that are gone for finished. A client
-   * that may not do this, or cannot just now, still purges.
-   */
-  static CompletableFuture<?> forgetAll(AsyncAdmin admin) {
-    return admin
-        .policies()
-        .thenCompose(policies ->
-            CompletableFuture.allOf(
-                policies.keySet().stream()
-                    .filter(name -> name.queue().equals(QUEUE))
-                    .map(name -> admin.changePolicy(QUEUE, name.type(), PolicyChange.DELETE))
-                    .toArray(CompletableFuture<?>[]::new)))
-        .handle((done, failure) -> true);
+  /** Cluster time from which a purge may have taken jobs of the parts that it {@link #covers}. */
+  long coveredSinceMillis() {
+    return Long.parseLong(earlier.getOrDefault("since", "0"));
   }
 
   /** Whether the next part, which ends with this digest, has been restored before. */
@@ -89,7 +82,15 @@ final class RestoreProgress {
   void save() {
     if (parts > partsToSkip) {
       Map<String, String> labels =
-          Map.of("first", firstDigest, "parts", Long.toString(parts), "last", lastDigest);
+          Map.of(
+              "first",
+              firstDigest,
+              "parts",
+              Long.toString(parts),
+              "last",
+              lastDigest,
+              "since",
+              Long.toString(startedAtMillis));
       admin.changePolicy(QUEUE, source, PolicyChange.restoring(Policy.EMPTY.withLabels(labels)));
       savedAtNanos = System.nanoTime();
     }

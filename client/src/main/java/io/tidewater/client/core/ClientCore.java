@@ -4,6 +4,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
@@ -148,6 +149,14 @@ public final class ClientCore {
   /** Reports the outcome of a polled job. The result is {@code OK} or {@code STALE}. */
   public CompletableFuture<Outcome.Status> report(Outcome outcome) {
     return timedOutcomes.report(outcome);
+  }
+
+  /**
+   * As in {@link io.tidewater.protocol.message.ShardRequest.Move}. False if this try moved none.
+   */
+  public CompletableFuture<Boolean> move(
+      LeaseToken lease, String queue, Map<String, String> headers) {
+    return shardCalls.move(lease, queue, headers);
   }
 
   /** With no queue, it fails as {@code ambiguous} if several have the ID. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One restore. It takes a batch of jobs at a time, and sends the shards their parts side by side.
@@ -18,6 +19,8 @@ public final class Restores {
   private static final int REQUEST_BYTES = 512 << 10;
 
   private record Numbered(long serial, JobView view) {}
+
+  private record Batch(long floor, @Nullable Long purgedSinceMillis) {}
 
   private final ShardCalls shards;
   private final Supplier<CompletableFuture<Topology>> topology;
@@ -30,15 +33,28 @@ public final class Restores {
     this.sender = sender;
   }
 
-  /** Completes once all are saved. The next call must wait for that. */
-  public CompletableFuture<Boolean> save(List<JobView> jobs) {
-    long floor = lastSerial + 1;
+  /**
+   * Completes once all are saved. The next call must wait for that.
+   *
+   * @param purgedSinceMillis as in {@link ShardRequest.Restore}
+   */
+  public CompletableFuture<Boolean> save(List<JobView> jobs, @Nullable Long purgedSinceMillis) {
+    Batch batch = new Batch(lastSerial + 1, purgedSinceMillis);
     List<Numbered> numbered = new ArrayList<>();
     jobs.forEach(job -> numbered.add(new Numbered(++lastSerial, job)));
-    return send(numbered, floor);
+    return send(numbered, batch)
+        .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(asRefusalIfFull(thrown)));
   }
 
-  private CompletableFuture<Boolean> send(List<Numbered> jobs, long floor) {
+  /** Whatever an earlier try has saved, the rest is refused, and a merge finishes it either way. */
+  private static Throwable asRefusalIfFull(Throwable thrown) {
+    Failure failure = Failure.of(thrown);
+    return failure != null && failure.code().equals(Failure.QUOTA_EXHAUSTED)
+        ? new Failure(failure.code(), failure.reason(), false)
+        : thrown;
+  }
+
+  private CompletableFuture<Boolean> send(List<Numbered> jobs, Batch batch) {
     return topology
         .get()
         .thenCompose(map -> {
@@ -51,14 +67,14 @@ public final class Restores {
           }
           return CompletableFuture.allOf(
                   byShard.values().stream()
-                      .map(own -> sendToShard(own, floor))
+                      .map(own -> sendToShard(own, batch))
                       .toArray(CompletableFuture<?>[]::new))
               .thenApply(done -> true);
         });
   }
 
   /** What the shard leaves is sorted again, as it may have split. */
-  private CompletableFuture<Boolean> sendToShard(List<Numbered> jobs, long floor) {
+  private CompletableFuture<Boolean> sendToShard(List<Numbered> jobs, Batch batch) {
     int count = 0;
     for (long bytes = 0; count < jobs.size() && bytes < REQUEST_BYTES; count++) {
       JobView view = jobs.get(count).view;
@@ -70,7 +86,8 @@ public final class Restores {
         .ask(
             views.get(0).key().hash(),
             (request, shard) ->
-                new ShardRequest.Restore(request, shard, sender, floor, serials, views))
-        .thenCompose(page -> send(jobs.subList(page.count(), jobs.size()), floor));
+                new ShardRequest.Restore(
+                    request, shard, sender, batch.floor, serials, views, batch.purgedSinceMillis))
+        .thenCompose(page -> send(jobs.subList(page.count(), jobs.size()), batch));
   }
 }

@@ -2,12 +2,14 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Request;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,13 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
   /** Asks the shard that owns the hash, as often as it takes. */
   CompletableFuture<ShardReply.Page> ask(long hash, Question question) {
     return start(new Pending(hash, question, true));
+  }
+
+  CompletableFuture<Boolean> move(LeaseToken lease, String queue, Map<String, String> headers) {
+    return ask(
+            lease.key().hash(),
+            (request, shard) -> new ShardRequest.Move(request, shard, lease, queue, headers))
+        .thenApply(page -> page.count() > 0);
   }
 
   /** With no queue, it looks in all that the caller may see. */

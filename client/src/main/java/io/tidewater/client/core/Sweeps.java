@@ -8,6 +8,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.MalformedException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
@@ -32,6 +33,22 @@ final class Sweeps {
    */
   private record Position(long hash, byte[] cursor) {}
 
+  /** Requests to shards take turns at a name, as a shard keeps a mark for each name. */
+  private static final class CallName {
+    final long call;
+    long tries;
+    long first;
+
+    CallName(long call) {
+      this.call = call;
+    }
+
+    ShardRequest.Attempt nextTry() {
+      return new ShardRequest.Attempt(call, ++tries, first == 1 ? null : first);
+    }
+  }
+
+  private final ArrayDeque<CallName> freeNames = new ArrayDeque<>();
   private final Cluster cluster;
   private final ShardCalls shards;
 
@@ -90,8 +107,6 @@ final class Sweeps {
     private int count;
     private long bytes;
     private int requests;
-    private long call;
-    private long tries;
 
     /** Of the shard last asked, which answers only if it agrees. */
     private long lastHash;
@@ -121,14 +136,16 @@ final class Sweeps {
         return page(print(left));
       }
       Position position = left.get(0);
-      call = cluster.random.nextLong();
-      tries = 0;
+      CallName name =
+          freeNames.isEmpty() ? new CallName(cluster.random.nextLong()) : freeNames.pop();
+      name.first = name.tries + 1;
       return shards
-          .ask(position.hash, (requestId, shard) -> request(requestId, shard, position))
+          .ask(position.hash, (requestId, shard) -> request(requestId, shard, position, name))
+          .whenComplete((page, failure) -> freeNames.push(name))
           .thenCompose(page -> after(left, page));
     }
 
-    private ShardRequest request(long requestId, int shard, Position position) {
+    private ShardRequest request(long requestId, int shard, Position position, CallName name) {
       Selection all = sweep.selection();
       lastHash = Objects.requireNonNull(cluster.topology().shardOf(position.hash)).lastHash();
       List<JobKey> own =
@@ -152,9 +169,7 @@ final class Sweeps {
           Math.min(limit - count, jobsPerRequestMax),
           position.cursor,
           lastHash,
-          sweep.dryRun() || sweep.operation().lists()
-              ? null
-              : new ShardRequest.Attempt(call, ++tries));
+          sweep.dryRun() || sweep.operation().lists() ? null : name.nextTry());
     }
 
     private CompletableFuture<JobPage> after(List<Position> left, ShardReply.Page page) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
@@ -30,6 +31,22 @@ final class AdministrationTest {
       new Sweep(Operation.DELETE_DEAD, new Selection("", "", 0, Long.MAX_VALUE, List.of()), false);
 
   private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  void aRestoreThatWasPutOffAndThenMeetsTheQuotaIsRefused() {
+    Delivery job = FakeCluster.delivery(1, 1);
+    var view = new JobView(job.lease().key(), job.job(), JobView.State.WAITING, 0, 0, "");
+    CompletableFuture<Boolean> saved = cluster.core.restore(9).save(List.of(view), null);
+    Arrival<ShardRequest.Restore> first = cluster.expect(ShardRequest.Restore.class, 10);
+    first.answer(new Refusal.Redirect(first.message().requestId(), 0, 0));
+    Arrival<ShardRequest.Restore> second = cluster.expect(ShardRequest.Restore.class, 200);
+    second.answer(new Refusal.Rejected(second.message().requestId(), Failure.QUOTA_EXHAUSTED, ""));
+    cluster.run(5);
+
+    Failure failure = saved.handle((done, thrown) -> Failure.of(thrown)).getNow(null);
+    assertThat(failure.code()).isEqualTo(Failure.QUOTA_EXHAUSTED);
+    assertThat(failure.mayBeDone()).isFalse();
+  }
 
   @Test
   void clientsThatHaveTheSameMapShareOneCopy() {

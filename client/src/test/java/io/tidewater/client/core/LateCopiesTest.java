@@ -39,6 +39,12 @@ final class LateCopiesTest {
         .isEqualTo(new ShardRequest.Attempt(first.message().attempt().call(), 2));
     answer(second, List.of());
     assertThat(done).isCompleted();
+
+    done = cluster.core.sweep(new Sweep(Operation.PURGE, all, false), 10, null);
+    assertThat(cluster.expect(ShardRequest.Sweep.class, 10).message().attempt())
+        .as("the next step takes no more of a shard's marks")
+        .isEqualTo(new ShardRequest.Attempt(first.message().attempt().call(), 3, 3L));
+    assertThat(done).isNotDone();
   }
 
   @Test

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BulkCountsTest {
   private final ShardUser user = new ShardUser();
@@ -26,23 +26,41 @@ class BulkCountsTest {
     user.edit("doc", "new", HOUR);
     long dueAtMillis = user.show("doc").atMillis();
 
-    int counted = count(Operation.RETRY_NOW, true, null);
+    int counted = count(user, Operation.RETRY_NOW, true, null);
 
     assertThat(user.show("doc").atMillis()).isEqualTo(dueAtMillis);
-    assertThat(counted).isEqualTo(count(Operation.RETRY_NOW, false, null));
+    assertThat(counted).isEqualTo(count(user, Operation.RETRY_NOW, false, null));
   }
 
   @Test
-  @ExpectedToFail(value = "repeated-step-counts-too-few", withExceptions = AssertionError.class)
   void aStepThatIsRepeatedCountsWhatItsLostTryRemoved() {
     user.cluster.setFormat(4);
     user.enqueue("doc", "x");
-    count(Operation.PURGE, false, new ShardRequest.Attempt(9, 1));
+    count(user, Operation.PURGE, false, new ShardRequest.Attempt(9, 1));
 
-    assertThat(count(Operation.PURGE, false, new ShardRequest.Attempt(9, 2))).isOne();
+    assertThat(count(user, Operation.PURGE, false, new ShardRequest.Attempt(9, 2))).isOne();
   }
 
-  private int count(Operation operation, boolean dryRun, ShardRequest.@Nullable Attempt attempt) {
+  @ParameterizedTest
+  @EnumSource(names = {"PURGE", "RETRY_NOW", "REDRIVE", "DELETE_DEAD"})
+  void aCountOutlivesItsLeaderAndStaysOutOfTheNextStep(Operation operation) {
+    ShardUser three = new ShardUser(new LogCluster(1, 64_000_000));
+    three.cluster.setFormat(4);
+    three.cluster.rememberRareIdsFor(HOUR);
+    boolean ofDead = operation == Operation.REDRIVE || operation == Operation.DELETE_DEAD;
+    for (int i = 0; i < 130; i++) {
+      three.enqueue("doc" + i, "x");
+      three.report(three.lease("doc" + i), ofDead ? Action.FAIL_PERMANENTLY : Action.FAIL, HOUR);
+    }
+    count(three, operation, false, new ShardRequest.Attempt(9, 1));
+    three.cluster.lead(2);
+
+    assertThat(count(three, operation, false, new ShardRequest.Attempt(9, 2))).isEqualTo(100);
+    assertThat(count(three, operation, false, new ShardRequest.Attempt(9, 3, 3L))).isEqualTo(30);
+  }
+
+  private static int count(
+      ShardUser user, Operation operation, boolean dryRun, ShardRequest.@Nullable Attempt attempt) {
     var step =
         new ShardRequest.Sweep(
             2, 1, operation, ALL, dryRun, 100, new byte[0], Long.MAX_VALUE, attempt);

@@ -76,6 +76,23 @@ class MergeTest {
     assertThat(target.show("doc").lastError()).startsWith("expired");
   }
 
+  @ParameterizedTest(name = "given back: {0}")
+  @ValueSource(booleans = {false, true})
+  void aJobThatAWorkerHadBegunDoesNotExpire(boolean givenBack) {
+    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
+    source.cluster.enqueue(ShardUser.job("doc", "begun", 0).withOptions(5_000, false));
+    LeaseToken lease = source.lease("doc");
+    source.report(lease, Action.EXTEND, 2_000);
+    if (givenBack) {
+      source.report(lease, Action.RELEASE, 0);
+    }
+
+    bring(false, backUp());
+    target.cluster.world.runFor(30_000);
+
+    assertThat(target.contents()).containsExactly("begun WAITING");
+  }
+
   @Test
   void aRememberedIdEndsNoJob() {
     source.cluster.rememberRareIdsFor(HOUR);

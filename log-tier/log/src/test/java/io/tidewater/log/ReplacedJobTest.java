@@ -186,8 +186,10 @@ class ReplacedJobTest {
       user.edit("doc", "text", 0);
     }
 
-    assertThat(user.pages(Operation.RETRY_NOW, ALL).getFirst().count()).isZero();
-    assertThat(user.contents()).containsExactly("text DELAYED");
+    for (ShardUser operator : List.of(user, restoredCopy())) {
+      assertThat(operator.pages(Operation.RETRY_NOW, ALL).getFirst().count()).isZero();
+      assertThat(operator.contents()).containsExactly("text DELAYED");
+    }
   }
 
   @ParameterizedTest(name = "a backoff of {0} ms in format {1}, restored: {2}")

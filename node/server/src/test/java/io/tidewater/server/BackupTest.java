@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Admin;
+import io.tidewater.client.Backups;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Selections;
@@ -12,6 +13,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
@@ -22,6 +24,10 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -29,16 +35,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class BackupTest {
@@ -195,6 +198,31 @@ class BackupTest {
   }
 
   @Test
+  void retryNowEndsARestoredBackoffButNoRestoredSnooze() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Tidewater client = old.client();
+      for (Outcome.Action last : List.of(Outcome.Action.FAIL, Outcome.Action.RELEASE)) {
+        client.enqueue(JobRequest.of("t", "").queue(last.name()).id(last.name()));
+        report(client, last.name(), Outcome.Action.FAIL, 0);
+        report(client, last.name(), last, 3_600_000);
+      }
+
+      restore(fresh, backUp(old), false);
+
+      Admin after = fresh.client().admin();
+      assertThat(after.retryNow(Selections.all()).run()).isOne();
+      assertThat(after.lookUp("RELEASE").map(JobView::state)).hasValue(JobView.State.DELAYED);
+    }
+  }
+
+  private static void report(Tidewater client, String queue, Outcome.Action action, long millis) {
+    var lease =
+        client.leases().lease(queue, List.of(), 1, 30_000, 30_000).jobs().join().getFirst().lease();
+    client.leases().report(List.of(new Outcome(lease, action, "", millis))).join();
+  }
+
+  @Test
   void aBackupKeepsItsEarlierFormatUntilTheClustersIsRaised() throws Exception {
     try (DatedNode upgraded = startSample()) {
       assertThat(backUp(upgraded)).asString(US_ASCII).startsWith("Tidewater backup 1");
@@ -204,39 +232,77 @@ class BackupTest {
   }
 
   private static void redrive(Tidewater client, String source, String target) {
-    String json = "{\"deadLetterTargetArn\":\"arn:aws:sqs:us-east-1:000000000000:" + target + "\"}";
+    String json =
+        "{\"deadLetterTargetArn\":\"arn:aws:sqs:us-east-1:000000000000:%s\",\"maxReceiveCount\":1}"
+            .formatted(target);
     Policy policy = Policy.EMPTY.withLabels(Map.of("sqs:RedrivePolicy", json));
     client.admin().changePolicy(source, "*", new PolicyChange(policy, List.of()));
   }
 
-  @Test
-  @ExpectedToFail(value = "backup-misses-moved-messages", withExceptions = AssertionError.class)
-  void aMessageThatMovesRoundALoopOfQueuesDuringTheBackupIsNotMissed() throws Exception {
-    try (DatedNode old = start("old")) {
+  private static boolean hasJobs(DatedNode node, String queue) {
+    return node.client().admin().purge(Selections.queue(queue)).dryRun(true).run() > 0;
+  }
+
+  private static void receiveUntilItMoves(DatedNode node, HttpClient http) {
+    String queue = hasJobs(node, "a") ? "a" : "b";
+    String address = node.client().admin().topology().map().members().getFirst().http();
+    String body = "{\"QueueUrl\":\"/0/%s\",\"VisibilityTimeout\":0}".formatted(queue);
+    HttpRequest receive =
+        HttpRequest.newBuilder(URI.create(address))
+            .header("X-Amz-Target", "AmazonSQS.ReceiveMessage")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    while (hasJobs(node, queue)) {
+      var reply = http.sendAsync(receive, HttpResponse.BodyHandlers.ofString()).join();
+      assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest(name = "from queue {0}")
+  @ValueSource(strings = {"a", "b"})
+  void aMessageThatMovesRoundALoopOfQueuesDuringTheBackupIsNotMissed(String first)
+      throws Exception {
+    try (DatedNode old = start("old");
+        HttpClient http = HttpClient.newHttpClient()) {
       Tidewater client = old.client();
       redrive(client, "a", "b");
       redrive(client, "b", "a");
-      client.enqueue(JobRequest.of("t", "").queue("b"));
-      AtomicInteger parts = new AtomicInteger();
-      LongConsumer moveOnceAIsRead =
-          _ -> {
-            if (parts.incrementAndGet() == 2) {
-              client.enqueue(JobRequest.of("t", "").queue("a"));
-              client.admin().purge(Selections.queue("b")).run();
-            }
-          };
+      enqueue(client, 5_000, _ -> JobRequest.of("t", "").queue("ahead"));
+      client.enqueue(JobRequest.of("t", "").queue(first));
 
-      assertThat(
-              client.admin().backups().write(new ByteArrayOutputStream(), moveOnceAIsRead).jobs())
-          .isPositive();
+      Backups.Summary summary =
+          client
+              .admin()
+              .backups()
+              .write(new ByteArrayOutputStream(), _ -> receiveUntilItMoves(old, http));
+
+      assertThat(summary.jobs()).isEqualTo(5_001);
+    }
+  }
+
+  @ParameterizedTest(name = "below cluster format 4: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMessageMovesBesideARestoredCopyOfAnotherWithItsKey(boolean upgraded) throws Exception {
+    try (DatedNode node = upgraded ? startSample() : start("fresh");
+        HttpClient http = HttpClient.newHttpClient()) {
+      Tidewater client = node.client();
+      redrive(client, "a", "b");
+      client.enqueue(JobRequest.of("t", "").queue("a").id("nightly"));
+      String earlierCopy = "b:" + client.admin().lookUp("nightly").orElseThrow().key();
+      client.enqueue(JobRequest.of("t", "").queue("b").id(earlierCopy));
+
+      receiveUntilItMoves(node, http);
+
+      assertThat(client.admin().purge(Selections.queue("b")).run()).isEqualTo(2);
     }
   }
 
   @Test
-  void aMessageThatMovesToItsDeadLetterQueueDuringTheBackupIsNotMissed() throws Exception {
-    try (DatedNode old = start("old");
+  void aMessageThatMovesInTwoStepsDuringTheBackupIsNotMissed() throws Exception {
+    try (DatedNode old = startSample();
         DatedNode fresh = start("fresh")) {
       Tidewater client = old.client();
+      long earlier = client.admin().backups().write(new ByteArrayOutputStream(), _ -> {}).jobs();
       redrive(client, "q", "failed");
       enqueue(client, 10_000, _ -> JobRequest.of("t", "").queue("ahead"));
       client.enqueue(JobRequest.of("t", "").queue("q").id("original"));
@@ -253,7 +319,7 @@ class BackupTest {
                 client.admin().purge(Selections.queue("q")).run();
               });
 
-      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(10_002);
+      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(earlier + 10_002);
       assertThat(fresh.client().admin().lookUp("copy")).isPresent();
     }
   }
@@ -324,6 +390,24 @@ class BackupTest {
   }
 
   @Test
+  void aMergeLiftsNoPauseThatATypeInherits() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      old.client()
+          .admin()
+          .changePolicy("mail", "urgent", PolicyChange.restoring(Policy.EMPTY.withPaused(false)));
+      after.changePolicy("mail", "*", PolicyChange.restoring(Policy.EMPTY.withPaused(true)));
+
+      restore(fresh, backUp(old), true);
+
+      assertThat(after.topology().policyOf("mail", "urgent").paused()).isTrue();
+      after.deletePolicy("mail", "*");
+      assertThat(after.topology().policyOf("mail", "urgent").paused()).isFalse();
+    }
+  }
+
+  @Test
   void aMergeBringsBackTheJobsOfAPartialRestoreThatWerePurged() throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {
@@ -337,6 +421,46 @@ class BackupTest {
       restore(fresh, whole, true);
 
       assertThat(after.stats(false).unfinished()).isEqualTo(14_000);
+    }
+  }
+
+  @ParameterizedTest(name = "of queue {0}")
+  @ValueSource(strings = {"other", "default"})
+  void aPurgeOfOtherJobsMakesNoMergeRunFinishedOnesAgain(String queue) throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
+      byte[] whole = backUp(old);
+      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), false))
+          .hasMessageContaining("cut short");
+      long finished = completeAll(fresh);
+      fresh.client().enqueue(JobRequest.of("new", "").queue(queue));
+      assertThat(after.purge(Selections.queue(queue)).run()).isOne();
+
+      restore(fresh, whole, true);
+
+      assertThat(after.purge(Selections.all()).run()).isEqualTo(14_000 - finished);
+    }
+  }
+
+  @Test
+  void aMergeBringsBackWhatASingleStepPurgedUnlessALaterRestoreHas() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Admin after = fresh.client().admin();
+      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").id("j" + i));
+      byte[] whole = backUp(old);
+      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length / 2), false))
+          .hasMessageContaining("cut short");
+      after.async().step(Operation.PURGE, Selections.all(), false, 500, null).join();
+      assertThatThrownBy(() -> restore(fresh, Arrays.copyOf(whole, whole.length * 3 / 4), true))
+          .hasMessageContaining("cut short");
+      long finished = completeAll(fresh);
+
+      restore(fresh, whole, true);
+
+      assertThat(finished + after.purge(Selections.all()).run()).isEqualTo(14_000);
     }
   }
 

@@ -3,20 +3,25 @@ package io.tidewater.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
+import io.tidewater.client.Leases;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.core.Demand;
+import io.tidewater.protocol.LeaseToken;
 import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** A gateway is lost after it has saved a message's copy, and before it ends the original. */
+/**
+ * A gateway is lost after it has saved a message's copy, and before it reports on the original's
+ * lease.
+ */
 @ExtendWith(SharedCluster.class)
 class SqsMoveTest {
   @Test
-  @ExpectedToFail(value = "sqs-message-moved-twice", withExceptions = AssertionError.class)
   void aCopyThatWasDeletedDoesNotReturn(LocalCluster cluster) {
     Api api = new Api(cluster);
     String source = UUID.randomUUID().toString();
@@ -27,27 +32,27 @@ class SqsMoveTest {
         .post("/", "{'QueueName':%s,'Attributes':%s}", source, Map.of("RedrivePolicy", redrive))
         .ok();
     api.post("/v1/jobs", "{'jobs':[{'queue':%s,'type':'t','payload':'x'}]}", source).ok();
-    JsonNode original = lease(api, source);
-    String copyId = target + ":" + original.get("key").asString();
-    api.post("/v1/jobs", "{'jobs':[{'queue':%s,'id':%s,'type':'t','payload':'x'}]}", target, copyId)
-        .ok();
-    api.post(
-            "/v1/outcomes",
-            "{'outcomes':[{'lease':%s,'action':'fail','retry_in_ms':0}]}",
-            original.get("lease").asString())
-        .ok();
+    try (Tidewater gateway = Tidewater.builder(cluster.addresses().getFirst()).build()) {
+      Leases leases = gateway.leases();
+      var demand = new Demand(source, List.of(), 1, 1_000, true);
+      LeaseToken lease = leases.lease(demand, 10_000).jobs().join().getFirst().lease();
+      assertThat(leases.move(lease, target, Map.of()).join()).isTrue();
+    }
     api.post(
             "/v1/outcomes",
             "{'outcomes':[{'lease':%s,'action':'complete'}]}",
             lease(api, target).get("lease").asString())
         .ok();
 
-    sqs(cluster, "ReceiveMessage")
-        .post("/", "{'QueueUrl':%s,'WaitTimeSeconds':3}", "/0/" + source)
-        .ok();
+    JsonNode received =
+        sqs(cluster, "ReceiveMessage")
+            .post("/", "{'QueueUrl':%s,'WaitTimeSeconds':3}", "/0/" + source)
+            .ok();
 
-    assertThat(api.get("/v1/waiting?queue=" + target).json().findValuesAsString("id"))
-        .doesNotContain(copyId);
+    assertThat(received.has("Messages")).isFalse();
+    for (String queue : List.of(source, target)) {
+      assertThat(api.get("/v1/waiting?queue=" + queue).ok().get("jobs")).isEmpty();
+    }
   }
 
   private static JsonNode lease(Api api, String queue) {

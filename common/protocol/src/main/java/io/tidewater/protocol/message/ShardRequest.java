@@ -2,6 +2,7 @@ package io.tidewater.protocol.message;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Origin;
@@ -132,18 +133,52 @@ public sealed interface ShardRequest extends Request {
     }
   }
 
-  /** One of the tries, numbered from 1, at a call that has a random name. */
-  record Attempt(long call, long number) {}
+  /**
+   * Completes a leased job, and in the same log entry adds one with its type and payload to a
+   * queue. Answered by {@link ShardReply.Page}, whose count is 0 if the job is gone or has a newer
+   * payload. From cluster format 4.
+   */
+  @Tag(260)
+  record Move(
+      long requestId, int shard, LeaseToken lease, String queue, Map<String, String> headers)
+      implements ShardRequest {}
+
+  /**
+   * One of the tries, numbered from 1, at a call that has a random name. A later call may take the
+   * name over, and number on.
+   *
+   * @param first the number of this call's first try, if that is not 1
+   */
+  record Attempt(
+      long call, long number, @Extension(value = 264, advisory = true) @Nullable Long first) {
+    public Attempt(long call, long number) {
+      this(call, number, null);
+    }
+  }
 
   /**
    * Saves jobs that were saved before, with their times and states. Senders and serials are as in
    * {@link Enqueue}. Answered by {@link ShardReply.Page}, whose count says how many of the first
    * jobs were dealt with; the rest are sent again.
+   *
+   * @param purgedSinceMillis the jobs have been restored since then, so only those are taken that a
+   *     purge may have removed. From cluster format 4
    */
   @Tag(220)
   record Restore(
-      long requestId, int shard, long sender, long floor, long[] serials, List<JobView> jobs)
+      long requestId,
+      int shard,
+      long sender,
+      long floor,
+      long[] serials,
+      List<JobView> jobs,
+      @Extension(261) @Nullable Long purgedSinceMillis)
       implements ShardRequest {
+    public Restore(
+        long requestId, int shard, long sender, long floor, long[] serials, List<JobView> jobs) {
+      this(requestId, shard, sender, floor, serials, jobs, null);
+    }
+
     public Restore {
       if (serials.length != jobs.size()) {
         throw new IllegalArgumentException("each job needs one serial");

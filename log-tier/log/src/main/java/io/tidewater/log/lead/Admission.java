@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,13 +98,24 @@ final class Admission {
   void flush() {
     while (!waiting.isEmpty()
         && (lookups == 0 || (lookups < LOOKUPS_MAX && waiting.size() > JOBS_PER_LOOKUP / 8))
-        && proposals.hasRoomForJobs()) {
-      Room room = leader.group.majorityRoom();
-      if (room == Room.RECLAIMING || room == Room.OVERRUN) {
-        return;
-      }
-      lookUpNextBatch(room == Room.AVAILABLE);
+        && mayDecide()) {
+      lookUpNextBatch(leader.majorityHasRoom());
     }
+  }
+
+  /** Whether a new job can be taken or refused now. */
+  boolean mayDecide() {
+    Room room = leader.group.majorityRoom();
+    return proposals.hasRoomForJobs() && room != Room.RECLAIMING && room != Room.OVERRUN;
+  }
+
+  /** For a job that comes by no enqueue. Says which quota refuses it, or null. */
+  @Nullable String takeRoomFor(NewJob job) {
+    if (leader.group.majorityRoom() == Room.EXHAUSTED) {
+      return refuse().message();
+    }
+    queueQuotas.recountIfDue();
+    return queueQuotas.tryAdmit(job) ? null : NO_ROOM_IN_QUEUE.message();
   }
 
   void tick() {

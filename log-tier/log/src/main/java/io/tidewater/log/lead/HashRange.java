@@ -155,7 +155,8 @@ public final class HashRange {
   private void open(ClusterMap.Shard listed, ClusterMap map) {
     Long seal =
         map.hasFormat(Seals.FORMAT) ? Seals.draw(leader.random, /* fromTheStart= */ true) : null;
-    Range range = new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null);
+    Range range =
+        new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null);
     if (!leader.group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;

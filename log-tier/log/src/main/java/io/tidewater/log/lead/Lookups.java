@@ -212,6 +212,7 @@ final class Lookups {
         status.shownAtMillis(),
         error,
         exports ? status.heldUntilMillis() : null,
-        exports ? ExpiryClock.of(status) : null);
+        exports ? ExpiryClock.of(status) : null,
+        exports ? status.snoozeMark() : null);
   }
 }

@@ -61,6 +61,9 @@ final class Merger {
 
   private Status statusOf(JobView view) {
     Status status = Status.of(view);
+    if (view.snoozed() != null && status.isUnfinished() && leader.topology().map().hasFormat(4)) {
+      status = status.next(State.WAITING, status.attempts(), status.atMillis(), Status.SNOOZED);
+    }
     if (view.expiresFromMillis() != null
         && view.expiresFromMillis() != status.atMillis()
         && status.isUnstarted()

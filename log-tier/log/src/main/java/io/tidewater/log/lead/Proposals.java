@@ -93,6 +93,7 @@ public final class Proposals {
   private Changes.@Nullable Range range;
   private long nextSequence;
   private long successorsBelow;
+  private long succeededBelow;
 
   private long sentAtNanos;
   private long errorChars;
@@ -106,7 +107,7 @@ public final class Proposals {
     crowd = new Crowd(clock.monotonicNanos());
     this.entryBytes = entryBytes;
     nextSequence = store.nextSequence();
-    successorsBelow = nextSequence;
+    forgetWhoSucceedsWhom();
     range = store.range();
     marks = store.marks().copy(clock.monotonicMillis());
     outcomes = store.recentOutcomes().copy(clock.monotonicMillis());
@@ -118,11 +119,19 @@ public final class Proposals {
    * with it.
    */
   long add(Job job) {
-    return add(job, job.expiresInMillis() == null ? null : Status.dueAt(job.dueAtMillis()));
+    return add(job, firstStatusOf(job));
+  }
+
+  private static @Nullable Status firstStatusOf(Job job) {
+    return job.expiresInMillis() == null ? null : Status.dueAt(job.dueAtMillis());
   }
 
   private long add(Job job, @Nullable Status first) {
     sealIfFull();
+    return addToOpenEntry(job, first);
+  }
+
+  private long addToOpenEntry(Job job, @Nullable Status first) {
     long sequence = append(job);
     addedById.put(
         new Name(job.queue(), job.id()), new Added(sequence, job, builder.lastRecordLength()));
@@ -158,14 +167,29 @@ public final class Proposals {
 
   /** Ends a job, and adds one that carries on for it. */
   void replace(JobRef job, Job successor) {
-    add(successor);
-    finish(job);
-    successorsBelow = nextSequence;
+    replace(job, successor, () -> finish(job));
   }
 
-  /** No job with this number or a higher one carries on for an earlier job. */
-  long successorsBelow() {
-    return successorsBelow;
+  /** Likewise, in one entry with {@code end}, which finishes the job and may leave a stand-in. */
+  void replace(JobRef job, Job successor, Runnable end) {
+    sealIfFull();
+    end.run();
+    addToOpenEntry(successor, firstStatusOf(successor));
+    successorsBelow = nextSequence;
+    succeededBelow = Math.max(succeededBelow, job.sequence() + 1);
+  }
+
+  /**
+   * A number below which lies every job that carries on for one numbered {@code from} or higher.
+   */
+  long successorsBelow(long from) {
+    return from < succeededBelow ? successorsBelow : 0;
+  }
+
+  /** Takes any job so far to carry on for any other. */
+  private void forgetWhoSucceedsWhom() {
+    successorsBelow = nextSequence;
+    succeededBelow = nextSequence;
   }
 
   /** Adds a job that has a past. */
@@ -175,7 +199,7 @@ public final class Proposals {
     } else {
       add(job.asVersion(null), status);
     }
-    successorsBelow = nextSequence;
+    forgetWhoSucceedsWhom();
   }
 
   private JobRef lastAdded(long sequence, Job job, Status status) {
@@ -279,7 +303,7 @@ public final class Proposals {
     proposal.afterCommit.add(committed);
     unsent.add(proposal);
     nextSequence = Math.max(nextSequence, changes.nextSequence());
-    successorsBelow = nextSequence;
+    forgetWhoSucceedsWhom();
     long now = clock.monotonicMillis();
     changes.forEachResendRecord(
         mark -> marks.apply(mark, now), block -> outcomes.apply(block, now));

@@ -40,6 +40,11 @@ final class Resends {
   /** Stands for the origins that got no mark, and is kept, copied and forgotten like any other. */
   private static final long UNMARKED = Long.MIN_VALUE;
 
+  /**
+   * A call's fence, which only grows, has its count in these bits, below its first try's number.
+   */
+  private static final int COUNT_BITS = 24;
+
   private final ShardLeader leader;
   private final int senders;
 
@@ -97,10 +102,34 @@ final class Resends {
     if (leader.proposals.marks().isOvertaken(attempt.call(), Long.MAX_VALUE, attempt.number())) {
       return false;
     }
-    if (attempt.number() > 1) {
+    if (attempt.number() > firstOf(attempt)) {
       mark(attempt.call(), attempt.number(), 0, 0, null);
     }
     return true;
+  }
+
+  /** Adds to what a call has done, straight after the jobs' own change so as to commit with it. */
+  void count(@Nullable Attempt attempt, int jobs) {
+    if (attempt != null
+        && jobs > 0
+        && leader.topology().map().hasFormat(4)
+        && hasRoomFor(attempt.call(), 2)) {
+      long fence = (firstOf(attempt) << COUNT_BITS) + countOf(attempt) + jobs;
+      mark(attempt.call(), attempt.number(), fence, 0, null);
+    }
+  }
+
+  /** What all tries at the call have done so far. */
+  int countOf(@Nullable Attempt attempt) {
+    if (attempt == null) {
+      return 0;
+    }
+    long fence = leader.proposals.marks().fenceOf(attempt.call());
+    return fence >> COUNT_BITS == firstOf(attempt) ? (int) (fence & ((1 << COUNT_BITS) - 1)) : 0;
+  }
+
+  private static long firstOf(Attempt attempt) {
+    return attempt.first() == null ? 1 : attempt.first();
   }
 
   private void remember(Enqueue request, int i, EnqueueResult result, boolean tookEffect) {

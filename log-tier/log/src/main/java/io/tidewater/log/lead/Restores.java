@@ -110,13 +110,20 @@ final class Restores {
         && !damaged.isStandIn();
   }
 
+  private boolean hasRunOrIsHere(Restore request, int i) {
+    return request.purgedSinceMillis() != null
+        && !Objects.requireNonNull(proposals.range())
+            .mayHavePurged(request.jobs().get(i).job(), request.purgedSinceMillis());
+  }
+
   /** False if the job must be sent again later, or to another shard. */
   private boolean take(Restore request, int i, ScopedId id, IdMatches matches) {
     long serial = request.serials()[i];
     if (!proposals.owns(id.hash())) {
       return false;
     }
-    if (proposals.marks().isSaved(request.sender(), serial)
+    if (hasRunOrIsHere(request, i)
+        || proposals.marks().isSaved(request.sender(), serial)
         || proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return true;
     }

@@ -107,6 +107,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Calls calls;
   private final Admission admission;
   private final Settlement settlement;
+  private final Moves moves;
   private final Lookups lookups;
   private final Sweeps sweeps;
   private final HashRange hashRange;
@@ -153,6 +154,7 @@ public final class ShardLeader implements Issuer.Host {
             id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
     admission = new Admission(this, enqueueTimes, entryBytes);
     settlement = new Settlement(this);
+    moves = new Moves(this, admission);
     lookups = new Lookups(this);
     sweeps = new Sweeps(this, lookups, 2 * entryBytes);
     hashRange = new HashRange(this);
@@ -201,6 +203,7 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup);
       case ShardRequest.Cancel cancel ->
           lookups.cancel(call.answeredThrough(relay::afterDrops), cancel);
+      case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
       case ShardRequest.Restore restore ->
           new Restores(this, client instanceof SalvagerLink).receive(call, restore);
       case ShardRequest.Sweep sweep when sweep.operation() == Operation.PURGE ->
@@ -246,6 +249,7 @@ public final class ShardLeader implements Issuer.Host {
 
   public void flush() {
     settlement.flush();
+    moves.flush();
     admission.flush();
     proposals.flush();
   }

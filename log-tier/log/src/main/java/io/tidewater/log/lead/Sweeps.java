@@ -89,10 +89,10 @@ final class Sweeps {
                 }));
   }
 
-  /** A job that is redriven during a backup gets a new number, and must not be missed. */
+  /** A job that is redriven or moved during a backup gets a new number, and must not be missed. */
   private long endOf(Sweep request, Cursor cursor) {
     return request.operation() == Operation.EXPORT
-        ? Math.max(cursor.to(), proposals.successorsBelow())
+        ? Math.max(cursor.to(), proposals.successorsBelow(cursor.from()))
         : cursor.to();
   }
 
@@ -138,10 +138,11 @@ final class Sweeps {
       Sweep request, Listed listed, Map<Long, JobRef> jobs, List<CurrentJob> chosen) {
     Set<JobKey> keys = new HashSet<>(request.selection().keys());
     long bytes = 0;
+    int earlier = resends.countOf(request.attempt());
     for (long sequence : listed.sequences()) {
       CurrentJob current = ifSelected(request, jobs, sequence);
       if (current != null && (keys.isEmpty() || keys.contains(current.job().key()))) {
-        if (!chosen.isEmpty() && (chosen.size() >= request.limit() || bytes >= stepBytes)) {
+        if (earlier + chosen.size() >= Math.max(1, request.limit()) || bytes >= stepBytes) {
           return sequence;
         }
         chosen.add(current);
@@ -206,6 +207,7 @@ final class Sweeps {
     Operation operation = request.operation();
     List<JobRef> chosen = current.stream().map(CurrentJob::job).toList();
     List<CurrentJob> toLoad = current.stream().filter(job -> loads(request, job.job())).toList();
+    notePurge(request, chosen);
     if (operation.lists() && !request.dryRun()) {
       lookups.replyWithJobs(call, current, "", operation == Operation.EXPORT, cursor);
     } else if (operation == Operation.REDRIVE) {
@@ -215,14 +217,25 @@ final class Sweeps {
     } else if (operation == Operation.RETRY_NOW) {
       retry(call, request, current, 0, cursor);
     } else if (request.dryRun()) {
-      reply(call, chosen.size(), cursor);
+      reply(call, request, chosen.size(), cursor);
     } else if (!toLoad.isEmpty()) {
       // A job's own record stays even if its payload is replaced during the read.
       List<JobRef> records = toLoad.stream().map(CurrentJob::job).toList();
       leader.reads.load(records, loaded -> purge(call, request, chosen, loaded, cursor));
     } else {
       chosen.forEach(this::remove);
-      reply(call, chosen.size(), cursor);
+      resends.count(request.attempt(), chosen.size());
+      reply(call, request, chosen.size(), cursor);
+    }
+  }
+
+  /** It comes first in the log, so that no merge takes these jobs to have run. */
+  private void notePurge(Sweep request, List<JobRef> jobs) {
+    boolean deletes =
+        request.operation() == Operation.PURGE || request.operation() == Operation.DELETE_DEAD;
+    if (deletes && !request.dryRun() && !jobs.isEmpty() && leader.topology().map().hasFormat(4)) {
+      Changes.Range range = Objects.requireNonNull(proposals.range());
+      proposals.setRange(range.purging(jobs, leader.clock.wallMillis()));
     }
   }
 
@@ -260,11 +273,12 @@ final class Sweeps {
         toLoad.add(job);
       } else if (Versions.endBackoff(leader, job.job(), 0, request.dryRun())) {
         count++;
+        resends.count(request.attempt(), 1);
       }
     }
     int soFar = count;
     if (toLoad.isEmpty()) {
-      reply(call, soFar, cursor);
+      reply(call, request, soFar, cursor);
       return;
     }
     Set<Long> read =
@@ -292,6 +306,7 @@ final class Sweeps {
                         && Versions.endBackoff(
                             leader, job, payload.dueAtMillis(), request.dryRun())) {
                       retried++;
+                      resends.count(request.attempt(), 1);
                     }
                   }
                   retry(call, request, replaced, retried, cursor);
@@ -318,6 +333,7 @@ final class Sweeps {
                   && cancelled.add(sequence)) {
                 leader.counters.of(job.name()).countRemoved();
                 leader.idHolders.cancel(job, id.id(), sameId);
+                resends.count(request.attempt(), 1);
               }
             }
           });
@@ -327,7 +343,8 @@ final class Sweeps {
               chosen.stream().filter(job -> !cancelled.contains(job.sequence())),
               rest -> {
                 rest.forEach(job -> remove(job.job()));
-                reply(call, cancelled.size() + rest.size(), cursor);
+                resends.count(request.attempt(), rest.size());
+                reply(call, request, cancelled.size() + rest.size(), cursor);
               });
         });
   }
@@ -360,9 +377,10 @@ final class Sweeps {
               }
               leader.counters.of(dead.name()).countRemoved();
               deleted++;
+              resends.count(request.attempt(), 1);
             }
           }
-          reply(call, deleted, cursor);
+          reply(call, request, deleted, cursor);
         });
   }
 
@@ -400,9 +418,10 @@ final class Sweeps {
             if (canRedrive(chosen.get(i), sameId) && redriven.add(id) && !request.dryRun()) {
               proposals.replace(chosen.get(i), job.enqueuedAt(leader.clock.wallMillis()));
               leader.idHolders.forgetStandIns(sameId);
+              resends.count(request.attempt(), 1);
             }
           }
-          reply(call, redriven.size(), cursor);
+          reply(call, request, redriven.size(), cursor);
         });
   }
 
@@ -412,7 +431,8 @@ final class Sweeps {
         && sameId.stream().anyMatch(job -> job.sequence() == dead.sequence());
   }
 
-  private void reply(Call call, int count, byte[] cursor) {
+  private void reply(Call call, Sweep request, int own, byte[] cursor) {
+    int count = Math.max(own, resends.countOf(request.attempt()));
     proposals.afterCommit(
         () -> call.reply(new ShardReply.Page(call.id(), count, List.of(), cursor)));
   }

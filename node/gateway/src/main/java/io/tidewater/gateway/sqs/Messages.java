@@ -93,7 +93,8 @@ final class Messages {
 
   /**
    * A copy for a dead-letter queue. Its ID comes from the key and the version, so moving a payload
-   * twice makes one copy, and a later payload makes its own.
+   * twice makes one copy, and a later payload makes its own. The time keeps it apart from a
+   * restored copy, as another cluster's keys may be the same.
    */
   static NewJob movedTo(String queue, Delivery delivery) {
     Job job = delivery.job();
@@ -101,7 +102,13 @@ final class Messages {
     headers.putIfAbsent(FIRST_ID_HEADER, messageIdOf(job.id()));
     headers.put(MOVED_HEADER, sentAtOf(job) + " " + job.queue());
     Long version = delivery.lease().version();
-    String id = queue + ":" + delivery.lease().key() + (version == null ? "" : "." + version);
+    String id =
+        queue
+            + ":"
+            + delivery.lease().key()
+            + "-"
+            + job.enqueuedAtMillis()
+            + (version == null ? "" : "." + version);
     NewJob copy = new NewJob(id, queue, job.type(), 0, 0, headers, job.payload());
     return Limits.check(copy) == null
         ? copy

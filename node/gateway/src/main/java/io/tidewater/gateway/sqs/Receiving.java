@@ -6,6 +6,7 @@ import io.tidewater.client.Receipt;
 import io.tidewater.gateway.cluster.Batches;
 import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
@@ -139,25 +140,55 @@ final class Receiving {
     return 2 * (job.job().payload().length + Limits.HEADER_BYTES_MAX);
   }
 
-  /** The original is completed only once its copy is saved; otherwise it is retried. */
   private static CompletableFuture<?> move(Cluster cluster, List<Delivery> jobs, String target) {
+    return cluster
+        .admin()
+        .cachedTopology()
+        .thenCompose(topology ->
+            topology.map().hasFormat(4)
+                ? moveInOneStep(cluster, jobs, target)
+                : copy(cluster, jobs, target))
+        .thenCompose(cluster::report);
+  }
+
+  /** Gives the outcomes for the leases. One whose job was not moved must not end it. */
+  private static CompletableFuture<List<Outcome>> moveInOneStep(
+      Cluster cluster, List<Delivery> jobs, String target) {
+    List<CompletableFuture<Outcome>> outcomes =
+        Batches.map(
+            jobs,
+            job ->
+                cluster
+                    .client()
+                    .leases()
+                    .move(job.lease(), target, Messages.movedTo(target, job).headers())
+                    .thenApply(
+                        moved -> Outcome.of(job.lease(), moved ? Action.COMPLETE : Action.RELEASE))
+                    .exceptionally(
+                        thrown -> notMoved(job.lease(), target, Failures.explain(thrown))));
+    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> Batches.map(outcomes, CompletableFuture::join));
+  }
+
+  /** Below cluster format 4, the original is completed once its copy is saved. */
+  private static CompletableFuture<List<Outcome>> copy(
+      Cluster cluster, List<Delivery> jobs, String target) {
     return cluster
         .client()
         .passOn(Batches.map(jobs, job -> Messages.movedTo(target, job)))
-        .thenCompose(copies ->
-            cluster.report(
-                IntStream.range(0, jobs.size())
-                    .mapToObj(i -> outcomeOf(jobs.get(i).lease(), copies.get(i), target))
-                    .toList()));
+        .thenApply(copies ->
+            IntStream.range(0, jobs.size())
+                .mapToObj(i -> outcomeOf(jobs.get(i).lease(), copies.get(i), target))
+                .toList());
   }
 
   private static Outcome outcomeOf(LeaseToken lease, Receipt copy, String target) {
-    return Failures.of(copy) == null
-        ? Outcome.of(lease, Action.COMPLETE)
-        : new Outcome(
-            lease,
-            Action.FAIL,
-            "not moved to " + target + ": " + copy.message(),
-            MOVE_AGAIN_MILLIS);
+    HttpError failure = Failures.of(copy);
+    return failure == null ? Outcome.of(lease, Action.COMPLETE) : notMoved(lease, target, failure);
+  }
+
+  private static Outcome notMoved(LeaseToken lease, String target, HttpError why) {
+    return new Outcome(
+        lease, Action.FAIL, "not moved to " + target + ": " + why.message(), MOVE_AGAIN_MILLIS);
   }
 }

@@ -35,7 +35,10 @@ final class Seats {
       return switch (message) {
         case ShardRequest.Enqueue _ -> PRODUCER;
         case WorkerRequest.Subscribe _, WorkerRequest.Poll _ -> WORKER;
-        case ControlRequest.FetchMap _, ControlRequest.AnnounceWorker _, ShardRequest.Settle _ ->
+        case ControlRequest.FetchMap _,
+            ControlRequest.AnnounceWorker _,
+            ShardRequest.Settle _,
+            ShardRequest.Move _ ->
             BYSTANDER;
         case ControlRequest _, ShardRequest _ -> OPERATOR;
         default -> BYSTANDER;

@@ -45,6 +45,7 @@ public final class Guard implements Link {
   }
 
   private static final String FORBIDDEN = "forbidden";
+  private static final String NOT_ITS_LEASE = " has no work right on the queue of that lease";
 
   private final Token token;
   private final LeaseSeals seals;
@@ -68,6 +69,7 @@ public final class Guard implements Link {
   public void receive(Message message) {
     switch (message) {
       case ShardRequest.Enqueue enqueue -> enqueue(enqueue);
+      case ShardRequest.Move move -> move(move);
       case WorkerRequest.Report report ->
           settle(
               report, report.outcomes(), own -> new WorkerRequest.Report(report.requestId(), own));
@@ -159,7 +161,7 @@ public final class Guard implements Link {
       Request request, List<Outcome> outcomes, Function<List<Outcome>, Request> narrowed) {
     var batch = new Sieved<>(outcomes, outcome -> owns(outcome.lease()));
     if (batch.kept().isEmpty()) {
-      refuse(request, token + " has no work right on the queue of that lease");
+      refuse(request, token + NOT_ITS_LEASE);
       return;
     }
     long id = request.requestId();
@@ -177,6 +179,23 @@ public final class Guard implements Link {
             .map(o -> new Outcome(o.lease().withSeal(0), o.action(), o.error(), o.millis()))
             .toList();
     node.accept(this, narrowed.apply(unsealed));
+  }
+
+  private void move(ShardRequest.Move move) {
+    String objection =
+        owns(move.lease()) ? Rules.need(token, Right.PRODUCE, move.queue()) : token + NOT_ITS_LEASE;
+    if (objection != null) {
+      refuse(move, objection);
+      return;
+    }
+    node.accept(
+        this,
+        new ShardRequest.Move(
+            move.requestId(),
+            move.shard(),
+            move.lease().withSeal(0),
+            move.queue(),
+            move.headers()));
   }
 
   private boolean owns(LeaseToken lease) {

@@ -29,6 +29,7 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Cancel;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import io.tidewater.protocol.message.ShardRequest.Lookup;
+import io.tidewater.protocol.message.ShardRequest.Move;
 import io.tidewater.protocol.message.ShardRequest.Settle;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import io.tidewater.protocol.message.WorkerReply;
@@ -142,6 +143,20 @@ class GuardTest {
         .containsExactly(
             Outcome.Status.STALE, Outcome.Status.OK, Outcome.Status.STALE, Outcome.Status.STALE);
     assertThat(client.heard.get(1)).isInstanceOf(Refusal.Rejected.class);
+  }
+
+  @Test
+  void aMoveNeedsItsOwnLeaseAndTheRightToProduceInItsTarget() {
+    LeaseToken foreign = new Client("pay", Right.WORK).lease("pay");
+    Client client = new Client("mail", Right.WORK, Right.PRODUCE);
+    LeaseToken own = client.lease("mail");
+
+    client.guard.receive(new Move(1, 1, foreign, "mail", Map.of()));
+    client.guard.receive(new Move(2, 1, own, "pay", Map.of()));
+    client.guard.receive(new Move(3, 1, own, "mail", Map.of()));
+
+    assertThat(client.heard).hasSize(2).hasOnlyElementsOfType(Refusal.Rejected.class);
+    assertThat(client.passed).containsExactly(new Move(3, 1, LEASE, "mail", Map.of()));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.wire.Extension;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,6 +152,7 @@ public record Changes(
    * @param ticked goes with the hashes, so that a split hands over both at once
    * @param seal see {@link Seals}
    * @param survivals what the shard kept through each of its accepted losses
+   * @param purges the latest last. From cluster format 4
    */
   public record Range(
       long firstHash,
@@ -159,19 +161,30 @@ public record Changes(
       @Extension(85) @Nullable Ticked ticked,
       @Extension(130) @Nullable Long seal,
       @Extension(131) @Nullable List<Survival> survivals,
-      @Extension(201) @Nullable Integer calledOffChild) {
+      @Extension(201) @Nullable Integer calledOffChild,
+      @Extension(260) @Nullable List<Purge> purges) {
     public boolean contains(long hash) {
       return hash >= firstHash && hash <= lastHash;
     }
 
     public Range with(Ticked later) {
-      return new Range(firstHash, lastHash, strays, later, seal, survivals, calledOffChild);
+      return new Range(firstHash, lastHash, strays, later, seal, survivals, calledOffChild, purges);
     }
 
     public Range with(Survival kept) {
       List<Survival> all = new ArrayList<>(survivals == null ? List.of() : survivals);
       all.add(kept);
-      return new Range(firstHash, lastHash, strays, ticked, seal, List.copyOf(all), calledOffChild);
+      return new Range(
+          firstHash, lastHash, strays, ticked, seal, List.copyOf(all), calledOffChild, purges);
+    }
+
+    public Range purging(List<JobRef> jobs, long nowMillis) {
+      List<Purge> all = Purge.note(purges == null ? List.of() : purges, jobs, nowMillis);
+      return new Range(firstHash, lastHash, strays, ticked, seal, survivals, calledOffChild, all);
+    }
+
+    public boolean mayHavePurged(Job job, long sinceMillis) {
+      return purges != null && purges.stream().anyMatch(purge -> purge.covers(job, sinceMillis));
     }
 
     public @Nullable Survival survivalOf(long epoch) {
@@ -181,7 +194,8 @@ public record Changes(
     }
 
     public Range withSeal(long drawn) {
-      return new Range(firstHash, lastHash, strays, ticked, drawn, survivals, calledOffChild);
+      return new Range(
+          firstHash, lastHash, strays, ticked, drawn, survivals, calledOffChild, purges);
     }
 
     /** A shard draws its seal as soon as the cluster has that format. */
@@ -190,17 +204,18 @@ public record Changes(
     }
 
     public Range endingAt(long last, boolean withStrays) {
-      return new Range(firstHash, last, withStrays, ticked, seal, survivals, calledOffChild);
+      return new Range(
+          firstHash, last, withStrays, ticked, seal, survivals, calledOffChild, purges);
     }
 
     /** That child of a split, and every earlier one, will never get a part of this range. */
     public Range callingOff(int child) {
-      return new Range(firstHash, lastHash, strays, ticked, seal, survivals, child);
+      return new Range(firstHash, lastHash, strays, ticked, seal, survivals, child, purges);
     }
 
     /** For the child of a split, which has a history of its own. */
     public Range part(long first, long last) {
-      return new Range(first, last, false, ticked, seal, null, null);
+      return new Range(first, last, false, ticked, seal, null, null, purges);
     }
   }
 

@@ -336,7 +336,20 @@ public record Status(
     Status sent = exported();
     JobView.State shown = JobView.State.valueOf(sent.state.name());
     return new JobView(
-        key, job, shown, sent.attempts, sent.atMillis, sent.error, sent.heldUntilMillis);
+        key,
+        job,
+        shown,
+        sent.attempts,
+        sent.atMillis,
+        sent.error,
+        sent.heldUntilMillis,
+        null,
+        sent.snoozeMark());
+  }
+
+  /** For {@link JobView#snoozed}. */
+  public @Nullable Boolean snoozeMark() {
+    return (state == State.WAITING && leaseId == SNOOZED) ? true : null;
   }
 
   /** In UTF-8. */

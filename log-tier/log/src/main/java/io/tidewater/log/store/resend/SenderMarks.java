@@ -89,6 +89,11 @@ public final class SenderMarks {
     return senders.containsKey(senderId);
   }
 
+  public long fenceOf(long senderId) {
+    Sender sender = senders.get(senderId);
+    return sender == null ? 0 : sender.fence;
+  }
+
   public boolean isSaved(long senderId, long serial) {
     return EnqueueResult.SAVED.equals(answerTo(senderId, serial));
   }
