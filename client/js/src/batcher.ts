@@ -5,8 +5,8 @@ import { mayPass, type Nodes, pauseMs, type Result } from './nodes.js';
 
 const BATCH_ITEMS_MAX = 1000;
 
-/** Three bytes a character would still fit in a request. */
-const BATCH_CHARS_MAX = 2 << 20;
+/** A link that can carry the largest job in time can then carry a batch. */
+const BATCH_CHARS_MAX = 1 << 20;
 
 /** Jobs go one batch at a time, which keeps them in order. */
 const BATCHES_MAX = { jobs: 1, outcomes: 4 };

@@ -14,7 +14,10 @@ from ._fence import RESEND_S_MAX, Fence
 from ._nodes import Nodes, pause_s
 
 BATCH_ITEMS_MAX = 1000
-BATCH_BYTES_MAX = 4 << 20
+
+# A link that can carry the largest job in time can then carry every batch.
+BATCH_BYTES_MAX = 1 << 20
+
 BUFFER_BYTES_MAX = 64 << 20
 
 # A node hangs up on a larger body, and http.client then reports a broken pipe in place of the refusal.

@@ -281,6 +281,21 @@ class HttpProducersTest {
         .contains("the cause");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aLinkThatCarriesTheLargestJobCarriesEveryBatch(Client client) throws Exception {
+    proxy.always(post -> post.body().length() > 1_100_000 ? null : post.deliver());
+    proxy.next(post -> {
+      Thread.sleep(1_000); // Lets the rest pile up.
+      return post.deliver();
+    });
+    Program producer = start(client);
+    for (int i = 0; i < 30; i++) {
+      send(producer, "j" + i + " " + "x".repeat(100_000));
+    }
+    assertThat(results(producer, 30)).allMatch(result -> result.startsWith("saved"));
+  }
+
   @Test
   void aPythonJobThatFitsInNoRequestIsRefusedUnsent() throws Exception {
     proxy.always(_ -> null);

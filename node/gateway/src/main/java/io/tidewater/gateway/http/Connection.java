@@ -42,7 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final ArrayDeque<Exchange> running = new ArrayDeque<>();
   private @Nullable Exchange reading;
-  private @Nullable Future<?> strangersTimer;
+  private volatile @Nullable Future<?> strangersTimer;
   private boolean watchingPace;
   private boolean ending;
   private boolean inputEnded;
@@ -181,6 +181,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (stranger) {
       stranger = false;
       server.traffic.strangers.remove(channel);
+      if (strangersTimer != null) {
+        server.traffic.strangers.noteProof();
+      }
     }
   }
 
@@ -230,6 +233,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (exchange.sendersNanos() >= TimeUnit.MILLISECONDS.toNanos(Strangers.GRACE_MILLIS)) {
       server.traffic.strangers.noteStall();
+      return true;
     }
     return server.traffic.strangers.haveStalled();
   }

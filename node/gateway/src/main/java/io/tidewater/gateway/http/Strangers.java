@@ -14,15 +14,24 @@ final class Strangers {
   private final SequencedMap<Channel, Long> sinceNanos = new LinkedHashMap<>();
 
   private long stallEndsNanos = System.nanoTime();
+  private long movesUntilNanos = stallEndsNanos;
 
   /** Notes that a stranger has stalled in its body while others waited. */
   synchronized void noteStall() {
     stallEndsNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(GRACE_MILLIS);
   }
 
-  /** Whether one just has. Those in line may be the same, and would each take their time. */
+  /** Notes that a body from the line has turned out to have a valid signature. */
+  synchronized void noteProof() {
+    movesUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(GRACE_MILLIS);
+  }
+
+  /**
+   * Whether stalls hold up the line. Those in it may be the same, and would each take their time.
+   */
   synchronized boolean haveStalled() {
-    return System.nanoTime() - stallEndsNanos < 0;
+    long now = System.nanoTime();
+    return now - stallEndsNanos < 0 && now - movesUntilNanos >= 0;
   }
 
   synchronized void add(Channel channel) {

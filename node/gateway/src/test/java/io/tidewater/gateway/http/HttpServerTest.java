@@ -179,6 +179,29 @@ class HttpServerTest {
   }
 
   @Test
+  void norForOneThatStallsWhileTheLineMoves() throws Exception {
+    needsTokens = true;
+    start();
+    String signed =
+        post("/enqueue", "x".repeat(BUFFER_BYTES / 8)).replace("Host:", "Signed: valid\r\nHost:");
+    connect().send(signed.substring(0, 10_000));
+    List<Future<RawHttp.Reply>> replies = new ArrayList<>();
+    for (int i = 0; i < 36; i++) {
+      replies.add(threads.submit(() -> connect().send(signed).reply()));
+    }
+    var _ =
+        threads.submit(() -> {
+          while (true) {
+            Thread.sleep(250);
+            calls.take().answer("ok");
+          }
+        });
+    for (Future<RawHttp.Reply> reply : replies) {
+      assertThat(reply.get().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void manySendersThatStallHoldUpNoLargeRequest() throws Exception {
     start();
     stall("/echo", "", 8);
@@ -471,6 +494,9 @@ class HttpServerTest {
 
       @Override
       public CompletableFuture<Response> answer(Request request) {
+        if ("valid".equals(head.headers().get("Signed"))) {
+          request.vouch();
+        }
         Call call =
             new Call(request, UTF_8.decode(request.body()).toString(), new CompletableFuture<>());
         if (head.uri().equals("/echo")) {
