@@ -202,6 +202,7 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public boolean hasShortLeasesFrom(long hash) {
     return sessions.hasUnknownJobs()
+        || sessions.isAnyLapsing()
         || inFlight.select(
                     out -> {
                       JobRef job = out.job();

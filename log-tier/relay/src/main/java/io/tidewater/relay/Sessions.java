@@ -69,6 +69,12 @@ final class Sessions {
   /** Until then a dispatcher that was written off may start jobs, if it still heard this shard. */
   private long lapsesAtMillis = Long.MIN_VALUE;
 
+  /**
+   * Those stay in the log until then, so that a successor waits too. Their epochs are new, so it
+   * adopts none of their jobs.
+   */
+  private final Map<Integer, Changes.Holder> lapsing = new TreeMap<>();
+
   private final ArrayDeque<Runnable> awaitingLapse = new ArrayDeque<>();
   private int rounds;
   private boolean changed;
@@ -127,7 +133,12 @@ final class Sessions {
         return false;
       }
     }
-    return oldLists.isEmpty() && awaitingLapse.isEmpty();
+    return oldLists.isEmpty() && !isAnyLapsing();
+  }
+
+  /** Whether a dispatcher that has been written off may still start jobs. */
+  boolean isAnyLapsing() {
+    return !lapsing.isEmpty();
   }
 
   /** Runs the action once no dispatcher can start a job that has left the shard by now. */
@@ -140,7 +151,7 @@ final class Sessions {
           }
         };
     all().forEach(session -> session.drops().await(countDown, now()));
-    if (now() < lapsesAtMillis) {
+    if (isAnyLapsing()) {
       awaitingLapse.add(countDown);
     } else {
       countDown.run();
@@ -263,7 +274,11 @@ final class Sessions {
         changed = true;
       }
     }
-    while (now >= lapsesAtMillis && !awaitingLapse.isEmpty()) {
+    if (isAnyLapsing() && now >= lapsesAtMillis) {
+      lapsing.clear();
+      recordHolders();
+    }
+    while (!isAnyLapsing() && !awaitingLapse.isEmpty()) {
       awaitingLapse.remove().run();
     }
     if (!writtenOffAtMillis.isEmpty()) {
@@ -297,6 +312,7 @@ final class Sessions {
     standings.remove(session.node());
     if (session.mayHoldJobs() || session.drops().areOwed()) {
       lapsesAtMillis = now() + Drops.LAPSE_MILLIS;
+      lapsing.put(session.node(), new Changes.Holder(session.node(), nextRound()));
       awaitingLapse.addAll(session.drops().takeWaiters());
       doubtOlderJobs();
     }
@@ -306,8 +322,9 @@ final class Sessions {
   }
 
   private void recordHolders() {
-    leader.recordHolders(
-        new Changes.Holders(ALL_QUEUES, byNode.values().stream().map(Session::holder).toList()));
+    Map<Integer, Changes.Holder> holders = new TreeMap<>(lapsing);
+    byNode.forEach((node, session) -> holders.put(node, session.holder()));
+    leader.recordHolders(new Changes.Holders(ALL_QUEUES, List.copyOf(holders.values())));
   }
 
   private long now() {

@@ -4,6 +4,7 @@ import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.LogTier;
 import io.tidewater.log.ballast.Ballast;
+import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
@@ -26,6 +27,8 @@ final class RelayNode implements Program {
   /** For about 20 types a shard. */
   private static final long LANE_BYTES = 30_000;
 
+  final List<ShardLeader.Listener> attached = new ArrayList<>();
+
   private final Consensus consensus;
   private final LogTier log;
   private final RelayTier relays;
@@ -37,7 +40,7 @@ final class RelayNode implements Program {
     Platform platform = ballast.platform();
     consensus = new Consensus(platform, LogTier.walBytesFor(QUOTA_BYTES));
     relays = new RelayTier(platform, LANE_BYTES);
-    log = new LogTier(platform, consensus, ballast, QUOTA_BYTES, LOG_MEMORY_BYTES, relays::attach);
+    log = new LogTier(platform, consensus, ballast, QUOTA_BYTES, LOG_MEMORY_BYTES, this::attach);
     log.topologyChanged(topology);
     relays.topologyChanged(topology);
     for (ClusterMap.Shard shard : topology.map().shards()) {
@@ -47,6 +50,11 @@ final class RelayNode implements Program {
       group.placedOn(shard.replicas());
       groups.add(group);
     }
+  }
+
+  private ShardLeader.Listener attach(ShardLeader leader) {
+    attached.add(relays.attach(leader));
+    return attached.getLast();
   }
 
   boolean leadsAll() {

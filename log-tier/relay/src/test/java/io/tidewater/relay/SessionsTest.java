@@ -77,6 +77,19 @@ class SessionsTest {
   }
 
   @Test
+  void aSplitWaitsUntilADispatcherThatWasWrittenOffCanStartNothing() {
+    rig.enqueue(MAIL, 0);
+    rig.world.runFor(100);
+    rig.ask(rig.first, dispatcher -> dispatcher.pull(List.of(MAIL)));
+    rig.first.pause();
+    rig.world.await("it is written off", standby::hasOpenRound, 5_000);
+    assertThat(rig.node.program().attached).anyMatch(relay -> relay.hasShortLeasesFrom(0));
+
+    rig.world.runFor(1_000);
+    assertThat(rig.node.program().attached).noneMatch(relay -> relay.hasShortLeasesFrom(0));
+  }
+
+  @Test
   void aNewLeaderRelaysNoJobThatADispatcherStillHolds() {
     enqueue(0, 10);
     rig.world.runFor(100);

@@ -18,6 +18,7 @@ import io.tidewater.protocol.message.WorkerRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,13 +115,42 @@ class RemovedJobTest {
     assertNoJobAt(dispatcher);
   }
 
+  @Test
+  void norIfItsShardLosesItsLeaderJustAfterGivingUpOnTheDispatcher() {
+    IntStream.rangeClosed(4, 5).forEach(cluster::start);
+    cluster.world.runFor(30_000);
+    List<Integer> ranked = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1);
+    dispatcher = ranked.getFirst();
+    String id =
+        idIn(shard ->
+            !shard.replicas().contains(dispatcher) && shard.preferredLeader() != ranked.get(1));
+    cluster.enqueue(id);
+    releaseIntoBuffer(id);
+    silenceDispatcher();
+    for (int tries = 0;
+        cluster.lookUp(id).getFirst().state() == JobView.State.DISPATCHED;
+        tries++) {
+      assertThat(tries).isLessThan(500);
+      cluster.world.runFor(10);
+    }
+    cluster.hosts.forEach(host -> cluster.world.network().cutOneWay(host.id(), dispatcher));
+    cluster.host(shardOf(id).preferredLeader()).crash();
+
+    cluster.cancel(SmallCluster.QUEUE, id);
+
+    assertNoJobAt(dispatcher);
+  }
+
+  private void silenceDispatcher() {
+    cluster.hosts.forEach(host -> cluster.world.network().cutOneWay(dispatcher, host.id()));
+  }
+
   /** The first dispatcher has the job too. It hears the shard until that gives up on it. */
   private LeaseToken leaseAtStandby() {
     String id = idLedByDispatcher(false);
     cluster.enqueue(id);
     releaseIntoBuffer(id);
-    IntStream.rangeClosed(1, 3)
-        .forEach(node -> cluster.world.network().cutOneWay(dispatcher, node));
+    silenceDispatcher();
     int standby = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).get(1);
     var poll = new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 8_000, 60_000);
     return ((WorkerReply.Deliveries) cluster.ask(standby, poll)).jobs().getFirst().lease();
@@ -182,9 +212,13 @@ class RemovedJobTest {
   }
 
   private String idLedByDispatcher(boolean leads) {
+    return idIn(shard -> (shard.preferredLeader() == dispatcher) == leads);
+  }
+
+  private String idIn(Predicate<ClusterMap.Shard> shards) {
     return IntStream.range(0, 100)
         .mapToObj(i -> "job" + i)
-        .filter(id -> (shardOf(id).preferredLeader() == dispatcher) == leads)
+        .filter(id -> shards.test(shardOf(id)))
         .findFirst()
         .orElseThrow();
   }
