@@ -2,7 +2,7 @@
 
 **Found by** `chaos`, whose check of attempts has to accept either answer here.
 
-**How it shows.** A lease expires while another from the same address has been out for over a second. It costs no attempt, though the poller may be alive. That can happen eight times running, so the job runs more often than its policy allows.
+**How it shows.** A lease expires while another from the same address has been out for over a second. It costs no attempt, though the poller may be alive. So the job runs more often than its policy allows.
 
 **Cause.** At that moment a crash of both jobs and a hang of one look the same. A later poll proves nothing, as it may come from a restarted process.
 
@@ -10,5 +10,8 @@
 
 No rule can do both. In the test, the dispatcher hears two polls and then nothing. It hears just the same if the long job kills the process, and then the other must not be charged.
 Only the long lease's next report tells them apart, by when the spared job has run again. A poller that gives each process a name and renews its leases is not affected, as its leases expire only when it dies.
+
+**Mended in part.** One long lease used to spare a job eight times running. But a run can crash its process only once, so a job is now spared at most once for each lease that stays open beside it.
+The count starts again when one of those ends, or another job is spared there. `CrashSuspectsTest.eachLongJobSparesItOnlyOnce` failed before.
 
 **Test.** `CrashSuspectsTest.aJobThatHangsBesideALongOneAtItsAddressIsCharged`, expected to fail.

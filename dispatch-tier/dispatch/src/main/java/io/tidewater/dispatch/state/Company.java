@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -34,6 +35,12 @@ public final class Company {
   private long lastLossAt = Nanos.NEVER;
   private long lastSharedLossAt = Nanos.NEVER;
 
+  /** The job that was last spared for leases that are all still open, and how often in a row. */
+  private @Nullable JobKey spared;
+
+  private int timesSpared;
+  private long sparedAt = Nanos.NEVER;
+
   public Company(boolean mayBeFleet) {
     this.mayBeFleet = mayBeFleet;
   }
@@ -44,6 +51,9 @@ public final class Company {
 
   void count(Lease lease, int change) {
     count(leases, lease, change);
+    if (change < 0 && lease.startedAt() < sparedAt && !lease.key().equals(spared)) {
+      spared = null;
+    }
     if (lease.isSuspect()) {
       count(suspects, lease, change);
     }
@@ -114,6 +124,21 @@ public final class Company {
     }
     // In a fleet some short job is always open, which says nothing of a crash.
     long silence = mayBeFleet ? lease.tellingSilence() : 0;
-    return now - leases.getFirst().startedAt() >= silence ? Loss.SHARED : Loss.NOT_YET_KNOWN;
+    if (now - leases.getFirst().startedAt() < silence) {
+      return Loss.NOT_YET_KNOWN;
+    }
+    return trySpare(lease.key(), lostAt) ? Loss.SHARED : Loss.OWN;
+  }
+
+  /** A run can crash its process only once, so each open lease explains one loss at most. */
+  private boolean trySpare(JobKey job, long lostAt) {
+    int times = job.equals(spared) ? timesSpared : 0;
+    if (times >= leases.size()) {
+      return false;
+    }
+    spared = job;
+    timesSpared = times + 1;
+    sparedAt = lostAt;
+    return true;
   }
 }

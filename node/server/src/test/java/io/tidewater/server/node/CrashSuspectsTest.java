@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -303,8 +304,36 @@ class CrashSuspectsTest {
     assertThat(stateOf("hangs")).isEqualTo(JobView.State.DEAD);
   }
 
+  @ParameterizedTest(name = "{0} of them")
+  @ValueSource(ints = {1, 2})
+  void eachLongJobSparesItOnlyOnce(int longJobs) {
+    cluster.enqueue("hangs");
+    Connection link = connect(new ArrayList<>());
+    for (int i = 0; i < longJobs; i++) {
+      cluster.enqueue("long" + i, "b", 1);
+      link.send(poll(1, List.of("b"), 600_000));
+      cluster.world.runFor(STEP_MILLIS);
+    }
+    for (int losses = 1; losses <= longJobs + 1; losses++) {
+      link.send(poll(1, List.of("a"), LEASE_MILLIS));
+      cluster.world.runFor(2 * LEASE_MILLIS);
+
+      assertThat(stateOf("hangs") == JobView.State.DEAD).isEqualTo(losses > longJobs);
+    }
+  }
+
   @Test
   void aPollersJobIsNotChargedForOneThatCameFromAnotherDispatcher() {
+    assertSparedBesideAnotherDispatchersJob(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "poller-without-header", withExceptions = AssertionError.class)
+  void norIfThePollerDoesNotSayHowManyQueuesItHas() {
+    assertSparedBesideAnotherDispatchersJob(null);
+  }
+
+  private void assertSparedBesideAnotherDispatchersJob(@Nullable Integer queues) {
     Topology topology = cluster.node(1).topology();
     ToIntFunction<String> dispatcher = queue -> topology.dispatchersOf(queue, 1).getFirst();
     String elsewhere =
@@ -316,7 +345,7 @@ class CrashSuspectsTest {
     cluster.enqueue("good");
     cluster.enqueue(new NewJob("poison", elsewhere, "a", 0, 0, Map.of(), new byte[1]));
     for (String queue : List.of(SmallCluster.QUEUE, elsewhere)) {
-      WorkerTag tag = WorkerTag.ofPoller(queue, "process", "host", 1).withQueues(2);
+      WorkerTag tag = WorkerTag.ofPoller(queue, "process", "host", 1).withQueues(queues);
       cluster.ask(
           dispatcher.applyAsInt(queue),
           new WorkerRequest.Poll(1, queue, List.of(), 1, 1_000, LEASE_MILLIS, false, 0, tag));
