@@ -30,6 +30,11 @@ public record Epoch(int shard, long term, long number, @Extension(105) @Nullable
         : new Epoch(shard, term, number, other.roundOrZero() + 1);
   }
 
+  /** Null comes before any. */
+  public static boolean isLater(@Nullable Epoch one, @Nullable Epoch other) {
+    return one != null && (other == null || one.compareTo(other) > 0);
+  }
+
   public boolean precedesAnyStandIn() {
     return round == null;
   }

@@ -1,6 +1,9 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.message.LimitMessage.Raise;
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one shard knows of how long a queue's limited leases may last, in every shard. No lease is
@@ -9,17 +12,44 @@ import java.util.List;
  *
  * @param gaps hashes that were left out when it last rose, since their shards were silent
  * @param gapsUntilMillis the earlier horizon that still holds for those
+ * @param loweredIn the review that last lowered it. From cluster format 4
+ * @param slowStarts likewise
  */
-public record Horizon(long untilMillis, List<Hashes> gaps, long gapsUntilMillis) {
-  public static final Horizon NONE = new Horizon(0, List.of(), 0);
+public record Horizon(
+    long untilMillis,
+    List<Hashes> gaps,
+    long gapsUntilMillis,
+    @Extension(273) @Nullable Epoch loweredIn,
+    @Extension(276) @Nullable SlowStarts slowStarts) {
+  public static final Horizon NONE = new Horizon(0, List.of(), 0, null, null);
+
+  /** An issuer expects to find its starts here for as long as they bind by its own clock. */
+  private static final long STARTS_KEPT_MILLIS = 10_000;
 
   /** When the last lease in these ranges ends. */
   public long endIn(List<Hashes> ranges) {
     return gaps.containsAll(ranges) ? gapsUntilMillis : untilMillis;
   }
 
-  /** Raised for all hashes but these. */
-  public Horizon raisedTo(long millis, List<Hashes> except) {
-    return new Horizon(Math.max(untilMillis, millis), except, except.isEmpty() ? 0 : endIn(except));
+  /** The first raise after a review takes its place, and may be lower. */
+  public Horizon after(Raise raise, long nowMillis) {
+    boolean lowers = Epoch.isLater(raise.review(), loweredIn);
+    return new Horizon(
+        Math.max(lowers ? 0 : untilMillis, raise.untilMillis()),
+        raise.except(),
+        raise.except().isEmpty() ? 0 : endIn(raise.except()),
+        lowers ? raise.review() : loweredIn,
+        starts().and(raise.starts().starts()).bindingAt(nowMillis - STARTS_KEPT_MILLIS).orNull());
+  }
+
+  public SlowStarts starts() {
+    return SlowStarts.orNone(slowStarts);
+  }
+
+  public boolean includes(Raise raise, long nowMillis) {
+    return untilMillis >= raise.untilMillis()
+        && gaps.equals(raise.except())
+        && !Epoch.isLater(raise.review(), loweredIn)
+        && raise.starts().bindingAt(nowMillis).starts().stream().allMatch(starts()::covers);
   }
 }

@@ -38,10 +38,8 @@ final class IssuerHost implements Issuer.Host, Network {
   public void send(int to, Message message) {
     if (message instanceof LimitMessage.CountLeases ask) {
       Horizon horizon =
-          ask.raise() == null
-              ? Horizon.NONE
-              : Horizon.NONE.raisedTo(ask.raise().untilMillis(), ask.raise().except());
-      var none = new LimitMessage.Count(new Hashes(0, Long.MAX_VALUE), Map.of(), horizon);
+          ask.raise() == null ? Horizon.NONE : Horizon.NONE.after(ask.raise(), rig.wallMillis());
+      var none = new LimitMessage.Count(new Hashes(0, Long.MAX_VALUE), Map.of(), horizon, null);
       afterCommit(() ->
           issuer.receive(
               NODE, new LimitMessage.LeasesCounted(1, ask.queue(), ask.epoch(), 1, none)));

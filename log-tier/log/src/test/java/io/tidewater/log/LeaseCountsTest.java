@@ -49,7 +49,9 @@ class LeaseCountsTest {
         .execute(node -> {
           long term = Objects.requireNonNull(node.leader).term();
           node.log.receive(
-              2, new LimitMessage.CountLeases(1, "q", new Epoch(1, term, 1, null), term, 0, null));
+              2,
+              new LimitMessage.CountLeases(
+                  1, "q", new Epoch(1, term, 1, null), term, 0, null, null));
         });
     cluster.world.await("the count", () -> !counts.isEmpty(), 1_000);
 

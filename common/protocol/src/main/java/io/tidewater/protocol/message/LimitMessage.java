@@ -4,6 +4,8 @@ import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.SlowStarts;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,15 @@ public sealed interface LimitMessage extends Message {
 
   /** A request that goes unanswered this long is sent to every replica of its shard. */
   long RESEND_MILLIS = 200;
+
+  /** A dispatcher uses its starts only for this long after it has heard from the issuer. */
+  long STARTS_LAST_MILLIS = 4 * ASK_MILLIS;
+
+  /** Nor for longer than this after it made its request, as the answer may be a late repeat. */
+  long STARTS_LAST_MILLIS_MAX = 1_000;
+
+  /** A horizon that is further ahead than this is reviewed, as its lease may have ended. */
+  long FAR_MILLIS = 45_000;
 
   String queue();
 
@@ -63,15 +74,35 @@ public sealed interface LimitMessage extends Message {
    * for one term, since only that term's leader knows which they were.
    *
    * @param raise only for a shard that has been counted in this epoch
+   * @param review likewise: it is to lower its own horizon to what its leases need. Reviews are
+   *     numbered among the epochs
    */
   @Tag(192)
   record CountLeases(
-      int shard, String queue, Epoch epoch, long term, long mapVersion, @Nullable Raise raise)
+      int shard,
+      String queue,
+      Epoch epoch,
+      long term,
+      long mapVersion,
+      @Nullable Raise raise,
+      @Extension(270) @Nullable Epoch review)
       implements ToLeader {}
 
-  /** A later {@link Horizon}, for all hashes but these. */
-  record Raise(long untilMillis, List<Hashes> except) {
-    public static final Raise NONE = new Raise(0, List.of());
+  /**
+   * A later {@link Horizon}, for all hashes but these.
+   *
+   * @param review the last that every shard has answered, since when none needs more than this
+   */
+  record Raise(
+      long untilMillis,
+      List<Hashes> except,
+      @Extension(271) @Nullable Epoch review,
+      @Extension(277) @Nullable SlowStarts slowStarts) {
+    public static final Raise NONE = new Raise(0, List.of(), null, null);
+
+    public SlowStarts starts() {
+      return SlowStarts.orNone(slowStarts);
+    }
   }
 
   /** Answers a {@link CountLeases}, with no count if that was for another term. */
@@ -93,19 +124,33 @@ public sealed interface LimitMessage extends Message {
     }
   }
 
-  /** From a shard to the issuer: it would like to record limited leases that last until then. */
+  /**
+   * From a shard to the issuer: it would like to record limited leases that last until then.
+   *
+   * @param untilMillis 0 asks for a review instead
+   */
   @Tag(195)
   record HorizonWanted(
       int shard, String queue, boolean standIn, int asker, Hashes hashes, long untilMillis)
       implements ToLeader {}
 
+  /** It is void at a shard that has answered a review after {@code asOf}. */
   @Tag(196)
-  record HorizonGranted(int shard, String queue, long untilMillis) implements ToLeader {}
+  record HorizonGranted(
+      int shard, String queue, long untilMillis, @Extension(274) @Nullable Epoch asOf)
+      implements ToLeader {}
 
   /**
    * The leases, by type, that were open in a range of hashes when the epoch began and still are.
    */
-  record Count(Hashes hashes, Map<String, Integer> open, Horizon horizon) {}
+  record Count(
+      Hashes hashes,
+      Map<String, Integer> open,
+      Horizon horizon,
+      @Extension(272) @Nullable Reviewed reviewed) {}
+
+  /** A shard's own horizon, some time after its last review. */
+  record Reviewed(Epoch review, long allowedUntilMillis) {}
 
   /**
    * A dispatcher's use of one limit.

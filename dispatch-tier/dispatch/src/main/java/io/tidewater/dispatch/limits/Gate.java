@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.LimitMessage.Permit;
 import io.tidewater.protocol.message.LimitMessage.Want;
 import java.util.Comparator;
@@ -19,6 +20,10 @@ final class Gate {
 
   /** Permits are kept between jobs that come this often, which then start at once. */
   private static final long LINGER = SECONDS.toNanos(1);
+
+  private static final long STARTS_LAST = MILLISECONDS.toNanos(LimitMessage.STARTS_LAST_MILLIS);
+  private static final long STARTS_LAST_MAX =
+      MILLISECONDS.toNanos(LimitMessage.STARTS_LAST_MILLIS_MAX);
 
   private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -38,6 +43,7 @@ final class Gate {
   // Starts outlast one request, so that there are some while it is on its way.
   private int olderStarts;
   private int newerStarts;
+  private long startsLapseAt = NEVER;
   private long lastStartAt = NEVER;
   private long usedAt = NEVER;
 
@@ -95,7 +101,7 @@ final class Gate {
   }
 
   boolean isOpen(long now) {
-    return !isFull() && freeStarts() > 0 && !isTooSoon(now);
+    return !isFull() && freeStarts(now) > 0 && !isTooSoon(now);
   }
 
   void await(Throttle member) {
@@ -130,7 +136,7 @@ final class Gate {
    * Offers as many of the waiting types as could start a job, those that have gone longest without.
    */
   void wake(long now) {
-    int room = isTooSoon(now) ? 0 : Math.min(freeSlots(), freeStarts());
+    int room = isTooSoon(now) ? 0 : Math.min(freeSlots(), freeStarts(now));
     for (var each = waiting.iterator(); room > 0 && each.hasNext(); ) {
       Throttle member = each.next();
       if (member.isOpen(now)) {
@@ -148,7 +154,8 @@ final class Gate {
   }
 
   /** Returns true if that frees slots, which another dispatcher may be waiting for. */
-  boolean grant(Permit permit) {
+  boolean grant(Permit permit, long askedAt, long now) {
+    startsLapseAt = Math.min(now + STARTS_LAST, askedAt + STARTS_LAST_MAX);
     int held = Math.max(running, runningMax);
     runningMax = permit.runningMax();
     newerStarts += permit.starts();
@@ -193,7 +200,10 @@ final class Gate {
     return limitsConcurrency() ? Math.min(runningMax, concurrency) - running : Integer.MAX_VALUE;
   }
 
-  private int freeStarts() {
-    return interval > 0 ? olderStarts + newerStarts : Integer.MAX_VALUE;
+  private int freeStarts(long now) {
+    if (interval == 0) {
+      return Integer.MAX_VALUE;
+    }
+    return now < startsLapseAt ? olderStarts + newerStarts : 0;
   }
 }

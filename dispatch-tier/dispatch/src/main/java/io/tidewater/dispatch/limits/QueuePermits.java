@@ -192,7 +192,7 @@ final class QueuePermits {
     }
     for (int i = 0; i < answered.gates().size(); i++) {
       Gate gate = answered.gates().get(i);
-      if (gate.grant(granted.permits().get(i))) {
+      if (gate.grant(granted.permits().get(i), answered.madeAt(), now)) {
         askSoon();
       }
       gate.wake(now);

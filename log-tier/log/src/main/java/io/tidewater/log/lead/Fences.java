@@ -2,6 +2,7 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.platform.Network;
+import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.message.IssuerSearch;
 import io.tidewater.protocol.message.LimitMessage;
@@ -13,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,10 @@ final class Fences {
   private final Map<String, Fence> written = new HashMap<>();
 
   private final Map<String, Wish> wishes = new LinkedHashMap<>();
+
+  /** The latest end that a lease has been allowed since its queue's last review began. */
+  private final Map<String, Long> latestEnds = new HashMap<>();
+
   private long tidiedAtMillis;
 
   Fences(ShardLeader leader, Network network) {
@@ -78,7 +85,32 @@ final class Fences {
       wish.neededAtMillis = now();
       askIfDue(queue, wish);
     }
+    if (endMillis <= allowedMillis) {
+      latestEnds.merge(queue, endMillis, Math::max);
+    }
     return endMillis <= allowedMillis;
+  }
+
+  /**
+   * Tells until when this shard needs its horizon.
+   *
+   * @param recorded finds the last end of the leases that have been proposed by then
+   */
+  void findNeed(String queue, Consumer<LongConsumer> recorded, LongConsumer done) {
+    Long latestEnd = latestEnds.remove(queue);
+    long inUseMillis =
+        Math.max(
+            leader.clock.wallMillis() + LimitMessage.FAR_MILLIS,
+            latestEnd == null ? 0 : latestEnd + 3 * AHEAD_MILLIS);
+    Fence fence = of(queue);
+    if (fence == null || fence.allowedUntilMillis() <= inUseMillis) {
+      done.accept(Long.MAX_VALUE);
+      return;
+    }
+    recorded.accept(lastEnd -> {
+      long meanwhile = latestEnds.getOrDefault(queue, leader.clock.wallMillis());
+      done.accept(Math.max(lastEnd, meanwhile) + AHEAD_MILLIS);
+    });
   }
 
   /** Runs the action when the horizon has risen, or in a moment if it has not. */
@@ -95,7 +127,10 @@ final class Fences {
   void receive(HorizonGranted granted) {
     Fence fence = of(granted.queue());
     Wish wish = wishes.get(granted.queue());
-    if (fence != null && wish != null && granted.untilMillis() > fence.allowedUntilMillis()) {
+    if (fence != null
+        && wish != null
+        && !Epoch.isLater(fence.reviewedIn(), granted.asOf())
+        && granted.untilMillis() > fence.allowedUntilMillis()) {
       put(fence.allowing(granted.untilMillis(), leader.clock.wallMillis()));
       wishes.remove(granted.queue());
       wish.wake();
@@ -112,24 +147,41 @@ final class Fences {
     if (now() - tidiedAtMillis >= TIDY_EVERY_MILLIS) {
       tidiedAtMillis = now();
       written.values().removeIf(fence -> fence.mayBeForgotten(leader.clock.wallMillis()));
+      latestEnds.values().removeIf(end -> end < leader.clock.wallMillis());
+      askForReviews();
+    }
+  }
+
+  /** An idle queue has no issuer that could think of it. */
+  private void askForReviews() {
+    for (Fence fence : leader.store.fences().all()) {
+      if (fence.horizon().untilMillis() > leader.clock.wallMillis() + LimitMessage.FAR_MILLIS
+          && leader.topology().map().hasFormat(4)) {
+        ask(fence.queue(), 0, 0);
+      }
     }
   }
 
   private void askIfDue(String queue, Wish wish) {
+    if (now() >= wish.askAtMillis) {
+      wish.askAtMillis = now() + LimitMessage.ASK_MILLIS;
+      wish.wake();
+      ask(queue, wish.untilMillis, now() - wish.sinceMillis);
+    }
+  }
+
+  private void ask(String queue, long untilMillis, long silentMillis) {
     var range = leader.proposals.range();
-    if (now() < wish.askAtMillis || range == null) {
+    if (range == null) {
       return;
     }
-    wish.askAtMillis = now() + LimitMessage.ASK_MILLIS;
-    wish.wake();
     Fence fence = of(queue);
     var hashes = new Hashes(range.firstHash(), range.lastHash());
     int lastIssuer = fence == null ? 0 : fence.epoch().shard();
-    IssuerSearch.shardsToAsk(leader.topology(), queue, lastIssuer, now() - wish.sinceMillis)
+    IssuerSearch.shardsToAsk(leader.topology(), queue, lastIssuer, silentMillis)
         .forEach((shard, standIn) -> {
           var wanted =
-              new HorizonWanted(
-                  shard.id(), queue, standIn, leader.shard(), hashes, wish.untilMillis);
+              new HorizonWanted(shard.id(), queue, standIn, leader.shard(), hashes, untilMillis);
           shard.replicas().forEach(node -> network.send(node, wanted));
         });
   }

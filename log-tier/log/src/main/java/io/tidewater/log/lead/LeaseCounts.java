@@ -14,11 +14,16 @@ import io.tidewater.protocol.message.LimitMessage.CountLeases;
 import io.tidewater.protocol.message.LimitMessage.CountRefused;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.Raise;
+import io.tidewater.protocol.message.LimitMessage.Reviewed;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +49,9 @@ final class LeaseCounts {
     /** As committed. */
     Horizon horizon = Horizon.NONE;
 
+    /** Likewise. */
+    @Nullable Reviewed reviewed;
+
     long usedAtMillis;
 
     Watch(Epoch epoch) {
@@ -55,6 +63,7 @@ final class LeaseCounts {
 
   private final ShardLeader leader;
   private final Network network;
+  private final Set<String> underReview = new HashSet<>();
 
   /** The one that has been idle longest comes first. */
   private final LinkedHashMap<String, Watch> watches = new LinkedHashMap<>();
@@ -108,7 +117,11 @@ final class LeaseCounts {
     log(
         fenceOf(queue, epoch).in(epoch, leader.clock.wallMillis()),
         watch,
-        () -> list(queue, watch, () -> count(issuer, queue, watch)));
+        () ->
+            list(
+                queue,
+                job -> watch.open.put(job.sequence(), job.statusOrInitial().leaseId()),
+                () -> count(issuer, queue, watch)));
   }
 
   private void raiseAndCount(int issuer, CountLeases request, Watch watch) {
@@ -124,12 +137,34 @@ final class LeaseCounts {
     Horizon raised =
         raise == null || raise.equals(Raise.NONE)
             ? fence.horizon()
-            : fence.horizon().raisedTo(raise.untilMillis(), raise.except());
+            : fence.horizon().after(raise, leader.clock.wallMillis());
     if (raised.equals(fence.horizon())) {
       answer.run();
     } else {
       log(fence.with(raised), watch, answer);
     }
+    Epoch review = request.review();
+    if (review != null && Epoch.isLater(review, fence.reviewedIn()) && underReview.add(queue)) {
+      leader.fences.findNeed(
+          queue,
+          done -> findLastEnd(queue, done),
+          needMillis -> {
+            underReview.remove(queue);
+            if (watches.get(queue) == watch) {
+              log(fenceOf(queue, watch.epoch).reviewed(review, needMillis), watch, answer);
+            }
+          });
+    }
+  }
+
+  private void findLastEnd(String queue, LongConsumer done) {
+    long[] last = {0};
+    Runnable listed =
+        () ->
+            done.accept(
+                kept.of(queue).mapToLong(Fence.KeptSlot::untilMillis).reduce(last[0], Math::max));
+    leader.afterCommit(
+        () -> list(queue, job -> last[0] = Math.max(last[0], job.atMillis()), listed));
   }
 
   private Fence fenceOf(String queue, Epoch epoch) {
@@ -141,6 +176,8 @@ final class LeaseCounts {
     leader.fences.put(fence);
     leader.afterCommit(() -> {
       watch.horizon = fence.horizon();
+      Epoch review = fence.reviewedIn();
+      watch.reviewed = review == null ? null : new Reviewed(review, fence.allowedUntilMillis());
       committed.run();
     });
   }
@@ -163,25 +200,32 @@ final class LeaseCounts {
     return true;
   }
 
-  private void list(String queue, Watch watch, Runnable done) {
+  /** Visits the queue's jobs that are leased under a concurrency. */
+  private void list(String queue, Consumer<JobRef> visitor, Runnable done) {
     Map<TypeName, Boolean> limited = new HashMap<>();
     Predicate<TypeName> counts =
         name ->
             name.queue().equals(queue)
                 && limited.computeIfAbsent(
                     name, _ -> leader.topology().hasConcurrencyLimit(queue, name.type()));
-    leader.store.forEachResident(job -> note(watch, job, counts));
+    Consumer<JobRef> note =
+        job -> {
+          if (job.state() == Status.State.LEASED && counts.test(job.name())) {
+            visitor.accept(job);
+          }
+        };
+    leader.store.forEachResident(note);
     long[] coldLeases = {0};
     leader.store.forEachColdType((name, tally) ->
         coldLeases[0] += tally.leased() > 0 && counts.test(name) ? tally.leased() : 0);
     if (coldLeases[0] == 0 && leader.store.listsAllColdTypes()) {
       done.run();
     } else {
-      listCold(watch, 0, counts, done);
+      listCold(0, note, done);
     }
   }
 
-  private void listCold(Watch watch, long from, Predicate<TypeName> counts, Runnable done) {
+  private void listCold(long from, Consumer<JobRef> note, Runnable done) {
     long[] jobs =
         new Sequences(leader.store)
             .list(Sequences.Kind.MAYBE_LEASED, from, Long.MAX_VALUE, JOBS_PER_READ);
@@ -191,19 +235,13 @@ final class LeaseCounts {
         .find(
             jobs,
             found -> {
-              found.values().forEach(job -> note(watch, job, counts));
+              found.values().forEach(note);
               if (jobs.length < JOBS_PER_READ) {
                 done.run();
               } else {
-                listCold(watch, jobs[jobs.length - 1] + 1, counts, done);
+                listCold(jobs[jobs.length - 1] + 1, note, done);
               }
             });
-  }
-
-  private static void note(Watch watch, JobRef job, Predicate<TypeName> counts) {
-    if (job.state() == Status.State.LEASED && counts.test(job.name())) {
-      watch.open.put(job.sequence(), job.statusOrInitial().leaseId());
-    }
   }
 
   private void count(int issuer, String queue, Watch watch) {
@@ -233,7 +271,11 @@ final class LeaseCounts {
                   });
               kept.of(queue).forEach(slot -> open.merge(slot.type(), slot.leases(), Integer::sum));
               var count =
-                  new Count(new Hashes(range.firstHash(), range.lastHash()), open, watch.horizon);
+                  new Count(
+                      new Hashes(range.firstHash(), range.lastHash()),
+                      open,
+                      watch.horizon,
+                      watch.reviewed);
               network.send(
                   issuer,
                   new LeasesCounted(leader.shard(), queue, watch.epoch, leader.term(), count));

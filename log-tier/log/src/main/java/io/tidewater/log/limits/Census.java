@@ -6,6 +6,7 @@ import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.SlowStarts;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.IssuerSearch;
@@ -14,10 +15,12 @@ import io.tidewater.protocol.message.LimitMessage.Count;
 import io.tidewater.protocol.message.LimitMessage.CountLeases;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.Raise;
+import io.tidewater.protocol.message.LimitMessage.Reviewed;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,9 @@ final class Census {
 
   /** The latest that most shards have logged. */
   private Raise logged = Raise.NONE;
+
+  /** One that some shard has yet to answer. */
+  private @Nullable Epoch review;
 
   Census(String queue, Epoch epoch, Issuer.Host host, Platform platform) {
     this.queue = queue;
@@ -153,20 +159,87 @@ final class Census {
 
   /** Has the counted shards log a horizon, for their own hashes. */
   void raiseHorizon(long untilMillis) {
+    raise(untilMillis, raise.slowStarts());
+  }
+
+  /** With the horizon. They wait for the last raise, or under load none might ever be logged. */
+  void logStarts(SlowStarts starts) {
+    if (!raise.equals(Raise.NONE) && logged.equals(raise)) {
+      raise(raise.untilMillis(), starts.orNull());
+    }
+  }
+
+  SlowStarts loggedStarts() {
+    return logged.starts();
+  }
+
+  /** What the shards that have been counted knew from earlier epochs. */
+  List<Horizon> inherited() {
+    return answers.values().stream().map(answer -> answer.inherited).toList();
+  }
+
+  private void raise(long untilMillis, @Nullable SlowStarts starts) {
     // A gap that is about to close would only blur what is known of the lasting ones.
     boolean settled =
         gaps.isEmpty() || (hasMost && now() - startedAtMillis >= LimitMessage.RESEND_MILLIS);
-    Raise next = new Raise(untilMillis, gaps);
+    Raise next = new Raise(untilMillis, gaps, raise.review(), starts);
     if (settled && !next.equals(raise)) {
       raise = next;
-      anyOwed = true;
-      answers.forEach((shard, answer) -> {
-        if (answer.count != null && !hasLogged(answer.count)) {
-          send(List.of(answer.leader), shard, answer);
-        }
-      });
-      noteIfLogged();
+      tellShards();
     }
+  }
+
+  private void tellShards() {
+    anyOwed = true;
+    answers.forEach((shard, answer) -> {
+      if (answer.count != null && isBehind(answer.count)) {
+        send(List.of(answer.leader), shard, answer);
+      }
+    });
+    noteIfLogged();
+  }
+
+  /** A review needs every shard's word, but nothing waits for it. */
+  boolean mayReview() {
+    return isComplete() && gaps.isEmpty() && review == null;
+  }
+
+  /** Has each shard lower its own horizon to what its leases need. */
+  void review(Epoch number) {
+    review = number;
+    tellShards();
+  }
+
+  /** The latest of their own horizons, once all shards have answered the review. */
+  OptionalLong reviewedNeed() {
+    return review != null && counts().allMatch(this::isReviewed)
+        ? counts()
+            .map(Count::reviewed)
+            .filter(Objects::nonNull)
+            .mapToLong(Reviewed::allowedUntilMillis)
+            .max()
+        : OptionalLong.empty();
+  }
+
+  /** Ends the review. */
+  void lowerHorizon(long untilMillis) {
+    logged =
+        new Raise(
+            Math.min(logged.untilMillis(), untilMillis),
+            logged.except(),
+            null,
+            logged.slowStarts());
+    raise = new Raise(untilMillis, gaps, review, raise.slowStarts());
+    review = null;
+    tellShards();
+  }
+
+  private boolean isReviewed(Count count) {
+    return review == null || (count.reviewed() != null && count.reviewed().review().equals(review));
+  }
+
+  private boolean isBehind(Count count) {
+    return !hasLogged(count) || !isReviewed(count);
   }
 
   /** Until when most shards know that these hashes may have leases, or 0. */
@@ -182,9 +255,8 @@ final class Census {
   }
 
   private boolean hasLogged(Count count) {
-    Horizon horizon = count.horizon();
     return raise.equals(Raise.NONE)
-        || (horizon.untilMillis() >= raise.untilMillis() && horizon.gaps().equals(raise.except()));
+        || count.horizon().includes(raise, platform.clock().wallMillis());
   }
 
   /** Returns false if the shard has changed so that its count no longer means the same. */
@@ -210,7 +282,7 @@ final class Census {
     // An answer that was overtaken only holds permits back until the next.
     answer.count =
         before != null && before.open().isEmpty()
-            ? new Count(count.hashes(), before.open(), count.horizon())
+            ? new Count(count.hashes(), before.open(), count.horizon(), count.reviewed())
             : count;
     if (before == null) {
       answer.inherited = count.horizon();
@@ -260,7 +332,7 @@ final class Census {
   }
 
   private boolean isOwed(Answer answer) {
-    return answer.count == null ? !gaps.isEmpty() : hasOpen(answer) || !hasLogged(answer.count);
+    return answer.count == null ? !gaps.isEmpty() : hasOpen(answer) || isBehind(answer.count);
   }
 
   private static boolean hasOpen(Answer answer) {
@@ -273,7 +345,8 @@ final class Census {
     answer.awaited = true;
     Raise asked = answer.count == null ? null : raise;
     var request =
-        new CountLeases(shard, queue, epoch, answer.term, host.topology().map().version(), asked);
+        new CountLeases(
+            shard, queue, epoch, answer.term, host.topology().map().version(), asked, review);
     nodes.forEach(node -> platform.network().send(node, request));
   }
 

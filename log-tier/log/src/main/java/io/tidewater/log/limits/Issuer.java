@@ -27,7 +27,7 @@ public final class Issuer {
   /** Long enough for dispatchers to find the other issuer. */
   private static final long YIELD_MILLIS = 2 * IssuerSearch.STAND_IN_MILLIS;
 
-  /** About 16 MB. Past it, a slow rate's first start waits until another's interval has ended. */
+  /** About 30 MB. Past it, a slow rate's first start waits until another's interval has ended. */
   private static final int BUCKETS_MAX = 100_000;
 
   /** The shard's leader. */

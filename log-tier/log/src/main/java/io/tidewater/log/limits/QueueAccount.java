@@ -45,6 +45,9 @@ final class QueueAccount {
   /** A horizon is raised by this much more than was asked, which serves the other shards too. */
   private static final long HORIZON_STEP_MILLIS = 5_000;
 
+  /** Every shard asks for reviews, and one serves them all. */
+  private static final long REVIEW_EVERY_MILLIS = 5_000;
+
   /** One dispatcher's part of one limit. */
   private record Share(int held, int demand, int starts, boolean lacksStarts) {}
 
@@ -72,8 +75,22 @@ final class QueueAccount {
   private final Map<List<Integer>, HorizonWanted> horizonsWanted = new LinkedHashMap<>();
 
   private Census census;
+
+  /** Null until this issuer may hand out starts, and again once another may have. */
+  private @Nullable Succession succession;
+
   private long horizonMillis;
   private long usedAtMillis;
+
+  /** Whether the request at hand would get a slow rate's start, if that were logged. */
+  private boolean awaitsLog;
+
+  private boolean reviewWanted;
+  private long reviewedAtMillis = Long.MIN_VALUE / 2;
+  private @Nullable Epoch lastReview;
+
+  /** The latest horizon that a shard has been given since that review began. */
+  private long grantedMillis;
 
   /**
    * @param epochAfter makes a new epoch that is later than the given one
@@ -119,6 +136,7 @@ final class QueueAccount {
     List<Permit> permits = new ArrayList<>(wanted.wants().size());
     boolean hasConcurrency = false;
     boolean lacksMandate = false;
+    awaitsLog = false;
     for (Want want : wanted.wants()) {
       Limit limit = topology.limitOf(queue, want.limit());
       List<Holder> turns = holdersInTurn(want.limit(), now);
@@ -137,7 +155,11 @@ final class QueueAccount {
           want.limit(), new Share(held, want.demand(), want.keptStarts() + starts, starts == 0));
       permits.add(new Permit(runningMax, starts));
     }
-    boolean counting = lacksMandate || (hasConcurrency && !(current && census.isComplete()));
+    if (awaitsLog && succession != null) {
+      census.logStarts(succession.toLog(platform.clock().wallMillis()));
+    }
+    boolean counting =
+        lacksMandate || awaitsLog || (hasConcurrency && !(current && census.isComplete()));
     holder.answer =
         new PermitsGranted(queue, holder.id, wanted.number(), census.epoch, counting, permits);
     if (!wanted.wants().isEmpty() && !census.ask()) {
@@ -177,7 +199,25 @@ final class QueueAccount {
     if (!census.receive(from, counted)) {
       recount();
     }
+    advanceReview();
     serveHorizons();
+  }
+
+  private void advanceReview() {
+    if (reviewWanted && census.mayReview()) {
+      reviewWanted = false;
+      reviewedAtMillis = platform.clock().monotonicMillis();
+      grantedMillis = 0;
+      lastReview = epochAfter.apply(census.epoch);
+      census.review(lastReview);
+    }
+    census
+        .reviewedNeed()
+        .ifPresent(needMillis -> {
+          long leastMillis = platform.clock().wallMillis() + HORIZON_STEP_MILLIS;
+          horizonMillis = Math.max(leastMillis, Math.max(needMillis, grantedMillis));
+          census.lowerHorizon(horizonMillis);
+        });
   }
 
   void receive(CountRefused refused) {
@@ -188,9 +228,15 @@ final class QueueAccount {
 
   void receive(int from, HorizonWanted wanted, long now) {
     usedAtMillis = now;
-    horizonsWanted.put(List.of(from, wanted.asker()), wanted);
-    serveHorizons();
-    if (!horizonsWanted.isEmpty() && !census.ask()) {
+    boolean asksForReview = wanted.untilMillis() == 0;
+    if (asksForReview) {
+      reviewWanted |= now - reviewedAtMillis >= REVIEW_EVERY_MILLIS;
+      advanceReview();
+    } else {
+      horizonsWanted.put(List.of(from, wanted.asker()), wanted);
+      serveHorizons();
+    }
+    if ((asksForReview || !horizonsWanted.isEmpty()) && !census.ask()) {
       recount();
     }
   }
@@ -205,13 +251,25 @@ final class QueueAccount {
         }
         census.raiseHorizon(horizonMillis);
       }
-      long untilMillis = census.horizonOf(wanted.hashes());
+      // Another shard's long lease is no reason for this one to have a distant horizon.
+      long untilMillis =
+          Math.min(census.horizonOf(wanted.hashes()), wanted.untilMillis() + HORIZON_STEP_MILLIS);
       if (untilMillis >= wanted.untilMillis()) {
         int node = asked.getKey().getFirst();
-        platform.network().send(node, new HorizonGranted(wanted.asker(), queue, untilMillis));
+        grantedMillis = Math.max(grantedMillis, untilMillis);
+        platform
+            .network()
+            .send(node, new HorizonGranted(wanted.asker(), queue, untilMillis, asOf()));
         each.remove();
       }
     }
+  }
+
+  private @Nullable Epoch asOf() {
+    if (!host.topology().map().hasFormat(4)) {
+      return null;
+    }
+    return Epoch.isLater(lastReview, census.epoch) ? lastReview : census.epoch;
   }
 
   int bucketCount() {
@@ -229,6 +287,9 @@ final class QueueAccount {
   }
 
   private void recountAfter(Epoch latest) {
+    if (!latest.equals(census.epoch)) {
+      succession = null;
+    }
     census = new Census(queue, epochAfter.apply(latest), host, platform);
     holders.values().forEach(holder -> holder.shares.clear());
   }
@@ -280,7 +341,13 @@ final class QueueAccount {
   }
 
   private int startsFor(Holder holder, Want want, Limit limit, List<Holder> turns, long now) {
-    if (!buckets.containsKey(want.limit()) && !admitsBucket.test(limit.ratePerSecond())) {
+    double rate = limit.ratePerSecond();
+    long wallMillis = platform.clock().wallMillis();
+    if (succession == null) {
+      succession = new Succession(census.inherited(), wallMillis);
+      buckets.clear();
+    }
+    if (!buckets.containsKey(want.limit()) && !admitsBucket.test(rate)) {
       return 0;
     }
     boolean waits = want.demand() == Want.ALL;
@@ -297,14 +364,19 @@ final class QueueAccount {
         ahead += share.lacksStarts() && !(passed && waits) ? 1 : 0;
       }
     }
-    return buckets
-        .computeIfAbsent(want.limit(), _ -> new StartBucket(now))
-        .take(
-            limit.ratePerSecond(),
-            want.unusedStarts(),
-            handedOut,
-            ahead,
-            want.inUse() ? takers : 0,
-            now);
+    StartBucket bucket = buckets.get(want.limit());
+    if (bucket == null) {
+      bucket = new StartBucket(succession.firstStarts(want.limit(), rate, wallMillis), now);
+      buckets.put(want.limit(), bucket);
+    }
+    boolean unlogged =
+        Succession.isSlow(rate)
+            && host.topology().map().hasFormat(4)
+            && want.inUse()
+            && (want.unusedStarts() > 0 || bucket.hasOneSoon(rate, now))
+            && !succession.isLogged(want.limit(), rate, census.loggedStarts(), wallMillis);
+    awaitsLog |= unlogged;
+    return bucket.take(
+        rate, holder.id, want, handedOut, ahead, want.inUse() && !unlogged ? takers : 0, now);
   }
 }

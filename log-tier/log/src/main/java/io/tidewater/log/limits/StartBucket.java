@@ -1,17 +1,24 @@
 package io.tidewater.log.limits;
 
 import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.LimitMessage.Want;
 
 /** The starts that a rate has earned and no dispatcher holds. */
 final class StartBucket {
   /** Starts that were not asked for are kept this long, which covers a request that is late. */
   private static final long DEPTH_MILLIS = 2 * LimitMessage.ASK_MILLIS;
 
-  private double starts = 1;
+  /** As long as it takes to earn all that a bucket and its dispatchers can have saved up. */
+  static final long SAVINGS_MILLIS = 2 * DEPTH_MILLIS;
+
+  private final StartWindow window = new StartWindow();
+  private double starts;
   private double perMilli;
   private long filledAtMillis;
 
-  StartBucket(long now) {
+  /** {@code starts}: at most 1, and below 0 if the first must wait for longer than its turn. */
+  StartBucket(double starts, long now) {
+    this.starts = starts;
     filledAtMillis = now;
   }
 
@@ -22,21 +29,37 @@ final class StartBucket {
    * @param ahead how many others wait for a start, and are to get one first
    * @param takers how many share what there is
    */
-  int take(double ratePerSecond, int returned, long handedOut, int ahead, int takers, long now) {
+  int take(
+      double ratePerSecond,
+      long holder,
+      Want want,
+      long handedOut,
+      int ahead,
+      int takers,
+      long now) {
+    int returned = want.unusedStarts();
+    window.setRate(ratePerSecond);
+    window.settle(holder, want.keptStarts(), returned, now);
     perMilli = ratePerSecond / 1_000;
     double depth = perMilli * DEPTH_MILLIS;
     double room = 1 + Math.clamp(2 * depth - handedOut, 0, depth);
     starts = Math.min(starts + perMilli * (now - filledAtMillis) + returned, room);
     filledAtMillis = now;
-    int taken =
-        takers == 0 ? 0 : (int) Math.max(0, Math.min(starts - ahead, Math.ceil(depth / takers)));
+    double free = Math.min(starts, (double) window.room(now)) - ahead;
+    int taken = takers == 0 ? 0 : (int) Math.max(0, Math.min(free, Math.ceil(depth / takers)));
     starts -= taken;
+    window.hand(holder, taken, now);
     return taken;
+  }
+
+  boolean hasOneSoon(double ratePerSecond, long now) {
+    return starts + ratePerSecond / 1_000 * (now + DEPTH_MILLIS - filledAtMillis) >= 1;
   }
 
   /** Whether a new bucket would allow no more than this one. */
   boolean mayBeForgotten(long now) {
     return now - filledAtMillis > 10 * DEPTH_MILLIS
-        && starts + perMilli * (now - filledAtMillis) >= 1;
+        && starts + perMilli * (now - filledAtMillis) >= 1
+        && window.isEmpty(now);
   }
 }

@@ -134,6 +134,49 @@ final class LimitFailoverTest {
     assertRateHeld(traffic);
   }
 
+  @Test
+  void aWideQueueKeepsToItsRateAfterAPauseInItsJobs() {
+    SmallCluster cluster = new SmallCluster(1);
+    Traffic traffic = startWide(cluster, 3, RATE_LIMIT);
+    for (int round = 0; round < 6; round++) {
+      for (boolean paused : List.of(true, false)) {
+        var change = new PolicyChange(Policy.EMPTY.withPaused(paused), List.of());
+        cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(QUEUE, "type0"), change));
+        cluster.world.runFor(paused ? 600 : 1_500);
+      }
+    }
+    assertThat(traffic.startMillis).hasSizeGreaterThan(10 * RATE);
+    assertRateHeld(traffic);
+  }
+
+  @ParameterizedTest(name = "{0} types")
+  @ValueSource(ints = {1, 200})
+  void aSlowRateOutlastsARestartOfEveryNode(int types) {
+    SmallCluster cluster = new SmallCluster(1);
+    new Rules(cluster).setPolicy(TypeName.ANY, Policy.EMPTY.withRate(1 / 200.0));
+    for (int type = 0; type < types; type++) {
+      cluster.enqueue("first" + type, "type" + type, 1);
+    }
+    long dueMillis = cluster.world.nowMillis() + 200_000;
+    for (int left = types; left > 0; ) {
+      List<LeaseToken> leases = cluster.lease(List.of(), types, 60_000);
+      assertThat(leases).isNotEmpty();
+      leases.forEach(lease -> cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.COMPLETE)));
+      left -= leases.size();
+    }
+    // Longer than a shard keeps a fence that it has no use for.
+    cluster.world.runFor(150_000);
+    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.forEach(Host::start);
+    cluster.awaitReady();
+    cluster.enqueue("second", "type0", 1);
+
+    while (cluster.lease(0).isEmpty()) {
+      assertThat(cluster.world.nowMillis()).isLessThan(dueMillis + 10_000);
+    }
+    assertThat(cluster.world.nowMillis()).isGreaterThan(dueMillis - 1_000);
+  }
+
   /** With so many workers that every node dispatches, and a backlog that outlasts the test. */
   private static Traffic startWide(SmallCluster cluster, int nodes, Policy policy) {
     IntStream.rangeClosed(4, nodes).forEach(cluster::start);
@@ -236,7 +279,7 @@ final class LimitFailoverTest {
 
   private static void assertRateHeld(Traffic traffic) {
     for (long from = 0; from < traffic.startMillis.getLast(); from += 100) {
-      assertThat(startsIn(traffic, from, from + 1_000)).isLessThanOrEqualTo(RATE * 12 / 10);
+      assertThat(startsIn(traffic, from, from + 1_000)).isLessThanOrEqualTo(RATE);
     }
   }
 

@@ -14,6 +14,7 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.world.Host;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Limits on seven nodes, while some shard has no majority. */
 final class SilentShardLimitTest {
@@ -90,6 +91,29 @@ final class SilentShardLimitTest {
       assertThat(startsInNext(traffic, 1_000)).isLessThanOrEqualTo(52);
     }
     assertThat(startsInNext(traffic, 5_000)).isBetween(225, 252);
+  }
+
+  @Test
+  void aSlowRateIsKeptByAStandInAndAfterIt() {
+    setPolicy("default", "type0", Policy.EMPTY.withRate(1 / 30.0));
+    Traffic traffic = startWithBacklog(0);
+    List<Integer> lost = shardOf("default").replicas().subList(0, 2);
+    for (int round = 0; round < 2; round++) {
+      // The dispatcher remembers the last start too.
+      int dispatcher = topology().dispatchersOf("default", 0).getFirst();
+      cluster.hosts.stream()
+          .filter(host -> host.id() == dispatcher || lost.contains(host.id()))
+          .forEach(Host::powerLoss);
+      cluster.world.runFor(40_000);
+      cluster.hosts.stream().filter(host -> !host.isUp()).forEach(Host::start);
+      cluster.world.runFor(30_000);
+    }
+
+    List<Long> starts = traffic.startMillis;
+    assertThat(starts).hasSizeGreaterThanOrEqualTo(4);
+    for (int i = 1; i < starts.size(); i++) {
+      assertThat(starts.get(i) - starts.get(i - 1)).isGreaterThan(29_900);
+    }
   }
 
   static LongStream seeds() {
@@ -176,7 +200,6 @@ final class SilentShardLimitTest {
   }
 
   @Test
-  @ExpectedToFail(value = "horizon-outlasts-its-lease", withExceptions = AssertionError.class)
   void aLongLeaseThatHasEndedHoldsUpNoOtherShard() {
     limit(SmallCluster.QUEUE, "a", 1);
     cluster.enqueue("long");
@@ -189,6 +212,31 @@ final class SilentShardLimitTest {
     cluster.world.runFor(STALL_MILLIS_MAX);
 
     assertThat(IntStream.range(0, 5)).anyMatch(_ -> !cluster.lease(0).isEmpty());
+  }
+
+  @ParameterizedTest(name = "cancelled: {0}")
+  @ValueSource(booleans = {false, true})
+  void oneThatIsStillOpenKeepsItsSlotThroughReviews(boolean cancelled) {
+    limit(SmallCluster.QUEUE, "a", 1);
+    cluster.enqueue("long");
+    long endMillis = cluster.world.nowMillis() + 200_000;
+    cluster.tellDispatcher(extension(cluster.lease(0).getFirst(), 200_000));
+    if (cancelled) {
+      cluster.cancel(SmallCluster.QUEUE, "long");
+    }
+    cluster.world.runFor(40_000);
+    ids().forEach(cluster::enqueue);
+    // The issuer and the dispatcher forget the lease too.
+    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.forEach(Host::start);
+    cluster.world.runFor(5_000);
+    shardOf("long").replicas().subList(0, 2).forEach(node -> cluster.host(node).powerLoss());
+    cluster.world.runFor(10_000);
+
+    while (cluster.lease(0).isEmpty()) {
+      assertThat(cluster.world.nowMillis()).isLessThan(endMillis + 30_000);
+    }
+    assertThat(cluster.world.nowMillis()).isGreaterThan(endMillis);
   }
 
   private static List<String> ids() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowedSinceMillis when its own horizon last rose after having passed
  * @param allowedUntilMillis its own horizon, past which it records no limited lease
  * @param keptSlots null for none. Stored from cluster format 4
+ * @param reviewedIn the last review of its own horizon. Likewise
  */
 public record Fence(
     String queue,
@@ -23,7 +24,8 @@ public record Fence(
     Horizon horizon,
     long allowedSinceMillis,
     long allowedUntilMillis,
-    @Extension(210) @Nullable List<KeptSlot> keptSlots) {
+    @Extension(210) @Nullable List<KeptSlot> keptSlots,
+    @Extension(275) @Nullable Epoch reviewedIn) {
   /**
    * The lease of a job that was removed while it ran.
    *
@@ -35,22 +37,43 @@ public record Fence(
   private static final long KEPT_MILLIS = 120_000;
 
   public static Fence first(String queue, Epoch epoch, long nowMillis) {
-    return new Fence(queue, epoch, nowMillis, Horizon.NONE, 0, 0, null);
+    return new Fence(queue, epoch, nowMillis, Horizon.NONE, 0, 0, null, null);
   }
 
   public Fence in(Epoch later, long nowMillis) {
     return new Fence(
-        queue, later, nowMillis, horizon, allowedSinceMillis, allowedUntilMillis, keptSlots);
+        queue,
+        later,
+        nowMillis,
+        horizon,
+        allowedSinceMillis,
+        allowedUntilMillis,
+        keptSlots,
+        reviewedIn);
   }
 
   public Fence with(Horizon raised) {
     return new Fence(
-        queue, epoch, epochSinceMillis, raised, allowedSinceMillis, allowedUntilMillis, keptSlots);
+        queue,
+        epoch,
+        epochSinceMillis,
+        raised,
+        allowedSinceMillis,
+        allowedUntilMillis,
+        keptSlots,
+        reviewedIn);
   }
 
   public Fence allowing(long untilMillis, long nowMillis) {
     long since = nowMillis > allowedUntilMillis ? nowMillis : allowedSinceMillis;
-    return new Fence(queue, epoch, epochSinceMillis, horizon, since, untilMillis, keptSlots);
+    return new Fence(
+        queue, epoch, epochSinceMillis, horizon, since, untilMillis, keptSlots, reviewedIn);
+  }
+
+  public Fence reviewed(Epoch review, long neededUntilMillis) {
+    long until = Math.min(allowedUntilMillis, neededUntilMillis);
+    return new Fence(
+        queue, epoch, epochSinceMillis, horizon, allowedSinceMillis, until, keptSlots, review);
   }
 
   public Fence keeping(List<KeptSlot> slots) {
@@ -61,7 +84,8 @@ public record Fence(
         horizon,
         allowedSinceMillis,
         allowedUntilMillis,
-        slots.isEmpty() ? null : slots);
+        slots.isEmpty() ? null : slots,
+        reviewedIn);
   }
 
   /** Those whose leases have not ended. */
@@ -73,14 +97,16 @@ public record Fence(
 
   /** When encoded. */
   public int bytesMax() {
-    return 100
+    return 200
         + 3 * queue.length()
         + 20 * horizon.gaps().size()
+        + horizon.starts().bytesMax()
         + keptAt(0).mapToInt(slot -> 40 + 3 * slot.type.length()).sum();
   }
 
   public boolean mayBeForgotten(long nowMillis) {
     long last = Math.max(epochSinceMillis, Math.max(horizon.untilMillis(), allowedUntilMillis));
-    return nowMillis - last > KEPT_MILLIS && keptAt(nowMillis).findAny().isEmpty();
+    return nowMillis - Math.max(last, horizon.starts().untilMillis()) > KEPT_MILLIS
+        && keptAt(nowMillis).findAny().isEmpty();
   }
 }
