@@ -1,8 +1,15 @@
-# An SQS SDK's retry can make a second message
+# An SQS SDK's retry made a second message
 
-Open, and known from the design: a `SendMessage` with no `MessageDeduplicationId` whose reply is lost is sent again, and saved again. SQS's standard queues do the same.
+**Known from the design.** A `SendMessage` with no `MessageDeduplicationId` whose reply was lost was sent again, and saved again. SQS's standard queues do the same.
 
-Two fixes were weighed, and neither was built. The SDK's invocation ID could be a [sender](http-resends.md), but every request would then leave a mark for five minutes, so memory would grow with the rate.
-It could instead give the job its ID. That helps only until the first has finished, and such IDs could not avoid a slow shard.
+**Fix.** An SDK sends one `amz-sdk-invocation-id` with every try of a call. A hash of that, the queue and the body gives each message its ID, so a retry through any gateway reaches the same shard, and is a duplicate while the first is there.
+From cluster format 4 the shard also keeps another part of the hash, so it knows the retry after the first has been deleted.
 
-`SqsRetryTest` shows it, and is expected to fail.
+**What had spoken against it.** A mark for every request would grow with the rate, and crowd out other senders. The hashes fill a fixed ring of sixteen marks instead, at eight bytes each.
+
+**What is left.** The ring has the shard's last 61,440 to 65,536 sends, or as few as 3,840 on the smallest node. A retry that comes after that, and after its message was deleted, still makes a second. So does one of a client that sends no such header.
+`remember_ms` covers the first case at any rate, on disk.
+
+**Cost.** Such IDs cannot avoid a slow or lost shard, and a batch is spread over the shards. Each checkpoint writes up to 0.6 MB more.
+
+**Tests.** `SqsRetryTest` and `RecentCallsTest`.

@@ -29,4 +29,4 @@ Shards forget a sender after five minutes. So a client stops resending after thr
 
 ## What is left
 
-An SQS SDK's retry has no sender or serial. Without a `MessageDeduplicationId` it can make a second message, as in SQS. Its invocation ID could be a sender, but that is a mark for every request.
+An SQS SDK's retry has no sender or serial, and [is known by its invocation ID](bug-sqs-retry-makes-second-message.md) instead.

@@ -144,8 +144,13 @@ public final class AsyncAdmin {
 
   /**
    * The map with no round trip. From the first call on, it follows changes within a second or so.
+   * On the client's I/O thread it comes at once, so that a caller holds no jobs while it waits.
    */
   public CompletableFuture<Topology> cachedTopology() {
+    Topology known = engine.isOwnThread() ? engine.core().watchedTopology() : null;
+    if (known != null) {
+      return CompletableFuture.completedFuture(known);
+    }
     return engine.call(core -> {
       core.watchTopology();
       return core.topology();

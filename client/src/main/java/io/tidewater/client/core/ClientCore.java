@@ -211,6 +211,11 @@ public final class ClientCore {
     mapWatch.keepFresh();
   }
 
+  /** The cached map, or null unless there is one and it follows changes. */
+  public @Nullable Topology watchedTopology() {
+    return mapWatch.ifFresh();
+  }
+
   /** Fails the open polls, enqueues, reports and calls to shards as if their time were up. */
   public void giveUp(String reason) {
     List.of(polls, enqueues, timedOutcomes, shardCalls)

@@ -50,6 +50,10 @@ final class MapWatch implements Part {
     watching = true;
   }
 
+  @Nullable Topology ifFresh() {
+    return (watching && cluster.hasMap()) ? cluster.topology() : null;
+  }
+
   /** Fails as soon as every seed has. */
   CompletableFuture<Topology> first() {
     Waiter waiter = new Waiter();

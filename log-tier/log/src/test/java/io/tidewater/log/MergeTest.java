@@ -94,6 +94,21 @@ class MergeTest {
   }
 
   @Test
+  void aRestoreKeepsTheMarkOfABegunJobAsItIs() {
+    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
+    source.cluster.enqueue(ShardUser.job("doc", "begun", 0).withOptions(5_000, false));
+    LeaseToken lease = source.lease("doc");
+    source.report(lease, Action.EXTEND, 2_000);
+    source.report(lease, Action.RELEASE, 0);
+    JobView[] backup = backUp();
+
+    bring(false, backup);
+
+    assertThat(target.sweep(Operation.EXPORT, ALL).getFirst().expiresFromMillis())
+        .isEqualTo(backup[0].expiresFromMillis());
+  }
+
+  @Test
   void aRememberedIdEndsNoJob() {
     source.cluster.rememberRareIdsFor(HOUR);
     target.enqueue("doc", "waits");

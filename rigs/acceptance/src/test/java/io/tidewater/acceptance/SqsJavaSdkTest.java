@@ -161,6 +161,30 @@ class SqsJavaSdkTest {
   }
 
   @Test
+  void anOpenReceiveMovesNothingByAPolicyThatHasBeenRemoved() {
+    String redrive =
+        "{\"deadLetterTargetArn\":\"arn:aws:sqs:r:0:" + queue + "-dead\",\"maxReceiveCount\":1}";
+    sqs.createQueue(
+        r -> r.queueName(queue).attributesWithStrings(Map.of("RedrivePolicy", redrive)));
+    sqs.sendMessage(r -> r.queueUrl(url).messageBody("moved"));
+    Message moved = receive(url);
+    sqs.sendMessage(r -> r.queueUrl(url).messageBody("kept"));
+    Message first = receive(url);
+    var open =
+        CompletableFuture.supplyAsync(
+            () -> sqs.receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(20)).messages());
+    sqs.changeMessageVisibility(
+        r -> r.queueUrl(url).receiptHandle(moved.receiptHandle()).visibilityTimeout(3));
+    assertThat(receive(url + "-dead").body()).as("so the receive is open").isEqualTo("moved");
+
+    sqs.setQueueAttributes(r -> r.queueUrl(url).attributesWithStrings(Map.of("RedrivePolicy", "")));
+    sqs.changeMessageVisibility(
+        r -> r.queueUrl(url).receiptHandle(first.receiptHandle()).visibilityTimeout(3));
+
+    assertThat(open.join()).extracting(Message::body).containsExactly("kept");
+  }
+
+  @Test
   void eachPayloadOfAJobThatIsMovedGetsItsOwnCopy() throws InterruptedException {
     String redrive =
         "{\"deadLetterTargetArn\":\"arn:aws:sqs:us-east-1:000000000000:"

@@ -68,7 +68,7 @@ final class Merger {
         && view.expiresFromMillis() != status.atMillis()
         && status.isUnstarted()
         && leader.topology().map().hasFormat(3)) {
-      status = status.expiringFrom(Math.clamp(view.expiresFromMillis(), 0, 1L << 48));
+      status = status.restoringExpiryFrom(view.expiresFromMillis());
     }
     if (view.heldUntilMillis() != null && status.isUnfinished()) {
       return Versions.held(

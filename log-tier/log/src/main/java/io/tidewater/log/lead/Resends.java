@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.resend.RecentCalls;
 import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.EnqueueResult.Status;
@@ -45,12 +46,17 @@ final class Resends {
    */
   private static final int COUNT_BITS = 24;
 
+  /** Each checkpoint writes them all. */
+  private static final int CALLS_MAX = 65_536;
+
   private final ShardLeader leader;
   private final int senders;
+  private final RecentCalls calls;
 
   Resends(ShardLeader leader, int senders) {
     this.leader = leader;
     this.senders = senders;
+    calls = new RecentCalls(leader.proposals.marks(), Math.min(4 * senders, CALLS_MAX));
   }
 
   /** The answer for a copy that must have no effect, or null if this one is to be decided. */
@@ -61,6 +67,11 @@ final class Resends {
     EnqueueResult earlier = marks.answerTo(request.sender(), serial);
     if (earlier == null && origin != null) {
       earlier = marks.answerTo(origin.sender(), origin.serial());
+    }
+    if (earlier == null
+        && givenOrigin(request, i).isOfCall()
+        && calls.has(givenOrigin(request, i).serial())) {
+      return EnqueueResult.SAVED;
     }
     if (earlier != null) {
       return earlier.equals(DUPLICATE_OF_ITS_KIND) ? duplicateOf(request.jobs().get(i)) : earlier;
@@ -149,6 +160,9 @@ final class Resends {
       mark(origin.sender(), origin.floor(), 0, origin.serial(), kept);
     } else if (origin != null) {
       mark(UNMARKED, 0, 0, 0, null);
+    } else if (tookEffect && keepsAnswers && givenOrigin(request, i).isOfCall()) {
+      leader.proposals.mark(
+          calls.adding(givenOrigin(request, i).serial(), leader.clock.wallMillis()));
     }
   }
 
@@ -178,8 +192,13 @@ final class Resends {
     return EnqueueResult.duplicateOf(job.queue(), job.type());
   }
 
+  private static Origin givenOrigin(Enqueue request, int i) {
+    return request.origins() == null ? Origin.NONE : request.origins().get(i);
+  }
+
+  /** Null unless it is a sender with serials. */
   private static @Nullable Origin originOf(Enqueue request, int i) {
-    Origin origin = request.origins() == null ? Origin.NONE : request.origins().get(i);
-    return origin.equals(Origin.NONE) ? null : origin;
+    Origin origin = givenOrigin(request, i);
+    return origin.equals(Origin.NONE) || origin.isOfCall() ? null : origin;
   }
 }

@@ -17,12 +17,16 @@ final class Digests {
     return digest("MD5");
   }
 
+  static MessageDigest sha256() {
+    return digest("SHA-256");
+  }
+
   static String md5Of(byte[] bytes) {
     return HexFormat.of().formatHex(md5().digest(bytes));
   }
 
   static String sha256Of(ByteBuffer bytes) {
-    MessageDigest sha256 = digest("SHA-256");
+    MessageDigest sha256 = sha256();
     sha256.update(bytes);
     return HexFormat.of().formatHex(sha256.digest());
   }

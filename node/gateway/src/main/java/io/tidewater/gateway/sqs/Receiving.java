@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** ReceiveMessage. As in SQS, this is also when a message moves to its dead-letter queue. */
 final class Receiving {
@@ -45,10 +46,7 @@ final class Receiving {
     return call.settings(queue)
         .thenCompose(settings -> {
           long waitMillis = 1000 * (askedSeconds < 0 ? settings.waitSeconds() : askedSeconds);
-          return poll(
-              call,
-              new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis, true),
-              settings);
+          return poll(call, new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis, true));
         })
         .thenApply(leased -> keepWhatFits(call.cluster(), leased))
         .thenApply(jobs ->
@@ -70,44 +68,47 @@ final class Receiving {
     return leased.subList(0, fit);
   }
 
-  private static CompletableFuture<List<Delivery>> poll(
-      SqsCall call, Cluster.Poll poll, QueueSettings settings) {
+  private static CompletableFuture<List<Delivery>> poll(SqsCall call, Cluster.Poll poll) {
     long startNanos = System.nanoTime();
     return call.cluster()
         .poll(poll, call.request())
-        .thenCompose(jobs -> {
-          QueueSettings.Redrive redrive =
-              jobs.stream().anyMatch(job -> job.lease().attempt() > 1) ? settings.redrive() : null;
-          if (redrive == null) {
-            return completedFuture(jobs);
-          }
-          List<Delivery> kept = new ArrayList<>();
-          List<Delivery> spent = new ArrayList<>();
-          jobs.forEach(
-              job -> (job.lease().attempt() > redrive.receivesMax() ? spent : kept).add(job));
-          CompletableFuture<?> moved =
-              spent.isEmpty()
-                  ? completedFuture(spent)
-                  : moveWhatFits(call.cluster(), spent, redrive.target());
-          if (!kept.isEmpty()) {
-            return completedFuture(kept);
-          }
-          return moved.thenCompose(_ -> {
-            long leftMillis = poll.waitMillis() - (System.nanoTime() - startNanos) / 1_000_000;
-            return leftMillis <= 0
-                ? completedFuture(kept)
-                : poll(
-                    call,
-                    new Cluster.Poll(
-                        poll.queue(),
-                        poll.types(),
-                        poll.max(),
-                        leftMillis,
-                        poll.leaseMillis(),
-                        true),
-                    settings);
-          });
-        });
+        .thenCompose(jobs ->
+            jobs.stream().noneMatch(job -> job.lease().attempt() > 1)
+                ? completedFuture(jobs)
+                // The policy may have changed during the wait.
+                : call.settings(poll.queue())
+                    .thenCompose(now -> keepUnspent(call, poll, startNanos, jobs, now.redrive())));
+  }
+
+  /** Moves the others, and polls again if that leaves none. */
+  private static CompletableFuture<List<Delivery>> keepUnspent(
+      SqsCall call,
+      Cluster.Poll poll,
+      long startNanos,
+      List<Delivery> jobs,
+      QueueSettings.@Nullable Redrive redrive) {
+    if (redrive == null) {
+      return completedFuture(jobs);
+    }
+    List<Delivery> kept = new ArrayList<>();
+    List<Delivery> spent = new ArrayList<>();
+    jobs.forEach(job -> (job.lease().attempt() > redrive.receivesMax() ? spent : kept).add(job));
+    CompletableFuture<?> moved =
+        spent.isEmpty()
+            ? completedFuture(spent)
+            : moveWhatFits(call.cluster(), spent, redrive.target());
+    if (!kept.isEmpty()) {
+      return completedFuture(kept);
+    }
+    return moved.thenCompose(_ -> {
+      long leftMillis = poll.waitMillis() - (System.nanoTime() - startNanos) / 1_000_000;
+      return leftMillis <= 0
+          ? completedFuture(kept)
+          : poll(
+              call,
+              new Cluster.Poll(
+                  poll.queue(), poll.types(), poll.max(), leftMillis, poll.leaseMillis(), true));
+    });
   }
 
   /** The others go back, and then this takes a moment, so that the poll does not fetch more. */

@@ -11,6 +11,7 @@ import io.tidewater.gateway.sqs.SqsReplies.Done;
 import io.tidewater.gateway.sqs.SqsReplies.Failed;
 import io.tidewater.gateway.sqs.SqsReplies.Result;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,28 +19,40 @@ import java.util.stream.IntStream;
 
 /** SendMessage, single and batched. */
 final class Sending {
-  private record Message(NewJob job, JsonObject checksums) {}
+  private record Message(NewJob job, Origin origin, JsonObject checksums) {}
 
   private Sending() {}
 
   static CompletableFuture<List<Result>> send(SqsCall call, List<SqsInput> entries) {
     String queue = call.queue();
     Map<String, String> trace = Tracing.headersOf(call.request());
-    return call.settings(queue)
-        .thenCompose(settings ->
-            SqsCall.forEach(
-                entries,
-                entry -> {
-                  NewJob job = Messages.toJob(entry, queue, settings.delaySeconds(), trace);
-                  return new Message(job, Messages.checksumsOf(entry, job));
-                },
-                messages -> enqueue(call.cluster(), messages)));
+    Invocation invocation = Invocation.of(call.request(), queue);
+    return call.cluster()
+        .admin()
+        .cachedTopology()
+        .thenCompose(topology -> {
+          long delaySeconds = QueueSettings.of(queue, topology.map()).delaySeconds();
+          return SqsCall.forEach(
+              entries,
+              entry -> {
+                NewJob job = Messages.toJob(entry, queue, delaySeconds, trace);
+                JsonObject checksums = Messages.checksumsOf(entry, job);
+                if (invocation == null) {
+                  return new Message(job, Origin.NONE, checksums);
+                }
+                int place = entries.indexOf(entry);
+                Origin origin =
+                    topology.map().hasFormat(4) ? invocation.originOf(place) : Origin.NONE;
+                return new Message(invocation.named(job, place), origin, checksums);
+              },
+              messages -> enqueue(call.cluster(), messages));
+        });
   }
 
   private static CompletableFuture<List<Result>> enqueue(Cluster cluster, List<Message> messages) {
     return cluster
         .client()
-        .passOn(Batches.map(messages, Message::job))
+        .passOn(Batches.map(messages, Message::job), Batches.map(messages, Message::origin))
         .thenApply(answers ->
             IntStream.range(0, messages.size())
                 .mapToObj(i -> resultOf(messages.get(i), answers.get(i)))

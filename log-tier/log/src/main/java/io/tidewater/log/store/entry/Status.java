@@ -148,6 +148,11 @@ public record Status(
     return expiringFrom(BEGUN);
   }
 
+  /** For the start of its expiry as a backup gives it, which may be any number. */
+  public Status restoringExpiryFrom(long millis) {
+    return expiringFrom(millis == BEGUN ? BEGUN : Math.clamp(millis, 0, 1L << 48));
+  }
+
   /** For a lease whose job gets a newer payload, which nobody has begun. */
   public Status notBegun() {
     return Objects.equals(fellDueAtMillis, BEGUN) ? expiringFrom(null) : this;

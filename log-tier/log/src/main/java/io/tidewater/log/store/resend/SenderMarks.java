@@ -72,6 +72,14 @@ public final class SenderMarks {
 
     Sender sender = senders.computeIfAbsent(mark.sender(), (long _) -> new Sender());
     sender.seenMillis = nowMillis;
+    if (RecentCalls.isInRing(mark.sender())) {
+      if (mark.fence() < sender.fence) {
+        return;
+      }
+      if (mark.fence() > sender.fence) {
+        sender.removeThrough(Long.MAX_VALUE);
+      }
+    }
     sender.fence = Math.max(sender.fence, mark.fence());
     sender.raiseFloor(mark.floor());
     sender.addOpen(sender, mark.serials());
@@ -87,6 +95,11 @@ public final class SenderMarks {
 
   public boolean knows(long senderId) {
     return senders.containsKey(senderId);
+  }
+
+  int countOf(long senderId) {
+    Sender sender = senders.get(senderId);
+    return sender == null ? 0 : sender.size();
   }
 
   public long fenceOf(long senderId) {

@@ -18,6 +18,10 @@ public class SortedLongs {
     return start == end;
   }
 
+  int size() {
+    return end - start;
+  }
+
   public long first() {
     return values[Objects.checkIndex(start, end)];
   }
