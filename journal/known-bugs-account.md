@@ -1,0 +1,207 @@
+# The account of the known bugs
+
+This accounts for every bug, lead and weak promise that independent, model-run tests and readings had listed against 5226a23d. The numbers are that list's: W for the dashboard, K for what the project itself had admitted,
+and P for places where the manual promised less than the brief, or contradicted itself. An item with parts has a row for each ending.
+
+- **Fixed**: the entry names the test, and any narrow case that it leaves.
+- **No bug**: the row says why.
+- **Open**: it has a test that is expected to fail, and a line in the README's known issues.
+- **Not tried**, or **unsettled** if something was tried: none of those is true yet.
+
+| Item | What it was | Ending | Entry or evidence |
+|---|---|---|---|
+| | **Shown by a script** | | |
+| | Jobs completed half done, or died for nothing | Fixed | [giving-up-completes-job](bug-giving-up-completes-job.md), [java-cut-short-completes](bug-java-cut-short-completes.md), [cut-off-worker-not-told](bug-cut-off-worker-not-told.md), [work-json-fails-good-jobs](bug-work-json-fails-good-jobs.md), [unseen-job-dies-after-link-cut](bug-unseen-job-dies-after-link-cut.md), [crash-kills-innocent-job](bug-crash-kills-innocent-job.md) |
+| | Resent or reordered requests undid later ones, or saved other bytes | Fixed | [resend-undoes-newer-payload](bug-resend-undoes-newer-payload.md), [resend-revives-cancelled-job](bug-resend-revives-cancelled-job.md), [batch-out-of-order-after-split](bug-batch-out-of-order-after-split.md), [resent-run-again](bug-resent-run-again.md), [node-null-id](bug-node-null-id.md), [java-interrupted-enqueue-has-no-id](bug-java-interrupted-enqueue-has-no-id.md), [java-unknown-keeps-buffer](bug-java-unknown-keeps-buffer.md), [shell-changes-non-ascii](bug-shell-changes-non-ascii.md) |
+| | Code saw only the first payload of a replaced job | Fixed | [redrive-policy-drops-newer-payload](bug-redrive-policy-drops-newer-payload.md), [purge-by-time-takes-newer](bug-purge-by-time-takes-newer.md), [restore-buries-replaced-job](bug-restore-buries-replaced-job.md), [restore-runs-rerun-early](bug-restore-runs-rerun-early.md), [run-again-keeps-old-delay](bug-run-again-keeps-old-delay.md), [grown-payloads-drain](bug-grown-payloads-drain.md), [grown-payloads](bug-grown-payloads.md), [backup-of-replaced-payloads](bug-backup-of-replaced-payloads.md) |
+| | Recovery deleted or undid saved work | Fixed | [returning-disk-rolls-back-map](bug-returning-disk-rolls-back-map.md), [returning-disk-keeps-forked-map](bug-returning-disk-keeps-forked-map.md), [returning-disk-is-erased](bug-returning-disk-is-erased.md), [merge-remembered-id-drops-job](bug-merge-remembered-id-drops-job.md), [restore-refuses-upgraded-policy](bug-restore-refuses-upgraded-policy.md), [damaged-log-on-full-disk](bug-damaged-log-on-full-disk.md), [damaged-index-deletes-backlog](bug-damaged-index-deletes-backlog.md), [failed-read-erases-jobs](bug-failed-read-erases-jobs.md), [ticks-after-salvage](bug-ticks-after-salvage.md); with one copy, [log-damage-undoes-completions](bug-log-damage-undoes-completions.md) |
+| | Damage to most logs of a shard undoes later completions | Open | [log-damage-undoes-completions](bug-log-damage-undoes-completions.md) |
+| | Holes in security | Fixed | [tls-option-ignored](bug-tls-option-ignored.md), [unsigned-request-stops-http](bug-unsigned-request-stops-http.md), [forbidden-yet-done](bug-forbidden-yet-done.md) |
+| | Other wrong answers | Fixed | [cancel-leaves-id-held](bug-cancel-leaves-id-held.md), [lookup-during-redrive](bug-lookup-during-redrive.md), [extend-shortens-after-failover](bug-extend-shortens-after-failover.md), [late-limit-misses-leases](bug-late-limit-misses-leases.md), [drifting-clock](bug-drifting-clock.md), [sqs-stale-queue-delay](bug-sqs-stale-queue-delay.md), [ok-to-stop-hung-disk](bug-ok-to-stop-hung-disk.md), [cut-off-dispatcher-runs-finished-job](bug-cut-off-dispatcher-runs-finished-job.md) |
+| | Replays, catch-ups and splits ran out of heap | Fixed | [restart-replays-errors](bug-restart-replays-errors.md), [catch-up-out-of-memory](bug-catch-up-out-of-memory.md), [catch-up-with-retries](bug-catch-up-with-retries.md), [split-with-retries](bug-split-with-retries.md), [smaller-memory-crash-loop](bug-smaller-memory-crash-loop.md) |
+| | A request or a file stopped a node | Fixed | [listings-kill-node](bug-listings-kill-node.md), [concurrent-listings](bug-concurrent-listings.md), [sqs-mass-move-kills-node](bug-sqs-mass-move-kills-node.md), [sqs-long-polls-kill-node](bug-sqs-long-polls-kill-node.md), [tokens-copy-the-map](bug-tokens-copy-the-map.md), [policies-fill-the-heap](bug-policies-fill-the-heap.md), [crowd-uses-up-descriptors](bug-crowd-uses-up-descriptors.md), [null-tokens-file-kills-nodes](bug-null-tokens-file-kills-nodes.md) |
+| | Jobs waited beside idle workers | Fixed | [polls-stranded-after-restart](bug-polls-stranded-after-restart.md), [cut-link-starves-pollers](bug-cut-link-starves-pollers.md), [workers-stay-at-cut-off-node](bug-workers-stay-at-cut-off-node.md), [cut-off-node-ends-leases](bug-cut-off-node-ends-leases.md), [suspect-stops-other-queues](bug-suspect-stops-other-queues.md), [late-jobs-drain-singly](bug-late-jobs-drain-singly.md) |
+| | Workers stay at a minority that holds one shard's majority | Open | [workers-stay-at-cut-off-node](bug-workers-stay-at-cut-off-node.md) |
+| | One sender, queue or job held up the rest | Fixed | [slow-producer-stops-http](bug-slow-producer-stops-http.md), [sqs-in-flight-stops-other-queues](bug-sqs-in-flight-stops-other-queues.md), [rate-limit-pins-types](bug-rate-limit-pins-types.md), [edited-job-starves](bug-edited-job-starves.md), [damaged-job-stops-its-type](bug-damaged-job-stops-its-type.md), [damaged-job-stops-moves](bug-damaged-job-stops-moves.md) |
+| | Past 100,000 slow rates, a further one waits | Open | [rate-limit-pins-types](bug-rate-limit-pins-types.md) |
+| | A full or failing disk stopped a drain or a start | Fixed | [restart-on-full-disk](bug-restart-on-full-disk.md), [no-inodes-stops-draining](bug-no-inodes-stops-draining.md), [smaller-quota-stops-draining](bug-smaller-quota-stops-draining.md), [larger-quota-on-full-disk](bug-larger-quota-on-full-disk.md), [small-disk-large-job](bug-small-disk-large-job.md), [unreadable-sector-keeps-node-down](bug-unreadable-sector-keeps-node-down.md); for root, [reserved-blocks-stop-draining](bug-reserved-blocks-stop-draining.md) |
+| | A node that is not root cannot drain once root's reserve is full | Open | [reserved-blocks-stop-draining](bug-reserved-blocks-stop-draining.md) |
+| | A change of members stopped a shard | Fixed | [split-without-control](bug-split-without-control.md), [moved-together](bug-moved-together.md), [zone-lost-in-a-move](bug-zone-lost-in-a-move.md) |
+| | A client hung | Fixed | [python-callback-stops-client](bug-python-callback-stops-client.md), [python-dies-of-proxy-error](bug-python-dies-of-proxy-error.md), [python-children-ignore-sigterm](bug-python-children-ignore-sigterm.md), [work-cannot-kill-large-payload](bug-work-cannot-kill-large-payload.md) |
+| | Wrong statistics and needless refusals | Fixed | [stats-forget-running-jobs](bug-stats-forget-running-jobs.md), [metrics-false-no-workers](bug-metrics-false-no-workers.md), [empty-queue-at-quota](bug-empty-queue-at-quota.md), [valid-items-refused](bug-valid-items-refused.md), [cron-week-from-sunday](bug-cron-week-from-sunday.md) |
+| | IDs remembered below format 4 fill a queue's quota | Open | [empty-queue-at-quota](bug-empty-queue-at-quota.md) |
+| | A step beside a weekday ticks unlike Vixie cron | No bug | It is the rule of POSIX, the manual states it, and a change would move stored ticks: [cron-unlike-unix](bug-cron-unlike-unix.md) |
+| | **The dashboard** | | |
+| W1, W2, W3 | Cancel, Resume and Redrive hit what was not shown | Fixed | [dashboard-hits-other-jobs](bug-dashboard-hits-other-jobs.md), [dashboard-cancels-newer-payload](bug-dashboard-cancels-newer-payload.md) |
+| W4, W7, W8 | Wrong forecasts: unrelated types netted, a failing type clearing, a draining one growing | Fixed | [dashboard-misleads](bug-dashboard-misleads.md) |
+| W5, W9 | A queue's quota shown as a full disk; a shared limit not shown | Fixed | [dashboard-misleads](bug-dashboard-misleads.md) |
+| W6 | Thousands of queues with no worker shown as catching up | Fixed | [metrics-false-no-workers](bug-metrics-false-no-workers.md) |
+| W10 | A node that woke counted jobs twice | Fixed | [stats-count-a-shard-twice](bug-stats-count-a-shard-twice.md) |
+| W11, W12, W13 | Names of dots out of reach; unreadable on a phone; focus dropped | Fixed | [dashboard-misleads](bug-dashboard-misleads.md) |
+| | **Admitted by the project** | | |
+| K1 | A checkpoint missed a file of the log | Fixed | [removed-replica-frees-log](bug-removed-replica-frees-log.md) |
+| K2 | Damage in the last batch passed for a torn write | Fixed | [damage-taken-for-torn-write](bug-damage-taken-for-torn-write.md) |
+| K3 | Two old disks go unnoticed | Open | [two-old-disks](bug-two-old-disks.md) |
+| K4 | A merge or salvage dropped the earlier job of an ID | Fixed | [merge-drops-earlier-job](bug-merge-drops-earlier-job.md) |
+| K5 | A job was relayed early | Fixed | [resent-expiry](bug-resent-expiry.md) |
+| K6 | A job was charged for another's crash | Fixed | [crash-kills-innocent-job](bug-crash-kills-innocent-job.md), [poller-of-two-dispatchers](bug-poller-of-two-dispatchers.md), [long-job-beside-other-dispatchers-culprit](bug-long-job-beside-other-dispatchers-culprit.md) |
+| K6 | The same, at a poller that does not name its queues | Open | [poller-without-header](bug-poller-without-header.md) |
+| K6 | A ninth loss in a row is charged whatever its company | No bug | With no bound, a culprit on a busy worker would never die, against promise 2. The guarantees state it, and [suspects are kept apart](suspects-apart.md) before then |
+| K7 | A hang at an unnamed poller may cost no attempt | Open | [hang-beside-long-lease](bug-hang-beside-long-lease.md) |
+| K8, K20 | Overload saved jobs after their senders gave up, and so outlasted itself | Fixed | [overload-saves-given-up-jobs](bug-overload-saves-given-up-jobs.md). The real hour has not been run again |
+| K9 | A timeout was a refusal | Fixed | [timeout-is-a-refusal](bug-timeout-is-a-refusal.md) |
+| K10 | Salvage made a job of a payload's bytes | Fixed | [salvage-invents-jobs](bug-salvage-invents-jobs.md) |
+| K11 | Salvage ran completed jobs again | Fixed | [salvage-reruns-completed-jobs](bug-salvage-reruns-completed-jobs.md) |
+| K11 | The same below format 4, or with every record of the finish lost | Open | [salvage-reruns-below-format-4](bug-salvage-reruns-below-format-4.md), [salvage-lacks-every-finish](bug-salvage-lacks-every-finish.md) |
+| K12 | Wide damage to the index was mended as one bit | Fixed | [wide-damage-mended-as-one-bit](bug-wide-damage-mended-as-one-bit.md) |
+| K12 | The same for a record of the log, at odds of 3 in 10^8 | Not tried | That entry leaves it |
+| K13 | `ListQueues` left out queues past 50,000 types | Fixed | [sqs-list-omits-queues](bug-sqs-list-omits-queues.md). It now refuses |
+| K13 | Statistics sum the types past 50,000 | No bug | Memory may not grow with the names. The reply marks the summed row, the totals are exact, and `status --queue` lists any queue |
+| K14 | A cut-off dispatcher started finished jobs | Fixed | [cut-off-dispatcher-runs-finished-job](bug-cut-off-dispatcher-runs-finished-job.md), [completed-job-starts-at-lost-dispatcher](bug-completed-job-starts-at-lost-dispatcher.md), [new-leader-forgets-write-off](bug-new-leader-forgets-write-off.md) |
+| K14 | One starved run of `chaos` saw a start 1.14 s into an outage | Not tried | Seed 575277 has not been run again |
+| K15 | A rate was passed, and a cancelled job freed its slot | Fixed | [rate-is-passed](bug-rate-is-passed.md), [cancelled-job-frees-its-slot](bug-cancelled-job-frees-its-slot.md) |
+| K15 | Each queue has the whole of a shared limit; a handler past its lease is not counted | No bug | A limit is defined on a queue's types, and on leases. Nothing tells a dead worker from one that runs on |
+| K16 | A begun job expired, and a limited one started late | Fixed | [started-job-expires](bug-started-job-expires.md) |
+| K17 | Node.js and Python resends made a second job | Fixed | [resend-undoes-newer-payload](bug-resend-undoes-newer-payload.md) |
+| K17 | An SQS SDK's retry makes a second message | Open | [sqs-retry-makes-second-message](bug-sqs-retry-makes-second-message.md) |
+| K17 | Finishing a partial restore ran finished jobs again | Fixed | [merge-reruns-finished-jobs](bug-merge-reruns-finished-jobs.md) |
+| K17 | Two nodes that start cold take the wrong clock | Open | [two-clocks-at-a-cold-start](bug-two-clocks-at-a-cold-start.md) |
+| K17 | A replica that was only behind counted as diverged | Fixed | [far-behind-replica-diverges](bug-far-behind-replica-diverges.md). It is still set aside, which costs only time |
+| K18 | One crash suspect stopped a client's other queues | Fixed | [suspect-stops-other-queues](bug-suspect-stops-other-queues.md) |
+| K19 | Late jobs drained a few a second | Fixed | [late-jobs-drain-singly](bug-late-jobs-drain-singly.md) |
+| K21 | Full disks did not drain: a compaction's claim | Fixed | [compaction-claim-stops-log](bug-compaction-claim-stops-log.md) |
+| K21 | Full disks do not drain: a needed replica lacks jobs | Open | [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
+| K22 | A full follower fills its log and stalls | Unsettled | Not seen in 1,500 seeds with full disks, and no fix was made: [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
+| K23 | Many failures on a full file system stop all calls | Open | [statuses-need-free-room](bug-statuses-need-free-room.md) |
+| K24 | A full node with a damaged index cannot start | Open | [full-node-cannot-start-anew](bug-full-node-cannot-start-anew.md) |
+| K25 | A long lease that had ended held up limited jobs | Fixed | [horizon-outlasts-its-lease](bug-horizon-outlasts-its-lease.md) |
+| K25 | Limited jobs stop while half of the hashes have no majority | No bug | Two sides of a partition cannot both keep one limit, and the limit wins ([limits](../docs/limits.md#when-a-shard-has-no-majority)). The README lists it |
+| K26 | Ticks made no job while dead letters filled the disks | No bug | The check was wrong, and every tick came once there was room: [ticks-wait-for-room](bug-ticks-wait-for-room.md) |
+| K27 | A killed node waits for a peer that is down | Open | [killed-node-waits-for-peer](bug-killed-node-waits-for-peer.md) |
+| K28 | A lag holds back senders where some types are slow | Open | [lag-holds-slow-types-senders](bug-lag-holds-slow-types-senders.md) |
+| K28 | Passed-on requests and log-only nodes escape the credit; under 80% done at twice the capacity | Not tried | The first two stand by reading, with no test. The last was not measured again |
+| K29 | Slowness spreads in a large cluster near its limit | Not tried | Left as speed work |
+| K30 | Service returned seconds after a power cut, or with two of five nodes isolated | Unsettled | In `LongWaitsTest` the longest waits are 2.3 s and 1.67 s, with no second stall. That has no JVM start, and the second is over the aim of 1.5 s |
+| K30 | A cut-off held Java enqueues for 5 s; starved nodes fail over slowly | Not tried | |
+| K31 | Stalls with no fault, at the first spill and late in a recovery | Not tried | It needs a quiet machine |
+| K32 | A job waited a whole lease after its queue moved | Unsettled | No cause was found. [unseen-job-dies-after-link-cut](bug-unseen-job-dies-after-link-cut.md) closed one way to such a wait |
+| K32 | A lost delivery waits out its lease if its worker never returns | No bug | The dispatcher cannot tell that from a crash, and the guarantees say so |
+| K32 | A catch-up that the backlog outruns; a crash under Flight Recorder's method timing | Not tried | |
+| K33 | A trickling sender held up large frames | Fixed | [trickler-holds-large-frames](bug-trickler-holds-large-frames.md) |
+| K34 | No encryption at rest or revocation list; wide trust in certificates, the tokens file and the map | No bug | These are features that nothing promises. [Security](../docs/security.md) states each |
+| K35 | A copy of a directory misled a cut-off peer | Fixed | [copy-takes-its-nodes-place](bug-copy-takes-its-nodes-place.md) |
+| K35 | A copy takes the place of a node that is down | Open | [copy-takes-its-nodes-place](bug-copy-takes-its-nodes-place.md) |
+| K36 | Slow types that outnumber the slots delay healthy ones | Open | [slow-types-outnumber-slots](bug-slow-types-outnumber-slots.md) |
+| K37, K40 | Healthy types waited in a brownout, and as a queue widened | Unsettled | One cause is fixed in the model: [refused-trial-blocks-others](bug-refused-trial-blocks-others.md). Real nodes have not been run again |
+| K38 | Delayed jobs waited as a mass of others fell due | Fixed | [delayed-jobs-wait-among-pulls](bug-delayed-jobs-wait-among-pulls.md). It was shown and fixed in the model, and real nodes have not been run again |
+| K39 | Workers beyond dispatch memory take turns | Open | [workers-beyond-memory-take-turns](bug-workers-beyond-memory-take-turns.md) |
+| K39 | Thousands of different lists of types delayed jobs | Unsettled | Not reproduced in the model, which has no gateway and no cost in CPU |
+| K41 | A due retry waited behind a held job | Fixed | [retry-waits-behind-held-job](bug-retry-waits-behind-held-job.md) |
+| K41 | The other blind spots of the back-off | Open | [worker-fails-one-type](bug-worker-fails-one-type.md), [breaker-holds-good-jobs](bug-breaker-holds-good-jobs.md), [collapses-share-a-limit](bug-collapses-share-a-limit.md), [mild-overload-passes-for-normal](bug-mild-overload-passes-for-normal.md) |
+| K42 | Jobs are refused before the log has shrunk | Open | [refused-before-the-log-shrinks](bug-refused-before-the-log-shrinks.md) |
+| K43 | The copy of a damaged log passes the quota | Open | [damaged-log-copy-passes-quota](bug-damaged-log-copy-passes-quota.md) |
+| K44 | Memory passed its bound at 144 million jobs | Unsettled | That size was not run again. Nodes of 384 MB kept their bound with 11.5 million: [mass-expiry-fills-memory](bug-mass-expiry-fills-memory.md) |
+| K45 | Cost grows with the backlog, and disk comes back late | Not tried | Left as speed work |
+| K46 | An unreleased build could not read later data | No bug | No release is affected. What is stored anew since 5226a23d waits for cluster format 4 ([formats](../docs/formats.md)) |
+| K47 | The brief's hour has never passed | Not tried | |
+| K48 | CI skipped the miss of K36, and lacked five failing seeds | Fixed | That test is now expected to fail: [slow-types-outnumber-slots](bug-slow-types-outnumber-slots.md). Three of the seeds are in `once-failed.txt`. The two of K21 are traced in its entries, and take other paths now |
+| K48 | Two runs of `chaos` let four rules have no case; 12 nodes are overloaded for only 20 s | Not tried | `ChaosCommandTest`, `scripts/rolling-upgrade` and `PastCapacityTest` still do so |
+| K49 | The simulator excused early runs after any `retry-now` | Fixed | [retry-now-ends-snooze](bug-retry-now-ends-snooze.md) |
+| K49 | Its other allowances, and the areas that it leaves out | Not tried | [Its page](../docs/simulator.md) lists them |
+| K50 | The blind spots of `chaos` | Not tried | [Its page](../docs/chaos.md#promises-that-are-not-checked-here) lists them |
+| K51 | Parts of the safety argument are unproved | Not tried | The model has gained only a swap of voters: [zone-lost-in-a-move](bug-zone-lost-in-a-move.md) |
+| K52 | Never run: Docker, a kubelet, a real cgroup, Spring Boot, a change of daylight saving, 30 overloaded nodes, CI on 2 cores | Not tried | |
+| | **Leads in the core** | | |
+| | An old payload started after a join | Fixed | [edit-between-rounds](bug-edit-between-rounds.md), [replaced-payload-still-starts](bug-replaced-payload-still-starts.md) |
+| | A late completion and an edit made two jobs of one ID | Fixed | [late-complete-doubles-id](bug-late-complete-doubles-id.md) |
+| | Jobs reached a poller 0.6 s after their expiry, in a join and after a kill | Not tried | [started-job-expires](bug-started-job-expires.md) does not explain them |
+| | A pause took about 2 s to apply around a link cut | Not tried | |
+| | `/readyz` gave 200 before a catch-up | Fixed | [ready-before-catch-up](bug-ready-before-catch-up.md) |
+| | With 30,000 types and a kill, delayed jobs ran up to 21 s late | Not tried | |
+| | Shards had no leader after a catch-up with 700,000 types | Unsettled | Not reproduced: with 2 million types a catch-up took 35 s, and every shard was led |
+| | A catch-up or a split never ended while statuses changed | Fixed | [catch-up-with-retries](bug-catch-up-with-retries.md), [split-with-retries](bug-split-with-retries.md) |
+| | A cut link, or a lost child, stopped a split | Fixed | [cut-link-in-split-stops-range](bug-cut-link-in-split-stops-range.md), [split-child-lost-blocks-removal](bug-split-child-lost-blocks-removal.md) |
+| | Dispatch stopped beside a drained dispatcher | Fixed | [drained-dispatcher-stands-by](bug-drained-dispatcher-stands-by.md) |
+| | With no dispatcher a poll had no answer, and `status` exited 0 | Not tried | |
+| | Crash suspects called no worker; a slot leaked | Fixed | [suspects-call-no-worker](bug-suspects-call-no-worker.md), [slot-leaks-while-connecting](bug-slot-leaks-while-connecting.md) |
+| | Offers and limited types lag after every node restarts | Not tried | |
+| | 2,000 schedules that tick every 100 ms | Not tried | |
+| | Jobs of 1 MiB in 4 MiB of dispatch memory, beside many long leases | Not tried | |
+| | Thousands of workers fetch a map of 3 MiB at once; both ports are full | Not tried | |
+| | **Leads in storage and the operator's tools** | | |
+| | Salvage buried replaced jobs, or ran them early | Fixed | [restore-buries-replaced-job](bug-restore-buries-replaced-job.md), [restore-runs-rerun-early](bug-restore-runs-rerun-early.md) |
+| | Grown payloads in a listing or redrive of dead letters | Not tried | |
+| | An `index/` from an older copy | Fixed | [damaged-index-deletes-backlog](bug-damaged-index-deletes-backlog.md) |
+| | A second copy of a directory over the first, with nothing deleted | Not tried | |
+| | Failed reads in a compaction, a salvage or the index | Fixed | [failed-read-erases-jobs](bug-failed-read-erases-jobs.md), [salvage-skips-failed-read](bug-salvage-skips-failed-read.md), [salvage-gives-up-on-index](bug-salvage-gives-up-on-index.md), [unreadable-sector-keeps-node-down](bug-unreadable-sector-keeps-node-down.md) |
+| | A split met a damaged job, with one copy | Fixed | [damaged-job-stops-moves](bug-damaged-job-stops-moves.md) |
+| | `ok-to-stop` counted on a full peer | Fixed | [ok-to-stop-hung-disk](bug-ok-to-stop-hung-disk.md) |
+| | A restore put expiries into format 2 | Fixed | [restore-ignores-format](bug-restore-ignores-format.md) |
+| | `drain --wait` never ended; bad settings restarted for ever | Fixed | [drain-waits-for-ever](bug-drain-waits-for-ever.md), [bad-settings-restart-for-ever](bug-bad-settings-restart-for-ever.md) |
+| | Under `remember_ms`, full disks drained slowly and spent their ballast | Not tried | |
+| | **Leads in the clients and connectors** | | |
+| | A generator completed its job unrun | Fixed | [generator-handler-completes-job](bug-generator-handler-completes-job.md) |
+| | `enqueue` misread an array, and a delay of zero | Fixed | [enqueue-misreads-lines](bug-enqueue-misreads-lines.md) |
+| | Python's `submit` swapped order | Fixed | [submit-swaps-order](bug-submit-swaps-order.md) |
+| | A resumed purge left no audit line | Fixed | [resumed-purge-not-audited](bug-resumed-purge-not-audited.md) |
+| | A Python enqueue hung after `fork()` | Fixed | [python-enqueue-after-fork](bug-python-enqueue-after-fork.md) |
+| | Leases of over 12 hours could not be renewed | Fixed | [cut-off-worker-not-told](bug-cut-off-worker-not-told.md) |
+| | SQS signatures went by the machine's clock | Fixed | [sqs-goes-by-machine-clock](bug-sqs-goes-by-machine-clock.md) |
+| | A large SQS reply was dropped | Fixed | [sqs-reply-too-large](bug-sqs-reply-too-large.md) |
+| | sqs-consumer's heartbeat once got `MessageNotInflight` | Not tried | |
+| | A token's rights changed between a try and its resend | Fixed | [refused-after-token-change](bug-refused-after-token-change.md) |
+| | `work` on SIGHUP | Not tried | |
+| | **Weak promises** | | |
+| P1 | A killed node restores no majority | Open | [killed-node-waits-for-peer](bug-killed-node-waits-for-peer.md) |
+| P2 | A snapshot of memory is assumed away | Open | [two-old-disks](bug-two-old-disks.md) |
+| P2 | `accept-risk` gives up what only lost disks held | No bug | The brief promises to survive a minority. A disk that turns up is salvaged: [returning-disk-is-erased](bug-returning-disk-is-erased.md) |
+| P3 | With one copy, a flipped bit costs a job | No bug | The brief's promise needs replicas. The job is shown as damaged, and holds up no other (`DamagedJobTest`) |
+| P4 | A job vanished in a merge or salvage | Fixed | [merge-drops-earlier-job](bug-merge-drops-earlier-job.md) |
+| P5 | A job may be removed or replaced on request | No bug | Only the caller's own cancel, purge or `run_again` does that |
+| P6 | A failing SQS message never ended | Fixed | [sqs-message-never-ends](bug-sqs-message-never-ends.md) |
+| P7 | A change of a schedule's times drops its pending ticks | No bug | A tick is no saved job, and its operator has withdrawn it |
+| P8 | A misspelt SQS queue is a new queue | No bug | Its messages are saved and listed, and none is dropped |
+| P9 | Each queue has its own IDs | No bug | Within a queue the brief's promise holds whole. Across queues, one team's job [swallowed another's](ids-by-queue.md) |
+| P10 | A Node.js or Python resend doubled a job | Fixed | [resend-undoes-newer-payload](bug-resend-undoes-newer-payload.md) |
+| P11 | An SQS retry doubles a message | Open | [sqs-retry-makes-second-message](bug-sqs-retry-makes-second-message.md) |
+| P12 | A repeat is refused with `run_again` at the quota, or after damage | No bug | A new payload needs disk, so that is a refusal for quota. For a job that is damaged, `duplicate` would promise a run that cannot come |
+| P13 | Payloads fill only part of the quota, and a queue may have its own | No bug | The rest is the log, the index and the room that lets a full node drain. A queue's quota is a disk quota too |
+| P13 | Refusals that do come early | Open | [refused-before-the-log-shrinks](bug-refused-before-the-log-shrinks.md), [queue-quota-refuses-early](bug-queue-quota-refuses-early.md) |
+| P14 | A lasting overload times enqueues out | No bug | No node can take more than its CPU allows, and a timeout is no refusal: [timeout-is-a-refusal](bug-timeout-is-a-refusal.md). For the drop in completions, see K28 |
+| P15 | Enqueues fail at the connection limit, or at a waiting shard | No bug | The job is not refused. The client tries on, and ends with `Unknown`: [timeout-is-a-refusal](bug-timeout-is-a-refusal.md) |
+| P16 | Draining can stop on a full disk | Open | [statuses-need-free-room](bug-statuses-need-free-room.md), [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
+| P17 | At the quota an error's text is not kept | No bug | The failure and its attempt are. Room for every text would be taken from jobs, and waiting for it would stop the drain |
+| P18 | The quota can be passed | Open | [damaged-log-copy-passes-quota](bug-damaged-log-copy-passes-quota.md) |
+| P19 | Full dispatch memory refuses workers | Open | [workers-beyond-memory-take-turns](bug-workers-beyond-memory-take-turns.md) |
+| P20 | The second does not hold under a limit or in a failover | No bug | A limit is the user's own order, and a dead node cannot be told from a slow one at once. For starved nodes, see K30 |
+| P21 | Queues got no job for up to 12 s after a fault | Unsettled | The likely cause is fixed: [suspect-stops-other-queues](bug-suspect-stops-other-queues.md). Separate machines have not been run again, so the manual keeps those figures |
+| P22 | 700 slow types on 240 slots | Open | [slow-types-outnumber-slots](bug-slow-types-outnumber-slots.md) |
+| P23 | Hung jobs can hold every slot | No bug | Only a worker can take a slot back, and `max_run_ms` has it do so. The reserve is kept from a type that is known to hang (`IsolationTest`) |
+| P23 | After a failover they take the pollers' reserve | Open | [restart-gives-reserve-to-hung-type](bug-restart-gives-reserve-to-hung-type.md) |
+| P24 | A failing type's good jobs are held | Open | [breaker-holds-good-jobs](bug-breaker-holds-good-jobs.md) |
+| P25 | Slowed types share a limit; mild overload passes for normal | Open | [collapses-share-a-limit](bug-collapses-share-a-limit.md), [mild-overload-passes-for-normal](bug-mild-overload-passes-for-normal.md) |
+| P26 | One shard's loss holds up limited jobs | No bug | As K25 |
+| P27 | Delayed jobs waited 1.7 s | Fixed | As K38: [delayed-jobs-wait-among-pulls](bug-delayed-jobs-wait-among-pulls.md) |
+| P28 | The brief's hour, and its rate on three machines | Not tried | As K47. The rate is speed work |
+| P29, P39 | A cut-off dispatcher started a finished job, against the guarantees | Fixed | [completed-job-starts-at-lost-dispatcher](bug-completed-job-starts-at-lost-dispatcher.md) |
+| P30 | A rate could be passed | Fixed | [rate-is-passed](bug-rate-is-passed.md). For the rest, see K15 |
+| P31 | A merge after a partial restore ran finished jobs again | Fixed | [merge-reruns-finished-jobs](bug-merge-reruns-finished-jobs.md) |
+| P31 | A damaged upload is restored in part | No bug | A node cannot read an upload twice. The call fails, and a dry run checks the file first |
+| P32 | A drill's copy takes a node's place | Open | [copy-takes-its-nodes-place](bug-copy-takes-its-nodes-place.md) |
+| P33 | A bulk step counted too few | Fixed | [repeated-step-counts-too-few](bug-repeated-step-counts-too-few.md) |
+| P33 | Counters miss a scrape's interval; types past 50,000 are summed | No bug | Counters are a process's own, and go with it, as Prometheus expects. For the types, see K13 |
+| P34 | A job shows as `dispatched` in its first second | No bug | Its lease is not yet recorded, and the state does not claim that it waits |
+| P34 | The list of workers lacks a job that outlived its dispatcher | Not tried | Statistics do count it: [stats-forget-running-jobs](bug-stats-forget-running-jobs.md) |
+| P35 | Some SQS attributes have no effect, and a purge leaves dead letters | No bug | They are features that nothing promises, and the brief has dead letters kept |
+| P36 | What tokens do not hide | No bug | As K34 |
+| P37 | The image was never built, and its default command lacks a file | Not tried | As K52. The manual now says to mount the file |
+| P38 | The README says that slow types cannot starve healthy ones | Open | The promise stands: [slow-types-outnumber-slots](bug-slow-types-outnumber-slots.md) |
+| P40 | A lost dispatcher reruns 1.5 s or 1 s | Fixed | Both pages say 1.5 s, which both checks use. A lease is recorded after a second, and that takes a commit |
+| P41 | "Charged only for its own failure", against the eighth and fourth loss | Fixed | The fourth is gone: [crash-kills-innocent-job](bug-crash-kills-innocent-job.md). For the eighth, see K6 |
+| P42 | "Never starts after its expiry", though a retry does | Not tried | |
+| P43 | "Repeats are still answered" and "each tick", against P12 and P7 | Not tried | |
+| P44 | Whether one right includes another | Fixed | Each includes `read`, and both pages want it on `*` for `/metrics` |
+| P45 | `max_run_ms` was said to bind only Java | Fixed | The page names all the clients and `work` |
+| P46 | "Can be rolled back", against "copy the directories first" | Fixed | The promise stands for this release, whose upgrade needs no copy. The advice is for 0.2.0 alone |
+| P47 | The default memory had a cap on one page only | Fixed | Both say 4 GB |
+| P48 | OpenAPI's policy in force has no `labels` | No bug | Labels are not inherited, and the manual now says that they are under `own` |
