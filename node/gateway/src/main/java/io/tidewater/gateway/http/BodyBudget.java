@@ -31,6 +31,10 @@ final class BodyBudget {
     this.limitBytes = limitBytes;
   }
 
+  boolean isSmallerThan(long bytes) {
+    return limitBytes < bytes;
+  }
+
   synchronized long usedBytes() {
     return countedBytes + (overdrawing == null ? 0 : overdrawing.bytes);
   }

@@ -29,6 +29,8 @@ final class Exchange {
   /** What a page gathers, one more shard's reply, and their JSON. */
   private static final int LISTING_BYTES = 12 << 20;
 
+  private static final int OVERDRAFT_BYTES_MAX = 3 << 20;
+
   final Request request;
   final long declaredBytes;
   final boolean expectsContinue;
@@ -44,6 +46,7 @@ final class Exchange {
   private final BodyBudget bodies;
   private final BodyBudget.Claim bodyClaim;
   private final BodyBudget.Claim workClaim;
+  private final BodyBudget.Claim hugeClaim;
   private BodyBudget.@Nullable Claim spoolClaim;
   private boolean spoolFailed;
   private boolean arrivesInPieces;
@@ -85,6 +88,7 @@ final class Exchange {
             : server.traffic.bodiesOf(kind());
     bodyClaim = bodies.new Claim();
     workClaim = server.traffic.workOf(kind()).new Claim();
+    hugeClaim = server.traffic.hugeWork.new Claim();
     upload = kind() == Route.Kind.UPLOAD ? request.startUpload() : null;
     // Its route may answer before the body has ended.
     keepAlive &= upload == null;
@@ -104,6 +108,7 @@ final class Exchange {
     bodies = server.traffic.bodiesOf(Route.Kind.FIXED);
     bodyClaim = bodies.new Claim();
     workClaim = bodies.new Claim();
+    hugeClaim = bodies.new Claim();
     route = null;
     upload = null;
     response = farewell;
@@ -164,10 +169,16 @@ final class Exchange {
     }
     if (bytes == 0) {
       whole = last;
-      return !last || workClaim.growTo(workBytes(), askAgain);
+      return !last || hasRoomToRun(askAgain);
     }
     if (!keepsBody()) {
       return true;
+    }
+    // A large overdraft would lie in memory for as long as the request waits for its turn to run.
+    if (request.length() > OVERDRAFT_BYTES_MAX
+        && mayBeSpooled()
+        && bodies.isSmallerThan(request.capacityWith(bytes, lengthMax()))) {
+      spool();
     }
     if (request.isSpooled()) {
       return requireNonNull(spoolClaim).growTo((long) request.length() + bytes, askAgain);
@@ -179,6 +190,15 @@ final class Exchange {
     askedAtNanos = System.nanoTime();
     waitsForRoom = arrivesInPieces && !bodyClaim.growTo(capacity, askAgain);
     return !waitsForRoom;
+  }
+
+  private boolean hasRoomToRun(Runnable askAgain) {
+    long bytes = workBytes();
+    return workClaim.growTo(bytes, askAgain) && (!isHuge() || hugeClaim.growTo(bytes, askAgain));
+  }
+
+  private boolean isHuge() {
+    return kind() != Route.Kind.LISTING && workBytes() > server.limits.bufferBytes();
   }
 
   /** How long its body has taken so far, less the time for which the node kept it waiting. */
@@ -218,11 +238,14 @@ final class Exchange {
    * it is whole, and so at the node's pace.
    */
   void spoolIfInTheWay() {
-    if (!mayBeSpooled()
-        || !isInTheWay()
-        || sendersNanos() < TimeUnit.MILLISECONDS.toNanos(HttpLimits.SLOW_MILLIS)) {
-      return;
+    if (mayBeSpooled()
+        && isInTheWay()
+        && sendersNanos() >= TimeUnit.MILLISECONDS.toNanos(HttpLimits.SLOW_MILLIS)) {
+      spool();
     }
+  }
+
+  private void spool() {
     if (spoolClaim == null) {
       spoolClaim = server.traffic.spooled.new Claim();
     }
@@ -235,7 +258,7 @@ final class Exchange {
       bodyClaim.shrinkTo(0);
     } catch (IOException e) {
       LOG.warn(
-          "A slow sender delays others, as its body cannot go to a temporary file: {}",
+          "A large or slow body delays others, as it cannot go to a temporary file: {}",
           e.toString());
       spoolFailed = true;
     }
@@ -252,6 +275,7 @@ final class Exchange {
   void keepOnly(long bytes) {
     bodyClaim.shrinkTo(0);
     workClaim.shrinkTo(bytes);
+    hugeClaim.shrinkTo(0);
   }
 
   /** No more of its body will be read. */

@@ -22,6 +22,9 @@ public final class HttpTraffic {
   /** For bodies whose senders may have no token. */
   final BodyBudget strangersBodies;
 
+  /** Each kind's budget lets one request overdraw, and a small heap has no room for two such. */
+  final BodyBudget hugeWork;
+
   final BodyBudget spooled = new BodyBudget(HttpLimits.SPOOL_BYTES);
 
   /** When the cluster last failed to answer a listing. */
@@ -42,6 +45,7 @@ public final class HttpTraffic {
       work.put(kind, new BodyBudget(bytes));
     }
     strangersBodies = new BodyBudget(bufferBytes / 2);
+    hugeWork = new BodyBudget(2 * bufferBytes);
   }
 
   public int connections() {

@@ -127,6 +127,39 @@ class HttpServerTest {
   }
 
   @Test
+  void hugeBatchesOfDifferentKindsTakeTurnsWhileSmallOnesPass() throws Exception {
+    start();
+    String items = "{}".repeat(20_000);
+    RawHttp jobs = connect().send(post("/enqueue", items));
+    Call first = calls.take();
+    RawHttp outcomes = connect().send(post("/held", items));
+    assertThat(calls.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    assertThat(connect().send(post("/echo", "small")).reply().body()).isEqualTo("small");
+
+    first.answer("saved");
+    calls.take().answer("ok");
+    assertThat(List.of(jobs.reply().body(), outcomes.reply().body()))
+        .containsExactly("saved", "ok");
+  }
+
+  @Test
+  void aHugeBodyWaitsForItsTurnOutsideMemory() throws Exception {
+    start();
+    connect().send(post("/enqueue", "{}".repeat(20_000)));
+    Call first = calls.take();
+    String body = "x".repeat(12 << 20);
+    var reply = threads.submit(() -> connect().send(post("/echo", body)).reply());
+    while (server.traffic.spooled.usedBytes() < body.length() && !reply.isDone()) {
+      assertThat(server.traffic.bodiesOf(Route.Kind.OTHER).usedBytes()).isLessThan(9 << 20);
+      Thread.sleep(10);
+    }
+    assertThat(reply).isNotDone();
+
+    first.answer("saved");
+    assertThat(reply.get().body().equals(body)).isTrue();
+  }
+
+  @Test
   void aSenderThatStallsInALargeBodyHoldsUpNoOther() throws Exception {
     start();
     stall("/echo", "", 1);
