@@ -129,7 +129,8 @@ final class Quota implements Space, SpaceAdmission {
             ? bytesToSpillAll(used) + consensus.walSegmentBytes() + sizes.fileBytes()
             : 0;
     long spareBytes = leftBesideBallast(used) - used.writingBytes() - workingBytes;
-    ballastWantedBytes = Math.clamp(spareBytes, 0, ballastBytes());
+    // An overdrawn node has to drain in order to fit, and on a full disk only the ballast lets it.
+    ballastWantedBytes = overdrawn ? ballastBytes() : Math.clamp(spareBytes, 0, ballastBytes());
     ballast.want(ballastWantedBytes);
   }
 

@@ -173,6 +173,18 @@ class DiskSpaceTest {
     assertThat(cluster.host(2).drive().usedBytes()).isLessThanOrEqualTo(quotaBytes);
   }
 
+  @ParameterizedTest(name = "from {0} bytes")
+  @ValueSource(longs = {8_000_000, 96_000_000})
+  void aBacklogOverALoweredQuotaDrainsThoughAnotherProgramTakesEveryByte(long formerBytes) {
+    restartWith(formerBytes);
+    cluster.enqueueBacklog("a", 4_000);
+    restartWith(2_000_000);
+    cluster.hosts.forEach(host -> cluster.keepFull(host.drive()));
+    idsOf("a", 4_000).forEach(cluster::cancel);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.unfinishedOn(2)).isZero();
+  }
+
   @Test
   void enqueuesResumeAfterTheQuotaIsLoweredThoughAFewJobsStayInEveryFile() {
     long quotaBytes = QUOTA_BYTES / 2;
