@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -41,6 +42,8 @@ public final class RocksIndex implements Index, Closeable {
   /** A compaction that fails fills the disk for a moment. */
   private static final int TIDIES_PER_RETRY = 10;
 
+  private static final int TIDIES_TO_RESUME = 3;
+
   private interface Call {
     void run(RocksStore store) throws RocksDBException, IOException;
   }
@@ -61,6 +64,9 @@ public final class RocksIndex implements Index, Closeable {
   private @Nullable WriteChain chain;
   private volatile boolean ranOutOfRoom;
   private int tidiesSinceFailure;
+
+  /** It outlasts the shortage, since room that a caller has made is taken back after one write. */
+  private final AtomicInteger crampedTidies = new AtomicInteger();
 
   RocksIndex(Path folder, long memoryBytes, long quotaBytes) throws IOException {
     this(folder, memoryBytes, quotaBytes, new FreeSpace(folder)::usableBytes);
@@ -97,7 +103,7 @@ public final class RocksIndex implements Index, Closeable {
     RocksMender.mendLogs(folder, mark.read());
     rewriteLogs();
     try {
-      requireRoom(OPENING_BYTES);
+      requireRoom(bytesToOpen());
       store = openStore(false);
       ranOutOfRoom = false;
     } catch (DiskFullException e) {
@@ -128,6 +134,19 @@ public final class RocksIndex implements Index, Closeable {
         }
       }
     }
+  }
+
+  /** RocksDB flushes a log that overfills its write buffer, and finding no room then takes long. */
+  private long bytesToOpen() {
+    long logBytes = bytesOfFiles(".log");
+    return OPENING_BYTES + (logBytes > writeBufferBytes ? logBytes : 0);
+  }
+
+  private long bytesOfFiles(String suffix) {
+    return Stream.of(Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]))
+        .filter(file -> file.getName().endsWith(suffix))
+        .mapToLong(File::length)
+        .sum();
   }
 
   private RocksStore openStore(boolean readOnly) throws IOException {
@@ -164,8 +183,8 @@ public final class RocksIndex implements Index, Closeable {
     if (ranOutOfRoom) {
       reopen();
     }
-    if (isCramped()) {
-      long bytes = changes.stream().mapToLong(RocksIndex::bytesOf).sum();
+    long bytes = changes.stream().mapToLong(RocksIndex::bytesOf).sum();
+    if (isCrampedAfter(2 * bytes)) {
       requireRoom(bytes + OPENING_BYTES);
       call(open -> {
         open.setCompacting(false);
@@ -194,7 +213,14 @@ public final class RocksIndex implements Index, Closeable {
   }
 
   private boolean isCramped() {
-    return usableBytes.getAsLong() < 4 * writeBufferBytes;
+    return isCrampedAfter(0);
+  }
+
+  private boolean isCrampedAfter(long bytes) {
+    if (usableBytes.getAsLong() - bytes < 4 * writeBufferBytes) {
+      crampedTidies.set(TIDIES_TO_RESUME);
+    }
+    return crampedTidies.get() > 0;
   }
 
   /** After a full disk RocksDB may refuse writes for good, though it is meant to recover. */
@@ -202,7 +228,7 @@ public final class RocksIndex implements Index, Closeable {
     lock.writeLock().lock();
     try {
       if (ranOutOfRoom && store != null) {
-        requireRoom(OPENING_BYTES);
+        requireRoom(bytesToOpen());
         long sequence = store.sequence();
         store.close();
         store = null;
@@ -251,10 +277,7 @@ public final class RocksIndex implements Index, Closeable {
 
   @Override
   public long diskBytes() {
-    return blobs.diskBytes()
-        + Stream.of(Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]))
-            .mapToLong(File::length)
-            .sum();
+    return blobs.diskBytes() + bytesOfFiles("");
   }
 
   /**
@@ -263,6 +286,7 @@ public final class RocksIndex implements Index, Closeable {
    */
   public void tidy() throws IOException {
     sumTables();
+    crampedTidies.updateAndGet(left -> Math.max(0, left - 1));
     boolean written = writtenSinceTidy.getAndSet(false);
     if (!ranOutOfRoom && !isCramped()) {
       call(open -> {

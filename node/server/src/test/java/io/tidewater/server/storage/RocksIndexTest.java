@@ -30,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,50 @@ class RocksIndexTest {
     try (RocksIndex index = open()) {
       assertThat(index.get(key(20, 0))).isEqualTo(prefix(10));
       assertThat(index.get(key(200_000, 0))).isEqualTo(prefix(100_000));
+    }
+  }
+
+  @Test
+  void roomThatWasMadeForOneLargeWriteStartsNoCompaction() throws IOException {
+    try (RocksIndex index = open()) {
+      for (int round = 0; round < 8; round++) {
+        usableBytes = 0;
+        assertThatThrownBy(() -> index.write(puts(0, 100_000)))
+            .isInstanceOf(DiskFullException.class);
+        usableBytes = 32 << 20;
+        index.write(puts(0, 100_000));
+        index.tidy();
+      }
+      try (Stream<Path> files = Files.list(folder)) {
+        assertThat(files.filter(file -> file.toString().endsWith(".sst"))).hasSize(7);
+      }
+    }
+  }
+
+  @Test
+  void itDoesNotTryToReplayALargeLogInLittleRoom() throws IOException {
+    try (RocksIndex index = open()) {
+      index.write(puts(0, 100_000));
+    }
+    usableBytes = 1 << 20;
+    try (RocksIndex index = open()) {
+      assertThat(index.get(key(2, 0))).isEqualTo(prefix(1));
+      assertThatThrownBy(() -> index.write(puts(0, 1))).isInstanceOf(DiskFullException.class);
+      usableBytes = 8 << 20;
+      index.write(puts(0, 1));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "full-index-keeps-old-rows", withExceptions = AssertionError.class)
+  void rowsThatChangeAgainAndAgainOnAFullDiskTakeBoundedRoom() throws IOException {
+    usableBytes = 4 << 20;
+    try (RocksIndex index = open()) {
+      for (int round = 0; round < 40; round++) {
+        index.write(puts(0, 10_000));
+        index.tidy();
+      }
+      assertThat(index.diskBytes()).isLessThan(usableBytes);
     }
   }
 
