@@ -4,6 +4,7 @@ import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.SpaceAdmission;
 import io.tidewater.log.ballast.Ballast;
+import io.tidewater.log.ballast.StatusRoom;
 import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.entry.JobRecords;
@@ -34,6 +35,7 @@ final class Quota implements Space, SpaceAdmission {
   private final Supplier<Usage> usage;
   private final Consensus consensus;
   private final Ballast ballast;
+  private final StatusRoom statusRoom;
   private final Salvage salvage;
   private Measured measured;
   private long fileBytesAtMeasure = Long.MAX_VALUE;
@@ -81,8 +83,9 @@ final class Quota implements Space, SpaceAdmission {
     measured = measure();
     walBytesAtMeasure = consensus.walBytes();
     setAsideBytesAtMeasure = salvage.diskBytes();
+    statusRoom = new StatusRoom(sizes.indexRoomBytes() / 4, ballast.heldBytes() - ballastBytes());
     if (salvage.diskBytes() == 0) {
-      ballast.want(ballastBytes());
+      ballast.want(ballastBytes() + statusRoom.wantedBytes());
     } else {
       // Nothing grows until the first tick has found what room there is.
       ballast.want(ballast.heldBytes());
@@ -123,7 +126,10 @@ final class Quota implements Space, SpaceAdmission {
     update();
     pinched = isPinched(usage.get());
     consensus.limitWal(walLimitBytes());
-    Usage used = usage.get();
+    sizeBallast(usage.get());
+  }
+
+  private void sizeBallast(Usage used) {
     long workingBytes =
         lendsBallast()
             ? bytesToSpillAll(used) + consensus.walSegmentBytes() + sizes.fileBytes()
@@ -131,7 +137,22 @@ final class Quota implements Space, SpaceAdmission {
     long spareBytes = leftBesideBallast(used) - used.writingBytes() - workingBytes;
     // An overdrawn node has to drain in order to fit, and on a full disk only the ballast lets it.
     ballastWantedBytes = overdrawn ? ballastBytes() : Math.clamp(spareBytes, 0, ballastBytes());
-    ballast.want(ballastWantedBytes);
+    // Statuses take none of the reserve. The index's room, free and as ballast, is part of that.
+    long reservedBytes = sizes.reserveBytes() - 2L * sizes.indexRoomBytes() + used.hotBytes();
+    statusRoom.follow(
+        statusRoomBytes(used),
+        overdrawn
+            ? statusRoom.wantedBytes()
+            : leftBesideBallast(used) - ballastBytes() - reservedBytes,
+        ballast.heldBytes() - ballastBytes());
+    ballast.want(ballastWantedBytes + statusRoom.wantedBytes());
+  }
+
+  /** What the index may gain beyond its last measurement, as jobs fail and finish. */
+  private long statusRoomBytes(Usage used) {
+    return Math.max(
+        statusBytes + flushedBytes - flushedBytesAtMeasure,
+        Math.min(used.jobs() * SPARE_INDEX_BYTES_PER_JOB, sizes.reserveBytes()));
   }
 
   /**
@@ -187,10 +208,7 @@ final class Quota implements Space, SpaceAdmission {
     Usage used = usage.get();
     flushedBytes += Math.max(0, statusBytes - used.statusBytes());
     statusBytes = used.statusBytes();
-    long spareBytes =
-        Math.max(
-            statusBytes + flushedBytes - flushedBytesAtMeasure,
-            Math.min(used.jobs() * SPARE_INDEX_BYTES_PER_JOB, sizes.reserveBytes()));
+    long spareBytes = statusRoomBytes(used);
     // The index sheds deleted rows at its own pace, which the reserve covers up to a point.
     long usualBytes = usualIndexBytes(used);
     long swollenBytes = Math.max(0, measured.indexBytes() - sizes.reserveBytes() / 4 - usualBytes);
@@ -237,7 +255,8 @@ final class Quota implements Space, SpaceAdmission {
   }
 
   private boolean holdsMoreThanAllowed(Usage used) {
-    return consensus.walBytes() > sizes.walBytes() || leftOfQuota(used) < -sizes.indexRoomBytes();
+    return consensus.walBytes() > sizes.walBytes()
+ || leftOfQuota(used) + statusRoom.takenBytes() < -sizes.indexRoomBytes();
   }
 
   /** Set-aside files that are gone or going, but whose room has not been measured yet. */
@@ -369,7 +388,9 @@ final class Quota implements Space, SpaceAdmission {
 
   private long leftOfQuota(Usage used) {
     return leftBesideBallast(used)
-        - (lendsBallast() ? Math.max(ballast.heldBytes(), ballastWantedBytes) : ballastBytes());
+        - (lendsBallast()
+            ? Math.max(ballast.heldBytes(), ballastWantedBytes + statusRoom.wantedBytes())
+            : ballastBytes() + statusRoom.takenBytes());
   }
 
   private long leftBesideBallast(Usage used) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Limits;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
@@ -157,6 +158,19 @@ class DiskSpaceTest {
     ids.forEach(cluster::cancel);
     cluster.world.runFor(3_000);
     assertThat(cluster.enqueue("again")).isEqualTo(EnqueueResult.Status.SAVED);
+  }
+
+  @Test
+  void everyJobCanFailThoughAnotherProgramHasTakenTheLastByte() {
+    LogCluster small = new LogCluster(1, QUOTA_BYTES / 3);
+    List<String> ids = new ArrayList<>();
+    while (small.enqueue(new NewJob("a" + ids.size(), "q", "t", 0, 0, Map.of(), new byte[0]))
+        == EnqueueResult.Status.SAVED) {
+      ids.add("a" + ids.size());
+    }
+    small.world.runFor(2_000);
+    small.hosts.forEach(host -> host.drive().setCapacityBytes(host.drive().usedBytes()));
+    small.failAtOnce(ids, "it failed");
   }
 
   @ParameterizedTest(name = "to {0} bytes")

@@ -42,20 +42,6 @@ class OutOfRoomTest {
   }
 
   @Test
-  @ExpectedToFail(value = "statuses-need-free-room", withExceptions = AssertionError.class)
-  void everyJobCanFailThoughAnotherProgramHasTakenTheLastByte() {
-    LogCluster small = new LogCluster(1, QUOTA_BYTES / 3);
-    List<String> ids = new ArrayList<>();
-    while (small.enqueue(new NewJob("a" + ids.size(), "q", "t", 0, 0, Map.of(), new byte[0]))
-        == EnqueueResult.Status.SAVED) {
-      ids.add("a" + ids.size());
-    }
-    small.world.runFor(2_000);
-    small.hosts.forEach(host -> host.drive().setCapacityBytes(host.drive().usedBytes()));
-    small.failAtOnce(ids, "it failed");
-  }
-
-  @Test
   @ExpectedToFail(value = "full-node-cannot-start-anew", withExceptions = AssertionError.class)
   void aFullNodeWhoseBallastIsSpentStartsAfterItsIndexIsDamaged() {
     cluster.enqueueAtOnce("a", 1_500);

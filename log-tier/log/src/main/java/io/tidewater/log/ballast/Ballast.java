@@ -196,13 +196,9 @@ public final class Ballast {
     }
   }
 
-  private void note(long piece, long bytes) {
-    if (bytes == 0) {
-      bytesByPiece.remove(piece);
-    } else {
-      bytesByPiece.put(piece, bytes);
-    }
-    heldBytes = bytesByPiece.values().stream().mapToLong(size -> size).sum();
+  private synchronized void note(long piece, long bytes) {
+    Long before = bytes == 0 ? bytesByPiece.remove(piece) : bytesByPiece.put(piece, bytes);
+    heldBytes += bytes - (before == null ? 0 : before);
   }
 
   private long sizeOf(String name) throws IOException {
