@@ -1,14 +1,13 @@
-# On a file system smaller than the quota, jobs are refused before the log has shrunk
+# On a file system smaller than the quota, jobs were refused before the log had shrunk
 
-**Open. Found by** simulator seed 9135089 on e0b95316, which was refused with live jobs at 24.96% of its file system.
+**Found by** simulator seed 9135089 on e0b95316, which was refused with live jobs at 24.96% of its file system.
 
-**Cause.** Jobs are refused while a reserve is still free, and the log gives up files only once that is gone too. So the log keeps its full size, an eighth of the quota.
+**Cause.** Jobs are refused while a margin is still free, and the log gave up files only once that was gone too. So the log kept its full size, an eighth of the quota.
 
-**Tried.** In the test below, 609 jobs fit.
+**Fix.** While jobs lack less than half of that margin, the log gives up files for them, and enqueues wait for that for up to three seconds. A program that fills the disk at once takes the margin too, and so gets none of those files.
 
-| Change | Jobs that fit | Why it was not kept |
-|---|---|---|
-| Shrink the log as the refusal nears | 917 | The log would also yield to a program that fills the disk slowly. Its files are the room in which a full node stores [statuses](bug-statuses-need-free-room.md) and [the jobs that it lacks](bug-full-majority-lacks-jobs.md) |
-| Count the log's excess as free, with the room for statuses in the ballast | 925 | No byte was left free, and RocksDB needs some to compact |
+**Cost.** A program that fills the disk slowly does get them. The node then drains on its smallest log and its ballast, which now also holds [the room for statuses](bug-statuses-need-free-room.md).
 
-**Test.** `OutOfRoomTest.onASmallFileSystemJobsAreRefusedOnlyOnceTheLogIsAtItsLeast`, expected to fail.
+**Wrong guess.** Counting the log's excess as free left no byte free, and RocksDB needs some to compact.
+
+**Tests.** `DiskSpaceTest.onASmallFileSystemJobsAreRefusedOnlyOnceTheLogIsAtItsLeast`, and `theLogKeepsItsFilesWhenAnotherProgramFillsTheDisk` for the exception.

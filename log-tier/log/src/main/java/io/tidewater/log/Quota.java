@@ -21,6 +21,9 @@ final class Quota implements Space, SpaceAdmission {
   private static final long MEASURE_EVERY_MILLIS = 250;
   private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
 
+  /** Enqueues wait so long for the log to give up a file, which something may be pinning. */
+  private static final long YIELD_MILLIS = 3_000;
+
   /** A cold job takes about 40 in the index, and up to 48 for its ID. */
   private static final long INDEX_BYTES_PER_JOB = 96;
 
@@ -57,6 +60,10 @@ final class Quota implements Space, SpaceAdmission {
   /** The node holds what a larger quota allowed, and has not yet drained to fit this one. */
   private boolean overdrawn;
 
+  /** Jobs have filled the file system, and the log gives them its files. */
+  private boolean logYields;
+
+  private long yieldsUntilMillis = Long.MIN_VALUE;
   private long ballastWantedBytes;
   private boolean measuring;
   private boolean levelling;
@@ -124,6 +131,9 @@ final class Quota implements Space, SpaceAdmission {
               });
     }
     update();
+    if (!logYields) {
+      yieldsUntilMillis = platform.clock().monotonicMillis() + YIELD_MILLIS;
+    }
     pinched = isPinched(usage.get());
     consensus.limitWal(walLimitBytes());
     sizeBallast(usage.get());
@@ -198,7 +208,7 @@ final class Quota implements Space, SpaceAdmission {
       return consensus.walBytesMin();
     }
     if (!pinched) {
-      return Consensus.UNLIMITED;
+      return logYields ? walBytesAtMeasure + freeBytes - 1 : Consensus.UNLIMITED;
     }
     Usage used = usage.get();
     return walBytesAtMeasure - (ballastBytes() + used.writingBytes() - usableBytes(used));
@@ -222,11 +232,8 @@ final class Quota implements Space, SpaceAdmission {
             - used.fileBytes()
             - salvage.diskBytes()
             - indexBytes;
-    long onFileSystem =
-        usableBytes(used)
-            - ballastBytes()
-            - spareBytes
-            - Math.min(sizes.reserveBytes() / 3, FILE_SYSTEM_RESERVE_BYTES_MAX);
+    long marginBytes = Math.min(sizes.reserveBytes() / 3, FILE_SYSTEM_RESERVE_BYTES_MAX);
+    long onFileSystem = usableBytes(used) - ballastBytes() - spareBytes - marginBytes;
     cramped |= Math.min(withinQuota - sizes.walBytes(), onFileSystem) <= used.hotBytes();
     cramped &= salvage.diskBytes() > 0;
     withinQuota -= walRoomBytes();
@@ -236,6 +243,8 @@ final class Quota implements Space, SpaceAdmission {
     }
     freeBytes = Math.min(withinQuota, onFileSystem) - used.hotBytes();
     full = freeBytes <= 0;
+    // Where the margin has gone too, another program is filling the disk, and would get the files.
+    logYields = full && withinQuota > used.hotBytes() && -freeBytes < marginBytes / 2;
     overdrawn = full && salvage.diskBytes() == 0 && (overdrawn || holdsMoreThanAllowed(used));
     hasMemory =
         used.hotMemoryBytes() <= sizes.memoryBytes() && used.looseBytes() <= 2L * sizes.fileBytes();
@@ -248,15 +257,24 @@ final class Quota implements Space, SpaceAdmission {
     if (overrun && !full) {
       room = Room.OVERRUN;
     } else if (full) {
-      room = reclaimable || releasedBytes() > -freeBytes ? Room.RECLAIMING : Room.EXHAUSTED;
+      boolean soon = reclaimable || releasedBytes() > -freeBytes || yieldingBytes() > -freeBytes;
+      room = soon ? Room.RECLAIMING : Room.EXHAUSTED;
     } else {
       room = hasMemory ? Room.AVAILABLE : Room.RECLAIMING;
     }
   }
 
+  /** The files that the log is about to give up for jobs. */
+  private long yieldingBytes() {
+    long excessBytes = walBytesAtMeasure - consensus.walBytesMin();
+    return logYields && platform.clock().monotonicMillis() < yieldsUntilMillis
+        ? excessBytes - excessBytes % consensus.walSegmentBytes()
+        : 0;
+  }
+
   private boolean holdsMoreThanAllowed(Usage used) {
     return consensus.walBytes() > sizes.walBytes()
- || leftOfQuota(used) + statusRoom.takenBytes() < -sizes.indexRoomBytes();
+        || leftOfQuota(used) + statusRoom.takenBytes() < -sizes.indexRoomBytes();
   }
 
   /** Set-aside files that are gone or going, but whose room has not been measured yet. */

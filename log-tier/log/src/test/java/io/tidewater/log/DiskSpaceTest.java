@@ -3,6 +3,7 @@ package io.tidewater.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.tidewater.consensus.Consensus;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
@@ -223,6 +224,28 @@ class DiskSpaceTest {
     ids.forEach(cluster::cancel);
     cluster.world.runFor(3_000);
     assertThat(cluster.unfinishedOn(2)).isZero();
+  }
+
+  @Test
+  void onASmallFileSystemJobsAreRefusedOnlyOnceTheLogIsAtItsLeast() {
+    cluster.hosts.forEach(host -> host.drive().setCapacityBytes(QUOTA_BYTES * 3 / 8));
+    for (int i = 0; cluster.enqueue("a" + i) == EnqueueResult.Status.SAVED; i++) {
+      cluster.world.runFor(1);
+    }
+    Consensus consensus = cluster.host(1).program().consensus;
+    assertThat(consensus.walBytes()).isEqualTo(consensus.walBytesMin());
+  }
+
+  @Test
+  void theLogKeepsItsFilesWhenAnotherProgramFillsTheDisk() {
+    LogCluster large = new LogCluster(1, 8 * QUOTA_BYTES);
+    large.enqueueBacklog("a", 12_000);
+    large.world.runFor(3_000);
+    long logBytes = large.host(1).program().consensus.walBytes();
+    large.hosts.forEach(host -> large.keepFull(host.drive()));
+    large.world.runFor(3_000);
+    assertThat(large.enqueue("more")).isEqualTo(EnqueueResult.Status.QUOTA_EXHAUSTED);
+    assertThat(large.host(1).program().consensus.walBytes()).isEqualTo(logBytes);
   }
 
   /** Returns the jobs that were saved. */
