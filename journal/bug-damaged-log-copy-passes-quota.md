@@ -1,10 +1,11 @@
-# The copy of a damaged log can pass the quota
+# The copy of a damaged log could pass the quota
 
-**Open. Found by** simulator seeds 21030747 on 1444074a and 40330386 on 2bf055e5 (`DISK_WITHIN_QUOTA`), by 1 to 2%.
+**Found by** simulator seeds 21030747 on 1444074a and 40330386 on 2bf055e5 (`DISK_WITHIN_QUOTA`), by 1 to 2%.
 
-**Cause.** The copy may hold the last of some jobs, so it comes before the quota. The reserve and the ballast usually pay for it: a node that jobs had filled stayed within its quota, also with a lost index set aside.
-It passes the quota if the reserve is gone as well. The test lowers the quota to what the node holds, and it is then passed by 11%.
+**Cause.** The copy may hold the last of some jobs, so it comes before the quota. It was as large as the log, and the ballast is only as large as the smallest log.
 
-**Considered.** Moving the log aside still needs a new one, and an only copy would have to stop. Dropping the copy could lose jobs. Neither was built.
+**Fix.** Only the files from where writing resumes are copied. The others get a second name, and the log treats them as it does kept segments: it never writes them again, and makes a new reserve. The ballast pays for that.
 
-**Test.** `OutOfRoomTest.theCopyOfADamagedLogStaysWithinAQuotaThatHasNoReserveLeft`, expected to fail.
+**What it leaves.** A file system with no hard links still gets a whole copy.
+
+**Tests.** `FullStartTest.theCopyOfADamagedLogStaysWithinAQuotaThatHasNoReserveLeft` and `aDamagedLogWhoseFilesAreAllInUseGoesOnWithinSuchAQuota`.

@@ -3,6 +3,7 @@
 **Open. Found by** a run of one real node on a full ext4, with a quota of 300 MB. Each of its 400,000 jobs could be snoozed once. Calls stopped partway through the second round.
 
 **Cause.** With no free room RocksDB does not compact, so each change of a status adds rows, and the ballast runs out.
+It runs out sooner if the other program keeps trying: the room for a write of the index lies free while that lasts. One that tried each second had it all after 255,892 snoozes.
 
 **Tried.** Lending the ballast's room for statuses to a compaction within a write. It was not kept, for three reasons:
 

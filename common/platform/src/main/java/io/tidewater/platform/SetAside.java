@@ -58,8 +58,12 @@ public record SetAside(Disk disk, String folder) {
     }
   }
 
-  /** Keeps a damaged log as it is, before recovery cuts these groups' entries short. */
-  public static void copyOfLog(Disk disk, Set<Integer> cut) throws IOException {
+  /**
+   * Keeps a damaged log as it is, before recovery cuts these groups' entries short.
+   *
+   * @param sealed files that the log can do without writing again, which get a second name instead
+   */
+  public static void copyOfLog(Disk disk, Set<Integer> cut, Set<String> sealed) throws IOException {
     for (SetAside earlier : on(disk)) {
       if (earlier.hasLiveLog()) {
         return;
@@ -68,7 +72,7 @@ public record SetAside(Disk disk, String folder) {
     try {
       disk.makeRoom(disk.usedBytes(WAL) + DiskFile.BLOCK_BYTES);
       // Nothing else keeps these entries, so they come before the quota.
-      copyLog(disk, Long.MAX_VALUE);
+      copyLog(disk, Long.MAX_VALUE, sealed);
       for (int group : cut) {
         touch(disk, COPYING + "/" + CUT + group);
       }
@@ -131,7 +135,7 @@ public record SetAside(Disk disk, String folder) {
       }
     }
     try {
-      copyLog(disk, quotaBytes);
+      copyLog(disk, quotaBytes, Set.of());
       for (int shard : diverged) {
         touch(disk, COPYING + "/" + DIVERGED + shard);
       }
@@ -189,7 +193,7 @@ public record SetAside(Disk disk, String folder) {
     return ALL + "/" + number;
   }
 
-  private static void copyLog(Disk disk, long quotaBytes) throws IOException {
+  private static void copyLog(Disk disk, long quotaBytes, Set<String> sealed) throws IOException {
     disk.deleteFolder(COPYING);
     ByteBuffer buffer = ByteBuffer.allocate(1 << 18);
     long roomBytes = quotaBytes - disk.usedBytes("");
@@ -197,7 +201,8 @@ public record SetAside(Disk disk, String folder) {
     for (String file : disk.list(WAL)) {
       String name = WAL + "/" + file;
       // A file with two names is never written again, so a third name is as good as a copy.
-      if (!disk.isLinked(name) || !disk.link(name, COPYING + "/" + name)) {
+      boolean stays = sealed.contains(name) || disk.isLinked(name);
+      if (!stays || !disk.link(name, COPYING + "/" + name)) {
         roomBytes -= copy(disk, name, buffer, roomBytes);
       }
     }

@@ -705,6 +705,7 @@ class SalvageTest {
     List.of(1, 2).forEach(peer -> cluster.world.network().cut(peer, 3));
     host.crash();
     garbleInLog(host, "|c7|c7|");
+    host.drive().refuseLinks();
     host.drive().setCapacityBytes(host.drive().usedBytes());
     host.start();
     cluster.world.runFor(1_000);

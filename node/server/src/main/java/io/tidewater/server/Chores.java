@@ -5,6 +5,7 @@ import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import io.tidewater.server.net.Clients;
 import io.tidewater.server.security.Security;
+import io.tidewater.server.storage.IndexRoom;
 import io.tidewater.server.storage.RocksIndex;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ final class Chores {
     } catch (DiskFullException e) {
       LOG.debug("The index is tidied once the disk has room", e);
     }
+    new IndexRoom(platform.disk()).keep();
     security.reloadCertificates();
     return security.reloadTokens();
   }

@@ -6,6 +6,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.server.runtime.SystemClock;
 import io.tidewater.server.security.Security;
 import io.tidewater.server.storage.DataDirectory;
+import io.tidewater.server.storage.IndexRoom;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -75,6 +76,7 @@ public final class Server implements AutoCloseable {
         "Moving this node's replicas to {}, where they stay until their jobs are safe: {}",
         config.data().resolve(SetAside.ALL),
         damage.getMessage());
+    new IndexRoom(disk).use();
     SetAside.begin(disk, damage.diverged(), Life.quotaBytesOf(config, disk));
     return new Life(config, disk, security, clocks.get());
   }

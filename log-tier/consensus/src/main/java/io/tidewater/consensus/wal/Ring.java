@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The segments of the write-ahead log and the space in them. It grows by a file at a time up to its
@@ -31,6 +33,7 @@ public final class Ring implements WalReader, WalSegments {
   /** Written in full at the first start and used last, so that a full disk leaves room to work. */
   static final int RESERVE_FILES = 4;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Ring.class);
   private static final int OUTCOME_FILES_MAX = 10;
   private static final int FILES_MIN = 8;
   private static final long BYTES_MIN = FILES_MIN * 4L * BatchHeader.BLOCK_BYTES;
@@ -53,6 +56,9 @@ public final class Ring implements WalReader, WalSegments {
 
   /** More than is wanted only while a log that was written under another bound empties. */
   private int filesMax;
+
+  /** Those of the reserve for which the disk has had no room since the start. */
+  private int missingFiles;
 
   private int lastFileNumber;
   private long pinnedFrom;
@@ -112,21 +118,52 @@ public final class Ring implements WalReader, WalSegments {
         file.delete();
       }
     }
-    while (files() < filesMax && spares.size() + count(s -> isWhole(s.file())) < RESERVE_FILES) {
-      SegmentFile file = new SegmentFile(disk, ++lastFileNumber);
-      try {
-        file.open();
-        file.writeZeros(0, segmentBytes);
-      } catch (DiskFullException e) {
-        file.delete();
-        throw new DiskFullException(
-            "the disk has no room for the first %d bytes of the write-ahead log"
-                .formatted((long) RESERVE_FILES * segmentBytes));
+    missingFiles = RESERVE_FILES - spares.size() - count(s -> isWhole(s.file()));
+    if (count(s -> s.file().isGivenAway()) > 0) {
+      // They take none of the log's room, and on a full disk they are of no use to it.
+      filesMax = Math.max(filesMax, files() + missingFiles);
+    }
+    missingFiles = Math.min(missingFiles, filesMax - files());
+    try {
+      while (lacksReserve()) {
+        addToReserve(writeWhole(newFile()));
       }
-      file.sync();
-      spares.add(file);
+    } catch (DiskFullException _) {
+      // Only a node that runs can learn that its old files may go, which then make room for these.
+      LOG.warn(
+          "The disk lacks {} bytes for the write-ahead log, so this node stores little or nothing",
+          (long) missingFiles * segmentBytes);
+      diskFull = true;
     }
     disk.syncFolder(SegmentFile.FOLDER);
+    recount();
+  }
+
+  boolean lacksReserve() {
+    return missingFiles > 0;
+  }
+
+  SegmentFile newFile() {
+    return new SegmentFile(disk, ++lastFileNumber);
+  }
+
+  /** Blocking, on any thread. */
+  SegmentFile writeWhole(SegmentFile file) throws IOException {
+    try {
+      file.open();
+      file.writeZeros(0, segmentBytes);
+    } catch (DiskFullException e) {
+      file.delete();
+      throw e;
+    }
+    file.sync();
+    disk.syncFolder(SegmentFile.FOLDER);
+    return file;
+  }
+
+  void addToReserve(SegmentFile file) {
+    spares.add(file);
+    missingFiles--;
     recount();
   }
 
@@ -292,7 +329,7 @@ public final class Ring implements WalReader, WalSegments {
 
   /** While the disk is full, the ring makes do with the whole files that it has. */
   void setDiskFull(boolean full) {
-    diskFull = full || isLimited();
+    diskFull = full || isLimited() || lacksReserve();
     recount();
   }
 
@@ -356,7 +393,7 @@ public final class Ring implements WalReader, WalSegments {
         spares.add(oldest);
       }
     }
-    return new SegmentFile(disk, ++lastFileNumber);
+    return newFile();
   }
 
   private void recount() {

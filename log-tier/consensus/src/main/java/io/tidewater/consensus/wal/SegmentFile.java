@@ -65,10 +65,14 @@ final class SegmentFile {
     if (file == null) {
       DiskFile opened = disk.open(name());
       size = opened.size();
-      wasLinkedAtStart = size > 0 && disk.isLinked(name());
-      givenAway = wasLinkedAtStart;
+      noteLinks();
       file = opened;
     }
+  }
+
+  void noteLinks() throws IOException {
+    wasLinkedAtStart = size > 0 && disk.isLinked(name());
+    givenAway = wasLinkedAtStart;
   }
 
   void write(long offset, ByteBuffer bytes) throws IOException {

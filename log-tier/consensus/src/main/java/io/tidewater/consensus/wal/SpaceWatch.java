@@ -1,8 +1,10 @@
 package io.tidewater.consensus.wal;
 
 import io.tidewater.platform.Background.Pool;
+import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Platform;
 import io.tidewater.platform.RunningTime;
+import java.io.UncheckedIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +29,34 @@ final class SpaceWatch {
 
   void tick(long logEnd) {
     boolean mayGrow = ring.mayGrow() && logEnd != checkedAtEnd;
-    if ((ring.isDiskFull() || mayGrow) && time.millis() >= checkAtMillis) {
+    if (ring.lacksReserve() && time.millis() >= checkAtMillis) {
+      makeUpReserve();
+    } else if ((ring.isDiskFull() || mayGrow) && time.millis() >= checkAtMillis) {
       checkedAtEnd = logEnd;
       checkAtMillis = time.millis() + CHECK_EVERY_MILLIS;
       platform.background().run(Pool.MAINTENANCE, platform.disk()::usableBytes, this::found);
     }
+  }
+
+  private void makeUpReserve() {
+    checkAtMillis = Long.MAX_VALUE;
+    SegmentFile file = ring.newFile();
+    platform
+        .background()
+        .run(
+            Pool.WAL,
+            () -> ring.writeWhole(file),
+            _ -> {
+              checkAtMillis = time.millis();
+              ring.addToReserve(file);
+              checked.run();
+            },
+            failure -> {
+              if (!(failure instanceof DiskFullException)) {
+                throw new UncheckedIOException(failure);
+              }
+              checkAtMillis = time.millis() + CHECK_EVERY_MILLIS;
+            });
   }
 
   void ranOut() {
@@ -39,7 +64,7 @@ final class SpaceWatch {
       LOG.warn("The disk is full, so the write-ahead log stays at {} bytes", ring.diskBytes());
     }
     ring.setDiskFull(true);
-    checkAtMillis = time.millis() + CHECK_EVERY_MILLIS;
+    checkAtMillis = Math.max(checkAtMillis, time.millis() + CHECK_EVERY_MILLIS);
   }
 
   /**

@@ -236,7 +236,7 @@ public final class Wal {
   private void dropTailsThatCannotMove(WalRecovery recovery) throws IOException {
     for (GroupStore store : stores.values()) {
       if (store.hasUncommittedBefore(ring.oldestPinnedEnd())) {
-        recovery.keepCopyFor(Set.of(store.group()));
+        recovery.keepCopyFor(Set.of(store.group()), List.of());
         long kept = Math.max(store.commit(), store.log().base());
         LOG.error("Group {} gives up its entries after {} to damage", store.group(), kept);
         store.loseEntriesAfter(kept);

@@ -1,5 +1,7 @@
 package io.tidewater.consensus.wal;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.Sectors;
@@ -13,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Readies the write-ahead log at start-up, so that writing can go on from what was read. */
 final class WalRecovery {
@@ -40,7 +43,8 @@ final class WalRecovery {
               cut.add(group);
             }
           });
-      keepCopyFor(cut);
+      // A whole copy could pass the quota, while the ballast has room for a new reserve.
+      keepCopyFor(cut, sealedFiles());
     }
     for (SegmentFile file : unusedFiles) {
       // If the sync that cleared it failed, a power cut would bring its old header back.
@@ -64,10 +68,22 @@ final class WalRecovery {
   }
 
   /** Comes before these groups give up entries, which may be the last copy of some jobs. */
-  void keepCopyFor(Set<Integer> groups) throws IOException {
+  void keepCopyFor(Set<Integer> groups, List<SegmentFile> sealed) throws IOException {
     if (!groups.isEmpty()) {
-      SetAside.copyOfLog(disk, groups);
+      SetAside.copyOfLog(disk, groups, sealed.stream().map(SegmentFile::name).collect(toSet()));
+      for (SegmentFile file : sealed) {
+        file.noteLinks();
+      }
     }
+  }
+
+  /** All but those from where writing resumes. */
+  private List<SegmentFile> sealedFiles() {
+    Stream<SegmentFile> earlier =
+        segments.stream()
+            .filter(segment -> segment.sequence() < Segment.sequenceOf(end()))
+            .map(Segment::file);
+    return Stream.concat(earlier, unusedFiles.stream()).toList();
   }
 
   /** It is too short for a write to mend its sector. */

@@ -41,13 +41,31 @@ public final class Ballast {
     this.bare = bare;
     disk = bare.disk();
     for (String name : disk.list("")) {
-      if (name.matches(NAME + "(-\\d+)?")) {
+      if (isPiece(name)) {
         note(
             name.equals(NAME) ? 0 : Long.parseLong(name.substring(NAME.length() + 1)),
             sizeOf(name));
       }
     }
     wantedBytes = heldBytes;
+  }
+
+  /** For a node that has not started. Returns whether there was one. */
+  public static boolean deletePiece(Disk disk) throws IOException {
+    for (String name : disk.list("")) {
+      if (isPiece(name)) {
+        disk.deleteDurably(name);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Some file systems store zeros in no space, and equal blocks only once. */
+  public static ByteBuffer noise(int bytes, long seed) {
+    byte[] noise = new byte[bytes];
+    new SplittableRandom(seed).nextBytes(noise);
+    return ByteBuffer.wrap(noise);
   }
 
   /** The platform with a disk and an index whose writes this ballast backs. */
@@ -176,16 +194,13 @@ public final class Ballast {
     if (bytes == 0) {
       return false;
     }
-    // Some file systems store zeros in no space, and equal blocks only once.
-    byte[] noise = new byte[bytes];
-    new SplittableRandom(heldBytes).nextBytes(noise);
     try (DiskFile file = disk.open(nameOf(piece))) {
       if (pieceBytes == 0) {
         // A power cut could otherwise drop it, and leave its room to whatever is filling the disk.
         disk.syncFolder("");
       }
       try {
-        file.write(file.size(), ByteBuffer.wrap(noise));
+        file.write(file.size(), noise(bytes, heldBytes));
         file.sync();
       } finally {
         note(piece, file.size());
@@ -211,6 +226,10 @@ public final class Ballast {
     try (DiskFile file = disk.open(name)) {
       return file.usedBytes() < file.size();
     }
+  }
+
+  private static boolean isPiece(String name) {
+    return name.matches(NAME + "(-\\d+)?");
   }
 
   private static String nameOf(long piece) {

@@ -125,6 +125,7 @@ public final class DataDirectory implements Disk, Closeable {
     if (startsAnew) {
       // The old one has been moved, so this can only be an earlier try at the new one.
       deleteFolder(INDEX);
+      new IndexRoom(this).use();
     }
     Folders.create(root.resolve(INDEX));
     RocksIndex index = new RocksIndex(root.resolve(INDEX), memoryBytes, quotaBytes);

@@ -30,8 +30,6 @@ import java.util.stream.Stream;
 /** The nodes of a run, a supervisor that restarts them, and the checks made at every tick. */
 public final class Cluster {
 
-  private static final int WAL_RESERVE_FILES = 4;
-
   private record Reign(int shard, long term) {}
 
   private final World world;
@@ -256,7 +254,8 @@ public final class Cluster {
         ? leaving.contains(host.id())
         : failure.getCause() instanceof DiskFullException
             && host.drive().index().rowCount() == 0
-            && host.drive().list("wal").size() < WAL_RESERVE_FILES;
+            && host.drive().list("wal").isEmpty()
+            && host.drive().list("damaged").isEmpty();
   }
 
   /** A node that has no room to copy a damaged log sets its replicas aside. */
