@@ -44,13 +44,29 @@ class QueueQuotaTest {
   }
 
   @Test
-  @ExpectedToFail(value = "empty-queue-at-quota", withExceptions = AssertionError.class)
   void idsRememberedBeforeFormatFourDoNotFillAQueuesQuota() {
     limitTo(1_000_000);
     passThrough("rare", 200);
     cluster.setFormat(4);
     limitTo(5_000);
     passThrough("rare-later", 1);
+  }
+
+  @Test
+  void spilledIdsFromBeforeFormatFourLeaveTheQuotaAndAreStillRemembered() {
+    limitTo(1_000_000);
+    passThrough("rare", 200);
+    IntStream.range(0, 500).forEach(i -> cluster.enqueueIn("other", "push" + i));
+    cluster.world.runFor(3_000);
+    cluster.setFormat(4);
+    limitTo(20_000);
+    cluster.world.runFor(4_000);
+    cluster.hosts.forEach(Host::powerLoss);
+    cluster.hosts.forEach(Host::start);
+    cluster.lead(2);
+    cluster.world.runFor(4_000);
+    assertThat(cluster.enqueue("rare7")).isEqualTo(EnqueueResult.Status.DUPLICATE);
+    assertThat(savedOf(batchOf(100, 1_000, 0))).isBetween(18L, 20L);
   }
 
   @ParameterizedTest(name = "payloads of {0} bytes, and the rest in headers")

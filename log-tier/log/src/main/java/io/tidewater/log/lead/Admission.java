@@ -119,6 +119,7 @@ final class Admission {
   }
 
   void tick() {
+    queueQuotas.tick();
     long now = leader.clock.monotonicMillis();
     if (!waiting.isEmpty()
         && now - waiting.element().sinceMillis() > HELD_BACK_MILLIS

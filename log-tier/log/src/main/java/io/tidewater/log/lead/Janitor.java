@@ -3,9 +3,10 @@ package io.tidewater.log.lead;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.JobRef;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Walks a shard's jobs in the background and finishes those that only take up space. */
+/** Walks a shard's jobs in the background and finishes, or mends, those that waste space. */
 final class Janitor {
   private static final int JOBS_PER_STEP = 4_096;
   private static final long REST_MILLIS = 500;
@@ -13,6 +14,7 @@ final class Janitor {
   private final ShardLeader leader;
   private final Sequences.Kind kind;
   private final Predicate<JobRef> isWaste;
+  private final Consumer<JobRef> remedy;
   private final boolean stopsAtCleanStep;
   private long from;
   private long nextStepMillis;
@@ -24,7 +26,17 @@ final class Janitor {
       Sequences.Kind kind,
       Predicate<JobRef> isWaste,
       boolean stopsAtCleanStep) {
+    this(leader, kind, isWaste, leader.proposals::finish, stopsAtCleanStep);
+  }
+
+  Janitor(
+      ShardLeader leader,
+      Sequences.Kind kind,
+      Predicate<JobRef> isWaste,
+      Consumer<JobRef> remedy,
+      boolean stopsAtCleanStep) {
     this.leader = leader;
+    this.remedy = remedy;
     this.kind = kind;
     this.isWaste = isWaste;
     this.stopsAtCleanStep = stopsAtCleanStep;
@@ -41,7 +53,7 @@ final class Janitor {
         candidates,
         jobs -> {
           List<JobRef> waste = jobs.values().stream().filter(isWaste).toList();
-          waste.forEach(leader.proposals::finish);
+          waste.forEach(remedy);
           boolean ended = candidates.length < JOBS_PER_STEP;
           from =
               ended || (stopsAtCleanStep && waste.isEmpty())

@@ -1,7 +1,11 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.consensus.Room;
+import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.StandInMark;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.NewJob;
 import java.util.HashMap;
@@ -20,10 +24,38 @@ final class QueueQuotas {
   private final Map<String, Long> unappliedBytes = new HashMap<>();
   private final Map<String, Long> coldBytes = new HashMap<>();
   private final Map<String, Long> refusingUntilMillis = new HashMap<>();
+  private final Janitor marker;
+  private boolean allMarked;
   private long recountAtMillis = Long.MIN_VALUE;
 
   QueueQuotas(ShardLeader leader) {
     this.leader = leader;
+    marker = new Janitor(leader, Sequences.Kind.REMEMBERED, this::lacksMark, this::mark, false);
+  }
+
+  /** IDs that were remembered before cluster format 4 count as jobs until they are marked. */
+  void tick() {
+    Changes.Range range = leader.proposals.range();
+    if (!allMarked
+        && range != null
+        && range.seal() != null
+        && leader.store.hasRemembered()
+        && !leader.policies().queuesWithQuota().isEmpty()
+        && leader.proposals.hasRoomForJobs()
+        && leader.group.majorityRoom() == Room.AVAILABLE) {
+      marker.tick(() -> allMarked = true);
+    }
+  }
+
+  private boolean lacksMark(JobRef job) {
+    return job.isStandIn()
+        && !StandInMark.isOn(job.status())
+        && leader.proposals.owns(job.hash())
+        && !leader.proposals.isChanging(job.sequence());
+  }
+
+  private void mark(JobRef standIn) {
+    leader.proposals.setStatus(standIn.with(StandInMark.putOn(standIn.statusOrInitial())));
   }
 
   boolean tryAdmit(NewJob job) {

@@ -18,7 +18,7 @@ public final class StandInMark {
         .expiringFrom(standIn.fellDueAtMillis());
   }
 
-  static boolean isOn(@Nullable Status status) {
+  public static boolean isOn(@Nullable Status status) {
     return status != null && status.state() == Status.State.REMEMBERED && status.leaseId() == MARK;
   }
 }
