@@ -282,7 +282,8 @@ public final class Ring implements WalReader, WalSegments {
   /** Takes an idle file out of a ring that is over its limit. Null if none can be spared. */
   @Nullable SegmentFile takeExcessFile() {
     // An idle ring would otherwise keep the files that it made a reserve beside.
-    boolean outnumbers = files() > filesMax && !segments.isEmpty() && segments.firstKey() < pinnedFrom;
+    boolean outnumbers =
+        files() > filesMax && !segments.isEmpty() && segments.firstKey() < pinnedFrom;
     if (!outnumbers && (!isLimited() || diskBytes() <= limitBytes)) {
       return null;
     }

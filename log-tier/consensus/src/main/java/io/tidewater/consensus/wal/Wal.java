@@ -248,7 +248,8 @@ public final class Wal {
   private void deleteExcessFile() {
     SegmentFile file = ring.takeExcessFile();
     if (file != null) {
-      LOG.info("The write-ahead log shrinks to {} bytes, for the disk or the quota", ring.diskBytes());
+      LOG.info(
+          "The write-ahead log shrinks to {} bytes, for the disk or the quota", ring.diskBytes());
       batcher.dropEntriesThatLeftTheRing();
       writesUnderWay++;
       oneAtATime = true;

@@ -1,8 +1,8 @@
 package io.tidewater.log.lead;
 
-import io.tidewater.log.store.entry.Changes;
 import io.tidewater.consensus.Room;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.StandInMark;
