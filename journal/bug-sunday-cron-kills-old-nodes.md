@@ -6,6 +6,8 @@
 
 **Fix.** Such a range is refused below cluster format 4, where `0-THU` says the same.
 
+**Wrong guess.** The check was first put in the control leader. The rerun still killed the old nodes, since one of them was that leader. The node that takes the request now makes it.
+
 **Rejected.** Storing the rewritten text, which would show users a schedule that they had not written.
 
 **Test.** `ScheduleFormatTest`.

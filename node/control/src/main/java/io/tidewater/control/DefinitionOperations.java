@@ -36,11 +36,14 @@ final class DefinitionOperations {
     return problem != null || request.limit() == null ? problem : request.limit().check();
   }
 
-  static @Nullable String check(PutSchedule request) {
+  static @Nullable String check(PutSchedule request, ClusterMap map) {
     String problem = Limits.checkExactName("name", request.name());
     Schedule schedule = request.schedule();
     if (problem != null || schedule == null) {
       return problem;
+    }
+    if (Ticks.needsFormatFour(schedule) && !map.hasFormat(4)) {
+      return ClusterMap.needsFormat("SUN for 0 at a range's start", 4);
     }
     try {
       problem = schedule.check();
@@ -71,12 +74,6 @@ final class DefinitionOperations {
   static @Nullable Rejected put(PutSchedule request, Draft draft, long nowMillis) {
     Definitions before = draft.definitions();
     Schedule schedule = request.schedule();
-    if (schedule != null && Ticks.needsFormatFour(schedule) && !draft.base().hasFormat(4)) {
-      return new Rejected(
-          request.requestId(),
-          "invalid",
-          ClusterMap.needsFormat("SUN for 0 at a range's start", 4));
-    }
     Scheduled old = before.schedules().get(request.name());
     // A deploy that sends the same times again must not pass over a tick that is just due.
     Scheduled next =

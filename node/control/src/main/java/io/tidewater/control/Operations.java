@@ -52,14 +52,14 @@ final class Operations {
     }
   }
 
-  /** The checks that need no map, which the node that takes the request makes. */
-  static Refusal.@Nullable Rejected validate(ControlRequest.ForLeader request) {
+  /** The checks that the node which takes the request makes, and that a leader does not repeat. */
+  static Refusal.@Nullable Rejected validate(ControlRequest.ForLeader request, ClusterMap map) {
     String problem =
         switch (request) {
           case ControlRequest.ChangePolicy change -> change.change().check(change.name());
           case ControlRequest.GetPolicy read -> PolicyChange.DELETE.check(read.name());
           case ControlRequest.PutLimit put -> DefinitionOperations.check(put);
-          case ControlRequest.PutSchedule put -> DefinitionOperations.check(put);
+          case ControlRequest.PutSchedule put -> DefinitionOperations.check(put, map);
           default -> null;
         };
     return problem == null ? null : new Refusal.Rejected(request.requestId(), "invalid", problem);

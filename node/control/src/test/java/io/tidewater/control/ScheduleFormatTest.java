@@ -33,6 +33,6 @@ class ScheduleFormatTest {
             List.of(), List.of(), 1, List.of(), null);
     var job = new NewJob("", "q", "t", 0, 0, Map.of(), new byte[0]);
     var request = new PutSchedule(1, "workdays", new Schedule(cron, "UTC", 0, job));
-    return DefinitionOperations.put(request, new Draft(map), 0);
+    return Operations.validate(request, map);
   }
 }
