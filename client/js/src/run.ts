@@ -1,6 +1,7 @@
 import { inspect, types } from 'node:util';
 import type { Batcher } from './batcher.js';
 import { JobFailure, type Outcome } from './errors.js';
+import { admit, endTurn } from './suspects.js';
 
 export const TIMER_MS_MAX = 2 ** 31 - 1;
 
@@ -36,6 +37,9 @@ export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'>
   lease: string;
   lease_ms: number;
   max_run_ms: number;
+  expires?: boolean;
+  turn_ms?: number;
+  dispatcher?: number;
 }
 
 /** One attempt at one job. It renews the lease until it has reported its one outcome. */
@@ -61,7 +65,9 @@ export class Run {
   }
 
   async start(handler: Handler): Promise<void> {
-    if (this.#stale) return this.release();
+    if (this.#stale || !admit(this.delivery)) return this.release();
+    // Only a renewal tells the cluster, which must not let a job expire that is half done.
+    if (this.delivery.expires) void this.#renew();
     this.#timers.push(setTimeout(() => this.#overran(), Math.min(this.delivery.max_run_ms, TIMER_MS_MAX)));
     let outcome: Outcome = { action: 'complete' };
     try {
@@ -69,6 +75,7 @@ export class Run {
     } catch (thrown) {
       outcome = outcomeOf(thrown);
     }
+    endTurn(this.delivery.lease);
     // A handler that was told to stop may have ended with its work half done.
     this.#end(this.#watched && this.#abort.signal.aborted ? { action: 'release' } : outcome);
   }

@@ -14,6 +14,7 @@ from functools import partial
 
 from ._batcher import Batcher
 from ._errors import JobFailure, Json, NotDone, TidewaterError
+from ._suspects import end_turn
 
 LOG = logging.getLogger("tidewater")
 
@@ -84,7 +85,8 @@ class Run:
         self._has_outcome = threading.Lock()
         self._renewing = False
         self._stale = False
-        self._renew_at = time.monotonic() + self._extension_ms / 3000
+        # Only a renewal tells the cluster of the start, and it must not let a job expire that is half done.
+        self._renew_at = time.monotonic() + (0 if delivery.get("expires") else self._extension_ms / 3000)
         self._lease_ends_at: float = time.monotonic() + delivery["lease_ms"] / 1000
         self._overrun_at: float = time.monotonic() + delivery["max_run_ms"] / 1000
 
@@ -98,6 +100,7 @@ class Run:
                 raise TypeError("a handler must not be a generator")
         except BaseException as raised:
             outcome = _outcome_of(raised)
+        end_turn(self._lease)
         self._end({"action": "release"} if self._cancelled.seen else outcome)
 
     def release(self) -> None:

@@ -12,6 +12,7 @@ from ._errors import Json, NotDone, TidewaterError
 from ._nodes import Nodes, pause_s
 from ._run import LOG, Handler, Run
 from ._signals import on_stop_signals
+from ._suspects import admit
 
 WAIT_MS = 15_000
 
@@ -102,7 +103,7 @@ class Worker:
                 headers = {"Tidewater-Queues": str(len(_queues))}
                 reply = self._nodes.post("/v1/leases", request, self._stopping, headers=headers)
                 for delivery in reply["jobs"]:
-                    self._start(Run(delivery, self._outcomes, self._forget))
+                    self._start(delivery)
                 failures = 0
             except TidewaterError as error:
                 if not error.may_pass():
@@ -112,8 +113,9 @@ class Worker:
                     LOG.warning("no node gives jobs: %s", error)
                 self._stopping.wait(pause_s(failures))
 
-    def _start(self, run: Run) -> None:
-        if self._stopping.is_set():
+    def _start(self, delivery: Json) -> None:
+        run = Run(delivery, self._outcomes, self._forget)
+        if self._stopping.is_set() or not admit(delivery):
             run.release()
             return
         with self._freed:

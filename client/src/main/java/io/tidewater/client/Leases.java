@@ -77,12 +77,7 @@ public final class Leases {
           continue;
         }
         try {
-          usable.add(
-              new Delivery(
-                  each.lease(),
-                  Compression.expand(each.job()),
-                  each.leaseMillis(),
-                  each.maxRunMillis()));
+          usable.add(each.with(each.lease(), Compression.expand(each.job())));
         } catch (JobFailure e) {
           engine
               .core()

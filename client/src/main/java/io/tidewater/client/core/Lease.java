@@ -10,6 +10,7 @@ public final class Lease {
   private final long slackEndsAtMillis;
   private long renewAtMillis;
   private boolean renewing;
+  private boolean owesStart;
   private boolean overran;
   private boolean awaitsThread;
   private long waitedMillis;
@@ -90,11 +91,21 @@ public final class Lease {
     return renewing;
   }
 
+  /** Only a renewal tells the cluster, which must not let a job expire that is half done. */
+  void noteStart() {
+    owesStart = Boolean.TRUE.equals(delivery.expires());
+  }
+
+  boolean owesStart() {
+    return owesStart;
+  }
+
   void startRecording() {
     renewing = true;
   }
 
   void startRenewal(long nowMillis) {
+    owesStart = false;
     renewing = true;
     renewAtMillis = nowMillis + renewalMillis();
   }

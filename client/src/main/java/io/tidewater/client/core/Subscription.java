@@ -21,6 +21,9 @@ public final class Subscription implements Part {
   /** A handler gets this long to end after its longest run, and its outcome as long to arrive. */
   static final long UNWIND_MILLIS = 1_000;
 
+  /** How often it looks whether the handler of a job that could expire has begun. */
+  private static final long START_CHECK_MILLIS = 10;
+
   /** Runs the jobs. It may call the core from its methods. */
   public interface Listener {
     /** A slot is taken until {@link Subscription#finish}. */
@@ -184,8 +187,13 @@ public final class Subscription implements Part {
   }
 
   private void start(Lease lease) {
-    upkeep.ringBy(Math.min(lease.renewAtMillis(), lease.runEndsAtMillis()));
+    lease.noteStart();
+    upkeep.ringBy(Math.min(nextLookAt(lease), lease.runEndsAtMillis()));
     scheduler.defer(() -> listener.start(lease));
+  }
+
+  private long nextLookAt(Lease lease) {
+    return lease.owesStart() ? scheduler.now() + START_CHECK_MILLIS : lease.renewAtMillis();
   }
 
   private void startOnceRecorded(Lease lease) {
@@ -255,8 +263,9 @@ public final class Subscription implements Part {
       return;
     }
     // Renewing a little early lets many leases share one wake-up and one message.
-    if (lease.renewAtMillis() - lease.renewalMillis() / 4 > now) {
-      upkeep.ringBy(lease.renewAtMillis());
+    if (lease.renewAtMillis() - lease.renewalMillis() / 4 > now
+        && (awaitsThread || !lease.owesStart())) {
+      upkeep.ringBy(nextLookAt(lease));
       return;
     }
     long neededMillis = awaitsThread ? Long.MAX_VALUE : stuckAt + UNWIND_MILLIS - now;

@@ -298,7 +298,8 @@ final class SubscriptionTest implements Subscription.Listener {
 
   private void deliverSuspect(int dispatcher) {
     Delivery job = FakeCluster.delivery(dispatcher, ++delivered);
-    var suspect = new Delivery(job.lease(), job.job(), job.leaseMillis(), job.maxRunMillis(), 500L);
+    var suspect =
+        new Delivery(job.lease(), job.job(), job.leaseMillis(), job.maxRunMillis(), 500L, null);
     Arrival<Subscribe> feed = feeds.get(dispatcher);
     feed.answer(new WorkerReply.Deliveries(feed.message().subscription(), List.of(suspect)));
     cluster.run(1);

@@ -11,7 +11,9 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -216,6 +218,56 @@ class ConformanceTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aJobThatAShutdownCutsShortBeforeAThirdOfItsLeaseDoesNotExpire(Client client)
+      throws Exception {
+    String queue = UUID.randomUUID().toString();
+    String job = "{'id':'j','queue':%s,'type':'t','payload':'sleep 600000'}";
+    api.call("PUT", "/v1/policies/" + queue + "/t", "{'expires_in_ms':3600000}").ok();
+    api.post("/v1/jobs", "{'jobs':[" + job + "]}", queue).ok();
+    try (Program worker = start(client, "work", queue, 1, 600_000, 1_000)) {
+      Api.eventually(() -> assertThat(worker.said("start")).isNotEmpty());
+      api.call("PUT", "/v1/policies/" + queue + "/t", "{'expires_in_ms':1}").ok();
+      worker.process().toHandle().destroy();
+      worker.awaitExit();
+    }
+
+    assertThat(api.post("/v1/leases", "{'queue':%s}", queue).ok().findValuesAsString("attempt"))
+        .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NODE", "PYTHON"})
+  void aSuspectGoesBackWhileAnotherDispatchersHasItsTurn(Client client) throws Exception {
+    String suspect =
+        """
+        {"id":"%1$s","lease":"%1$s","queue":"q","type":"t","payload":"sleep 600000","attempt":1,
+         "lease_ms":600000,"max_run_ms":600000,"turn_ms":600000,"dispatcher":%2$d}\
+        """;
+    Queue<String> replies =
+        new ConcurrentLinkedQueue<>(
+            List.of(
+                suspect.formatted("a", 1), suspect.formatted("b", 2), suspect.formatted("c", 1)));
+    Queue<String> reports = new ConcurrentLinkedQueue<>();
+    try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      node.always(post -> {
+        String next = post.body().contains("outcomes") ? null : replies.poll();
+        reports.add(post.body());
+        return next == null
+            ? post.deliver()
+            : new FaultyProxy.Reply(200, "{\"jobs\":[" + next + "]}");
+      });
+      try (Program worker = startAt(node.address(), client, "work", "q", 4, 600_000, 0)) {
+        Api.eventually(() -> assertThat(worker.said("start")).contains("a 1", "c 1"));
+        assertThat(worker.said("start")).doesNotContain("b 1");
+        Api.eventually(() ->
+            assertThat(reports)
+                .anyMatch(body -> body.contains("\"b\"") && body.contains("release")));
+      }
+    }
+  }
+
   @Test
   void nodeHandlersThatBlockInTurnKeepTheirLeases() throws Exception {
     String queue = UUID.randomUUID().toString();
@@ -249,6 +301,12 @@ class ConformanceTest {
       throws IOException {
     String urls =
         cluster.nodes().stream().map(LocalCluster.Node::http).collect(Collectors.joining(","));
+    return startAt(urls, client, command, queue, numbers);
+  }
+
+  private Program startAt(
+      String urls, Client client, String command, String queue, Object... numbers)
+      throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     Stream<String> program =
         switch (client) {

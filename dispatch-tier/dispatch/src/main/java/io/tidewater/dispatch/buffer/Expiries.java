@@ -3,7 +3,6 @@ package io.tidewater.dispatch.buffer;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.protocol.Clock;
-import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -12,7 +11,7 @@ public final class Expiries {
   /** One pass over a buffer also takes the jobs that are this close, so passes are rare. */
   private static final long HORIZON_MILLIS = 20;
 
-  private static final long NEVER = Long.MAX_VALUE;
+  private static final long NEVER = BufferedJob.NEVER;
 
   private final Prefetcher prefetcher;
 
@@ -26,7 +25,7 @@ public final class Expiries {
   }
 
   public void buffered(BufferedJob job) {
-    note(job.type(), deadlineOf(job));
+    note(job.type(), job.expiresAtMillis());
   }
 
   public void policyChanged(JobType type) {
@@ -51,7 +50,7 @@ public final class Expiries {
   private long giveBackUpTo(long horizon, JobType type, long now) {
     long next = NEVER;
     for (BufferedJob job : type.allJobs()) {
-      long deadline = deadlineOf(job);
+      long deadline = job.expiresAtMillis();
       if (deadline <= horizon) {
         prefetcher.giveBack(job);
       } else {
@@ -67,16 +66,5 @@ public final class Expiries {
       earliest.merge(type, atMillis, Math::min);
       nextMillis = Math.min(nextMillis, atMillis);
     }
-  }
-
-  private static long deadlineOf(BufferedJob job) {
-    Relayed relayed = job.relayed();
-    Long own = relayed.job().expiresInMillis();
-    long millis = own != null ? own : job.type().policy().expiresInMillis();
-    if (millis == 0 || relayed.attempts() > 0) {
-      return NEVER;
-    }
-    Long from = relayed.expiresFromMillis();
-    return (from != null ? from : relayed.dueAtMillis()) + millis;
   }
 }

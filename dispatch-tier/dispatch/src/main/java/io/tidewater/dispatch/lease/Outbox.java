@@ -47,7 +47,8 @@ public final class Outbox {
             job.relayed().job(),
             lease.lengthMillis(),
             job.type().policy().maxRunMillis(),
-            Suspects.turnMillisOf(lease, job, now));
+            Suspects.turnMillisOf(lease, job, now),
+            job.expiresAtMillis() == BufferedJob.NEVER ? null : true);
     int bytes = job.weightBytes() - Lease.BYTES;
     memory.move(Use.BUFFER, Use.UNSENT, bytes);
     int jobs = taker.addToOutbox(delivery, bytes, job.type().throttle().isLimited());

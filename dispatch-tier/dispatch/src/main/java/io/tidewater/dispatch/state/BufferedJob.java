@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A job that waits here for a slot. */
 public final class BufferedJob extends HeldJob {
+  public static final long NEVER = Long.MAX_VALUE;
+
   private final Relayed relayed;
   private final int weightBytes;
   private final boolean pulled;
@@ -58,6 +60,17 @@ public final class BufferedJob extends HeldJob {
 
   @Nullable BufferedJob newer() {
     return newer;
+  }
+
+  /** When it is too late to start it, or {@link #NEVER}. */
+  public long expiresAtMillis() {
+    Long own = relayed.job().expiresInMillis();
+    long millis = own != null ? own : type().policy().expiresInMillis();
+    if (millis == 0 || relayed.attempts() > 0) {
+      return NEVER;
+    }
+    Long from = relayed.expiresFromMillis();
+    return (from != null ? from : relayed.dueAtMillis()) + millis;
   }
 
   public boolean isRetry() {

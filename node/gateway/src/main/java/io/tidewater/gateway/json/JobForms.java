@@ -56,6 +56,13 @@ public final class JobForms {
       out.writeStringProperty("lease", delivery.lease().toString());
       out.writeNumberProperty("lease_ms", delivery.leaseMillis());
       out.writeNumberProperty("max_run_ms", delivery.maxRunMillis());
+      if (Boolean.TRUE.equals(delivery.expires())) {
+        out.writeBooleanProperty("expires", true);
+      }
+      if (delivery.turnMillis() != null) {
+        out.writeNumberProperty("turn_ms", delivery.turnMillis());
+        out.writeNumberProperty("dispatcher", delivery.lease().dispatcher());
+      }
     };
   }
 

@@ -536,6 +536,9 @@ components:
         lease: {type: string}
         lease_ms: *long
         max_run_ms: *long
+        expires: {type: boolean, description: Extend the lease as the job starts so that it can no longer expire}
+        turn_ms: *long
+        dispatcher: {type: integer, description: With turn_ms. Release a crash suspect that comes during the turn of one from another dispatcher}
     StoredJob:
       type: object
       additionalProperties: false

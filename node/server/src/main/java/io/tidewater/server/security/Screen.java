@@ -34,12 +34,7 @@ final class Screen {
   }
 
   private static Delivery sealed(LeaseSeals seals, Delivery delivery) {
-    return new Delivery(
-        seals.seal(delivery.lease(), delivery.job().queue()),
-        delivery.job(),
-        delivery.leaseMillis(),
-        delivery.maxRunMillis(),
-        delivery.turnMillis());
+    return delivery.with(seals.seal(delivery.lease(), delivery.job().queue()), delivery.job());
   }
 
   private static ShardReply.Page page(Token token, ShardReply.Page page) {
