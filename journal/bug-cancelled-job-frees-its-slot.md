@@ -9,6 +9,6 @@
 **Fix.** From cluster format 4 the shard first notes the lease in the queue's `Fence`, and counts it until its worker reports an end or it would have run out. The dispatcher could not keep the slot, as any new count would free it.
 A stand-in would have been a new kind of stored job, which a count could only find by reading all the others.
 
-**Cost.** A worker that drops a cancelled job without a report holds the slot for the rest of the lease. Past 128 such leases in one shard and queue they are merged by type, and held until the last has run out.
+**Cost.** A worker that drops a cancelled job without a report holds the slot for the rest of the lease.
 
 **Test.** `LimitFailoverTest.aJobThatIsCancelledWhileItRunsKeepsItsSlotUntilItsWorkerKnows`, and those after it.

@@ -9,8 +9,13 @@
 
 **Cause.** The shard could not tell it from a job that went down with a connection, which must expire.
 
-**Fix.** A worker's own renewal proves a start, and from cluster format 4 the job's status keeps that. The extension that records a limited lease precedes the start, and does not count. A newer payload can expire again.
+**Fix.** A worker's own renewal proves a start, and from cluster format 4 the job's status keeps that. The extension that records a limited lease precedes the start, and does not count. It says so itself, as a repeat of it passed for a renewal (`ExpiryTest.norIsARepeatOfIt`). A newer payload can expire again.
 
-**What no fix can tell.** A job that is lost before the cluster has heard from its worker looks just like one that never arrived. The clients first renew after a third of the lease.
+The clients first renewed after a third of the lease, so a shutdown or a crash before then still ended in `expired`. A delivery now says whether its job can expire, and all three clients then renew as they start it.
 
-**Test.** `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed`, and the three after it.
+**Cost.** One more commit for each job that can expire.
+
+**What no fix can tell.** A job that is lost before that renewal is recorded looks just like one that never arrived. Recording first would only turn this round: a job that was recorded and never begun would start after its expiry.
+An expiry that is set while a job runs does not hasten its renewal.
+
+**Test.** `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed`, and the three after it. `ConformanceTest.aJobThatAShutdownCutsShortBeforeAThirdOfItsLeaseDoesNotExpire` failed before for each client.

@@ -74,7 +74,7 @@ final class Settlements extends Batcher<Settlements.Pending> {
   CompletableFuture<Boolean> record(Delivery job) {
     long millis =
         job.leaseMillis() <= Limits.LEASE_MILLIS_MAX ? job.leaseMillis() : Outcome.BY_POLICY;
-    return report(new Outcome(job.lease(), Outcome.Action.EXTEND, "", millis))
+    return report(new Outcome(job.lease(), Outcome.Action.EXTEND, "", millis, true))
         .handle((status, failure) -> status == Outcome.Status.OK);
   }
 

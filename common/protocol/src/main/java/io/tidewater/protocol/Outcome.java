@@ -1,5 +1,8 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What became of a lease.
  *
@@ -7,12 +10,23 @@ package io.tidewater.protocol;
  * @param millis the new lease length for {@code EXTEND}, the wait that replaces the policy's for
  *     {@code FAIL}, or a snooze for {@code RELEASE}; {@link #BY_POLICY} leaves it to the policy.
  *     For {@code COMPLETE}, how long the worker has held this outcome back
+ * @param precedesStart set on the extension that records a limited lease, as a repeat of it would
+ *     pass for a renewal
  */
-public record Outcome(LeaseToken lease, Action action, String error, long millis) {
+public record Outcome(
+    LeaseToken lease,
+    Action action,
+    String error,
+    long millis,
+    @Extension(value = 279, advisory = true) @Nullable Boolean precedesStart) {
   public static final long BY_POLICY = -1;
 
   public Outcome {
     error = Excerpt.of(error, Limits.ERROR_CHARS_MAX);
+  }
+
+  public Outcome(LeaseToken lease, Action action, String error, long millis) {
+    this(lease, action, error, millis, null);
   }
 
   /** {@code EXPIRE} comes only from a dispatcher. */
@@ -35,5 +49,14 @@ public record Outcome(LeaseToken lease, Action action, String error, long millis
 
   public static Outcome of(LeaseToken lease, Action action) {
     return new Outcome(lease, action, "", BY_POLICY);
+  }
+
+  /** Whether its job may not start again at once, if it ever may. */
+  public boolean holdsJobBack() {
+    return switch (action) {
+      case COMPLETE, FAIL, FAIL_PERMANENTLY -> true;
+      case RELEASE -> millis > 0;
+      case EXTEND, EXPIRE -> false;
+    };
   }
 }

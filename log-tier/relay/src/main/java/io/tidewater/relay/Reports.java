@@ -33,7 +33,7 @@ final class Reports {
     for (Report report : reports) {
       long sequence = report.outcome().lease().key().sequence();
       boolean completes = report.outcome().action() == Outcome.Action.COMPLETE;
-      boolean doubled = completes && sessions.mayBeDoubled(sequence);
+      boolean doubled = report.outcome().holdsJobBack() && sessions.mayBeDoubled(sequence);
       Dispatched out = inFlight.heldBy(session, sequence);
       if (out != null && completes) {
         out.markCompleting();

@@ -51,8 +51,7 @@ final class Dropped {
   void tick(long now) {
     while (!byDeadline.isEmpty() && byDeadline.first().deadline() <= now) {
       Lease lease = byDeadline.removeFirst();
-      // A subscribed worker reports every end, however late.
-      if (lease.taker().worker().strays().containsKey(lease.token().leaseId())) {
+      if (isYetToBeReported(lease, now)) {
         lease.endAt(now + lease.lengthMillis() * Nanos.MILLI);
         byDeadline.add(lease);
       } else {
@@ -60,6 +59,16 @@ final class Dropped {
         noteLoss(lease, lease.deadline());
       }
     }
+  }
+
+  /**
+   * A subscribed worker reports every end, however late. So does a poller that renews its leases,
+   * by the longest run, unless it has died.
+   */
+  private static boolean isYetToBeReported(Lease lease, long now) {
+    return lease.taker().worker().strays().containsKey(lease.token().leaseId())
+        || (lease.taker().renewsAsPoller()
+            && (now - lease.startedAt()) / Nanos.MILLI < lease.type().policy().maxRunMillis());
   }
 
   private static void noteLoss(Lease lease, long at) {

@@ -333,7 +333,9 @@ public final class Leases {
     if (outcome.action() == Action.EXTEND) {
       long millis = outcome.millis() == Outcome.BY_POLICY ? lease.lengthMillis() : outcome.millis();
       boolean repeat = lease.extension() != null;
-      lease.markRenewed();
+      if (outcome.precedesStart() == null) {
+        lease.markRenewed();
+      }
       PendingReport report = extend(lease, now + millis * Nanos.MILLI);
       return repeat ? payForRepeat(report) : report;
     }

@@ -118,6 +118,10 @@ public final class Taker {
     return queues != null && (queues > 1 || pool.queue().peers().wide());
   }
 
+  public boolean renewsAsPoller() {
+    return poller != null && tag != null && tag.queues() != null;
+  }
+
   public int slots() {
     return slots;
   }

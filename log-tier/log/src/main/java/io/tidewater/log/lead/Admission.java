@@ -245,6 +245,8 @@ final class Admission {
       // Salvage tells the newer of two records by this time.
       long enqueuedAt = Math.max(now, replaced.enqueuedAtMillis() + 1);
       Versions.replace(leader, replaced, Job.of(job, enqueuedAt, dueAt));
+    }
+    if (job.runsAgain()) {
       answerAfterDrops(next);
     }
     return resends.stored(
@@ -255,7 +257,7 @@ final class Admission {
             : EnqueueResult.duplicateOf(job.queue(), job.type()));
   }
 
-  /** A dispatcher may have the old payload in its buffer. */
+  /** A dispatcher may have an older payload in its buffer, even one that has been cancelled. */
   private void answerAfterDrops(Waiting next) {
     next.call().answeredThrough(leader.relay()::afterDrops);
   }

@@ -1,15 +1,15 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.store.entry.Fence;
-import io.tidewater.log.store.entry.Fence.KeptSlot;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.KeptLeases;
 import io.tidewater.log.store.entry.Status;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * until its worker reports on it or its lease ends.
  */
 final class KeptSlots {
-  /** A fence is logged whole. Past this many, a type's slots are kept until the last lease ends. */
-  private static final int LISTED_MAX = 128;
-
   private final ShardLeader leader;
 
   /** Those that may have any. A split's child gets its fences after its leader has started. */
@@ -42,30 +39,15 @@ final class KeptSlots {
     if (fence == null
         || !leader.topology().hasConcurrencyLimit(queue, job.name().type())
         || !leader.topology().map().hasFormat(4)
-        || fence.keptAt(now()).anyMatch(slot -> slot.leaseId() == leaseId)) {
+        || of(queue).anyMatch(leases -> leases.has(leaseId))) {
       return;
     }
-    List<KeptSlot> slots = new ArrayList<>(fence.keptAt(now()).toList());
-    slots.add(new KeptSlot(job.name().type(), job.hash(), leaseId, 1, job.atMillis()));
-    leader.fences.put(fence.keeping(slots.size() > LISTED_MAX ? byType(slots) : slots));
+    String type = job.name().type();
+    Map<String, KeptLeases> byType = new TreeMap<>(Map.of(type, KeptLeases.none(type)));
+    unended(fence).forEach(leases -> byType.put(leases.type(), leases));
+    byType.computeIfPresent(type, (_, leases) -> leases.with(leaseId, job.hash(), job.atMillis()));
+    leader.fences.put(fence.keeping(List.copyOf(byType.values())));
     queues().add(queue);
-  }
-
-  private static List<KeptSlot> byType(List<KeptSlot> slots) {
-    Map<String, KeptSlot> merged = new TreeMap<>();
-    for (KeptSlot slot : slots) {
-      merged.merge(
-          slot.type(),
-          slot,
-          (a, b) ->
-              new KeptSlot(
-                  a.type(),
-                  0,
-                  0,
-                  a.leases() + b.leases(),
-                  Math.max(a.untilMillis(), b.untilMillis())));
-    }
-    return List.copyOf(merged.values());
   }
 
   /** The handler of a job that is gone has ended. */
@@ -73,19 +55,29 @@ final class KeptSlots {
     queues().removeIf(queue -> of(queue).findAny().isEmpty());
     for (String queue : queues()) {
       Fence fence = leader.fences.of(queue);
-      if (fence != null && leaseId != 0 && of(queue).anyMatch(slot -> slot.leaseId() == leaseId)) {
-        leader.fences.put(
-            fence.keeping(of(queue).filter(slot -> slot.leaseId() != leaseId).toList()));
+      if (fence != null && of(queue).anyMatch(leases -> leases.has(leaseId))) {
+        Stream<KeptLeases> rest = unended(fence).map(leases -> leases.without(leaseId));
+        leader.fences.put(fence.keeping(rest.filter(leases -> leases.size() > 0).toList()));
       }
     }
   }
 
-  /** This shard's, as both sides of a split inherit them. */
-  Stream<KeptSlot> of(String queue) {
+  /** This shard's open ones, as both sides of a split inherit them all. */
+  Stream<KeptLeases> of(String queue) {
     Fence fence = leader.fences.of(queue);
-    return fence == null
-        ? Stream.empty()
-        : fence.keptAt(now()).filter(slot -> slot.leaseId() == 0 || isInRange(slot.hash()));
+    return fence == null ? Stream.empty() : open(fence, this::isInRange);
+  }
+
+  /** With those of a split's child, which may have yet to copy the fence. */
+  private Stream<KeptLeases> unended(Fence fence) {
+    return open(fence, _ -> true);
+  }
+
+  private Stream<KeptLeases> open(Fence fence, LongPredicate hashes) {
+    return fence
+        .kept()
+        .map(leases -> leases.openAt(now(), hashes))
+        .filter(leases -> leases.size() > 0);
   }
 
   private boolean isInRange(long hash) {

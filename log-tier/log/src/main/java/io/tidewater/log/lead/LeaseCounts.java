@@ -3,6 +3,7 @@ package io.tidewater.log.lead;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.KeptLeases;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Network;
 import io.tidewater.protocol.Epoch;
@@ -162,7 +163,7 @@ final class LeaseCounts {
     Runnable listed =
         () ->
             done.accept(
-                kept.of(queue).mapToLong(Fence.KeptSlot::untilMillis).reduce(last[0], Math::max));
+                kept.of(queue).mapToLong(KeptLeases::lastEndMillis).reduce(last[0], Math::max));
     leader.afterCommit(
         () -> list(queue, job -> last[0] = Math.max(last[0], job.atMillis()), listed));
   }
@@ -269,7 +270,8 @@ final class LeaseCounts {
                     expireIfLapsed(job);
                     return false;
                   });
-              kept.of(queue).forEach(slot -> open.merge(slot.type(), slot.leases(), Integer::sum));
+              kept.of(queue)
+                  .forEach(leases -> open.merge(leases.type(), leases.size(), Integer::sum));
               var count =
                   new Count(
                       new Hashes(range.firstHash(), range.lastHash()),

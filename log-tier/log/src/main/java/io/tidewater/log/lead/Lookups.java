@@ -46,6 +46,10 @@ final class Lookups {
                       job.isUnfinished()
                           || (request.withDead() && job.state() == Status.State.DEAD))
                   .toList();
+          if (shown.stream().noneMatch(JobRef::isUnfinished)) {
+            // This is all the answer that a repeated cancellation gets.
+            call.answeredThrough(leader.relay()::afterDrops);
+          }
           List<String> queues = shown.stream().map(job -> job.name().queue()).distinct().toList();
           if (queues.size() > 1) {
             Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));

@@ -67,8 +67,10 @@ public final class Settlement {
     }
 
     /** For an extension. A dispatcher records leases by itself too. */
-    boolean showsStart() {
-      return report == null || Boolean.TRUE.equals(report.renewed());
+    boolean showsStart(Outcome extension) {
+      return report == null
+          ? extension.precedesStart() == null
+          : Boolean.TRUE.equals(report.renewed());
     }
 
     @Nullable Long leaseMillisOf(Status status) {
@@ -205,7 +207,7 @@ public final class Settlement {
    */
   private Waiting answeredAfterDrops(Waiting next) {
     Outcome outcome = next.outcome();
-    if (outcome.action() != Outcome.Action.COMPLETE || !next.source().refers()) {
+    if (!outcome.holdsJobBack() || !next.source().refers()) {
       return next;
     }
     Consumer<Outcome.Status> done =
@@ -419,7 +421,7 @@ public final class Settlement {
         leased = hasFormat3() ? leased.withExpiryClockOf(status) : leased;
         if (leader.topology().map().hasFormat(4)) {
           leased = leased.withLeaseLength(source.leaseMillisOf(status));
-          if (attempt == 1 && source.showsStart() && !Versions.isOutdated(lease, job)) {
+          if (attempt == 1 && source.showsStart(outcome) && !Versions.isOutdated(lease, job)) {
             leased = leased.begun();
           }
         }

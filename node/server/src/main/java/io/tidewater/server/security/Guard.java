@@ -176,7 +176,9 @@ public final class Guard implements Link {
     }
     List<Outcome> unsealed =
         batch.kept().stream()
-            .map(o -> new Outcome(o.lease().withSeal(0), o.action(), o.error(), o.millis()))
+            .map(o ->
+                new Outcome(
+                    o.lease().withSeal(0), o.action(), o.error(), o.millis(), o.precedesStart()))
             .toList();
     node.accept(this, narrowed.apply(unsealed));
   }

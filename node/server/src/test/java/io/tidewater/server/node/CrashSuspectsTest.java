@@ -355,6 +355,28 @@ class CrashSuspectsTest {
     assertThat(stateOf("good")).isNotEqualTo(JobView.State.DEAD);
   }
 
+  @ParameterizedTest(name = "it has ended: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCancelledJobIsCompanyPastItsLeaseAtAPollerThatReportsEveryEnd(boolean ends) {
+    WorkerTag tag = WorkerTag.ofPoller(SmallCluster.QUEUE, "process", "host", 1).withQueues(1);
+    List<Delivery> arrived = new ArrayList<>();
+    Connection link = connect(arrived);
+    for (String id : List.of("poison", "good")) {
+      cluster.enqueue(id);
+      link.send(
+          new WorkerRequest.Poll(
+              ++requests, SmallCluster.QUEUE, List.of(), 1, 1_000, LEASE_MILLIS, false, 0, tag));
+      cluster.world.runFor(STEP_MILLIS);
+      cluster.cancel(SmallCluster.QUEUE, "poison");
+      cluster.world.runFor(2 * LEASE_MILLIS);
+      if (ends) {
+        report(link, arrived.getFirst(), Outcome.Action.COMPLETE);
+      }
+    }
+
+    assertThat(stateOf("good") == JobView.State.DEAD).isEqualTo(ends);
+  }
+
   @Test
   void jobsThatAreLateEveryTimeDoNotQueueUpAtTheirAddress() {
     IntStream.range(0, 8).forEach(i -> cluster.enqueue("late-" + i));

@@ -124,6 +124,22 @@ class ExpiryTest {
   }
 
   @Test
+  void norIsARepeatOfIt() {
+    new Rules(cluster).setPolicy("a", Policy.EMPTY.withConcurrency(1));
+    enqueue(1);
+    LeaseToken lease = leaseOne();
+    var recording = new Outcome(lease, Action.EXTEND, "", Outcome.BY_POLICY, true);
+    cluster.tellDispatcher(recording);
+    cluster.tellDispatcher(recording);
+    cluster.host(lease.dispatcher()).crash();
+    assertThat(cluster.tellShard(recording, true)).isEqualTo(Outcome.Status.OK);
+    runUntil(deadline + 100);
+    cluster.tellShard(Outcome.of(lease, Action.RELEASE));
+
+    assertAllExpired(1);
+  }
+
+  @Test
   void aNewerPayloadExpiresThoughTheOlderWasBegun() {
     enqueue(1);
     LeaseToken lease = leaseOne();

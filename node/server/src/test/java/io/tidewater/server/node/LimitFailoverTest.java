@@ -14,6 +14,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -275,6 +276,37 @@ final class LimitFailoverTest {
     cluster.world.runFor(20_000);
 
     assertThat(cluster.lease(60_000)).hasSize(1);
+  }
+
+  @Test
+  void eachReportFreesOneOfAnyNumberOfRemovedJobsSlots() {
+    SmallCluster cluster = new SmallCluster(1);
+    new Rules(cluster).setPolicy("a", concurrency(600));
+    List<String> ids = IntStream.range(0, 600).mapToObj(i -> "job" + i).toList();
+    ids.forEach(cluster::enqueue);
+    List<LeaseToken> leases = leaseAll(cluster);
+    assertThat(leases).hasSize(600);
+    ids.forEach(id -> cluster.cancel(SmallCluster.QUEUE, id));
+    ids.forEach(cluster::enqueue);
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      leases.stream()
+          .skip(10)
+          .forEach(lease -> cluster.tellShard(Outcome.of(lease, Outcome.Action.COMPLETE)));
+    }
+    assertThat(leaseAll(cluster)).hasSize(590);
+  }
+
+  private static List<LeaseToken> leaseAll(SmallCluster cluster) {
+    List<LeaseToken> all = new ArrayList<>();
+    while (true) {
+      List<LeaseToken> got = cluster.lease(List.of(), 100, 600_000);
+      if (got.isEmpty()) {
+        return all;
+      }
+      got.forEach(lease -> cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.EXTEND)));
+      all.addAll(got);
+    }
   }
 
   private static void assertRateHeld(Traffic traffic) {

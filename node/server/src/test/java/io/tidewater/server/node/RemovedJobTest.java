@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
@@ -76,6 +77,40 @@ class RemovedJobTest {
 
     assertThat(cluster.ask(leader, request))
         .isInstanceOfAny(WorkerReply.Settled.class, ShardReply.Enqueued.class);
+    assertNoJobAt(dispatcher);
+  }
+
+  @ParameterizedTest(name = "a new payload: {0}")
+  @ValueSource(booleans = {false, true})
+  void norOnceALaterRequestHasFoundItGone(boolean enqueues) {
+    String id = idLedByDispatcher(false);
+    Request cancel = bufferAndPrepare(Removal.CANCEL, id);
+    int leader = shardOf(id).preferredLeader();
+    cutOffDispatcher();
+    cluster.host(leader).connect(_ -> {}).send(cancel);
+    cluster.world.runFor(20);
+    var lookUp =
+        new ShardRequest.Lookup(1, shardOf(id).id(), List.of(SmallCluster.QUEUE), id, false);
+
+    assertThat(cluster.ask(leader, enqueues ? delayedReplacementOf(id) : lookUp))
+        .isNotInstanceOf(Refusal.class);
+    assertNoJobAt(dispatcher);
+  }
+
+  @ParameterizedTest(name = "{0}, told to the shard: {1}")
+  @CsvSource({
+    "FAIL_PERMANENTLY,false",
+    "FAIL_PERMANENTLY,true",
+    "FAIL,false",
+    "RELEASE,false",
+    "RELEASE,true"
+  })
+  void norOnceTheStandbysRunHasPutItOff(Outcome.Action action, boolean atShard) {
+    var outcome = new Outcome(leaseAtStandby(), action, "", 3_600_000);
+
+    Outcome.Status first = atShard ? cluster.tellShard(outcome) : cluster.tellDispatcher(outcome);
+    assertThat(first == Outcome.Status.UNKNOWN ? cluster.tellShard(outcome, true) : first)
+        .isEqualTo(Outcome.Status.OK);
     assertNoJobAt(dispatcher);
   }
 

@@ -24,15 +24,8 @@ public record Fence(
     Horizon horizon,
     long allowedSinceMillis,
     long allowedUntilMillis,
-    @Extension(210) @Nullable List<KeptSlot> keptSlots,
+    @Extension(210) @Nullable List<KeptLeases> keptSlots,
     @Extension(275) @Nullable Epoch reviewedIn) {
-  /**
-   * The lease of a job that was removed while it ran.
-   *
-   * @param leaseId 0 if this stands for many, whose hashes are then unknown
-   */
-  public record KeptSlot(String type, long hash, long leaseId, int leases, long untilMillis) {}
-
   /** Longer than an issuer keeps an unused epoch. */
   private static final long KEPT_MILLIS = 120_000;
 
@@ -76,7 +69,7 @@ public record Fence(
         queue, epoch, epochSinceMillis, horizon, allowedSinceMillis, until, keptSlots, review);
   }
 
-  public Fence keeping(List<KeptSlot> slots) {
+  public Fence keeping(List<KeptLeases> slots) {
     return new Fence(
         queue,
         epoch,
@@ -88,11 +81,8 @@ public record Fence(
         reviewedIn);
   }
 
-  /** Those whose leases have not ended. */
-  public Stream<KeptSlot> keptAt(long nowMillis) {
-    return keptSlots == null
-        ? Stream.empty()
-        : keptSlots.stream().filter(slot -> slot.untilMillis > nowMillis);
+  public Stream<KeptLeases> kept() {
+    return keptSlots == null ? Stream.empty() : keptSlots.stream();
   }
 
   /** When encoded. */
@@ -101,12 +91,12 @@ public record Fence(
         + 3 * queue.length()
         + 20 * horizon.gaps().size()
         + horizon.starts().bytesMax()
-        + keptAt(0).mapToInt(slot -> 40 + 3 * slot.type.length()).sum();
+        + kept().mapToInt(KeptLeases::bytesMax).sum();
   }
 
   public boolean mayBeForgotten(long nowMillis) {
     long last = Math.max(epochSinceMillis, Math.max(horizon.untilMillis(), allowedUntilMillis));
     return nowMillis - Math.max(last, horizon.starts().untilMillis()) > KEPT_MILLIS
-        && keptAt(nowMillis).findAny().isEmpty();
+        && kept().allMatch(leases -> leases.lastEndMillis() <= nowMillis);
   }
 }
