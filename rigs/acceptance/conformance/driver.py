@@ -2,7 +2,9 @@
 
 import multiprocessing
 import os
+import signal
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future
@@ -32,6 +34,8 @@ def handle(job: Job) -> None:
         child.join(30)
         say("child", child.exitcode)
         child.kill()
+    elif verb == b"signal":
+        signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
     elif verb == b"permanent":
         raise JobFailure.permanent("no such user")
     elif verb == b"throw" and job.attempt == 1:

@@ -69,11 +69,11 @@ class Worker:
     def close(self) -> None:
         """Stops, and waits for the running jobs and their outcomes."""
         self.stop()
-        self._closed.wait()
+        self._await_closed()
 
     def join(self) -> None:
         """Waits until the worker has closed, and raises if the cluster turned it away."""
-        self._closed.wait()
+        self._await_closed()
         if self._refusal:
             raise self._refusal
 
@@ -81,6 +81,11 @@ class Worker:
         """For the main thread: joins, and lets SIGTERM and SIGINT stop the worker."""
         on_stop_signals(lambda: threading.Thread(target=self.stop).start())
         self.join()
+
+    def _await_closed(self) -> None:
+        """A signal that another thread takes is handled only once the main thread wakes."""
+        while not self._closed.wait(0.1):
+            pass
 
     def _live(self) -> None:
         try:

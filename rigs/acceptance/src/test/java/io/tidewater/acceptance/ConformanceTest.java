@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -294,6 +295,15 @@ class ConformanceTest {
             IntStream.range(0, 20).boxed().collect(Collectors.toMap(i -> "j" + i, _ -> "fork")));
     try (Program worker = start(Client.PYTHON, "work", queue, 1, 60_000, 0)) {
       Api.eventually(() -> assertThat(worker.said("child")).hasSize(20).containsOnly("-15"));
+    }
+  }
+
+  @Test
+  void aPythonWorkerStopsThoughAnotherThreadTakesTheSignal() throws Exception {
+    String queue = queueOf(Map.of("job", "signal"));
+    try (Program worker = start(Client.PYTHON, "work", queue, 1, 60_000, 10_000)) {
+      assertThat(worker.process().waitFor(40, TimeUnit.SECONDS)).isTrue();
+      assertThat(unfinishedIn(queue)).isZero();
     }
   }
 
