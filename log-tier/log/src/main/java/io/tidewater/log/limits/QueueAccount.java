@@ -279,7 +279,9 @@ final class QueueAccount {
   /** Returns true once there is nothing worth keeping. */
   boolean tidy(long now) {
     buckets.values().removeIf(bucket -> bucket.mayBeForgotten(now));
-    return buckets.isEmpty() && now - usedAtMillis > IDLE_MILLIS;
+    return buckets.isEmpty()
+        && now - usedAtMillis > IDLE_MILLIS
+        && (succession == null || !succession.binds(platform.clock().wallMillis()));
   }
 
   private void recount() {

@@ -20,6 +20,7 @@ final class Succession {
   private final long fullUntilMillis;
 
   private SlowStarts wanted = SlowStarts.NONE;
+  private long bindsUntilMillis;
 
   /** Takes the horizons of most shards. No issuer hands out starts past those. */
   Succession(List<Horizon> horizons, long wallMillis) {
@@ -51,8 +52,14 @@ final class Succession {
     if (!wanted.covers(needed)) {
       Start ahead = startAt(wallMillis + LOGGED_AHEAD_MILLIS, limit, ratePerSecond);
       wanted = toLog(wallMillis).and(List.of(ahead));
+      bindsUntilMillis = Math.max(bindsUntilMillis, ahead.untilMillis());
     }
     return false;
+  }
+
+  /** Whether a successor would be held back by a start that may never have been used. */
+  boolean binds(long wallMillis) {
+    return wallMillis < bindsUntilMillis;
   }
 
   SlowStarts toLog(long wallMillis) {
