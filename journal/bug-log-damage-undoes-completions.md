@@ -13,7 +13,15 @@ The node now recalls the term from the old log, and the shard [starts at new num
 
 **Cost.** The salvage copies the node's whole backlog, and takes no requests meanwhile. Each of the node's shards needs `accept-risk`.
 
-**Still open** where most of several copies are lost. The shard then goes on from the best copy, and finishes that only set-aside files record are undone. A salvage could send them for the numbers that the survivor
-[is known to share](bug-salvage-reruns-completed-jobs.md), but the survivor hands those jobs out first. Holding them would need to know that a salvage is coming. That was thought through, and not built.
+**Still open** where most of several copies are lost. The shard then goes on from the best copy, and finishes that only other disks record are undone.
 
-**Tests.** `DamagedLogTest.whatHappenedToJobsAfterTheDamageStands`; for the open part `SalvageTest.withEveryLogDamagedWhatHappenedAfterTheDamageStands`, which is expected to fail.
+| Where the finish is | What was tried |
+|---|---|
+| On a disk that is away | No fix is possible. The survivor's disk is the same whether the job finished or not, and an unfinished job must run |
+| Behind the damage in every log | Setting each cut replica aside whole, as an only copy is, was built, and passed the test below. But a salvage with a hole [proves nothing for the next](bug-second-disk-reruns-salvaged-jobs.md), so a job that was completed between two of them ran again. Any wide damage to one log would also cost that node a whole catch-up. It was not kept |
+| In set-aside files, with a survivor that is behind | That did not help. A salvage would have to send its finishes, which was not built |
+
+Sending finishes could lose jobs. A split, a redrive and a repair each finish a record whose job lives on in another, which may be the damaged one. A producer may also have been told `duplicate` for the job since the loss.
+So it is safe only for finishes in whole entries, and only if the shard answers nobody until every salvager has sent them. That misses the finishes that only an index records.
+
+**Tests.** `DamagedLogTest.whatHappenedToJobsAfterTheDamageStands`; for the open part `SalvageTest.withEveryLogDamagedWhatHappenedAfterTheDamageStands` and `LostDisksTest.aFinishThatOnlySetAsideFilesRecordStands`, which are expected to fail.

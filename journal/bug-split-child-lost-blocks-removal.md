@@ -8,7 +8,7 @@
 
 The first design took the split out of the map, and waited for every voter of the parent to know. That needed all of them up, and trusted a leader's report of a state that could still change.
 
-**What is left.** This needs cluster format 4. A child that has taken over is a shard like any other, and waits for its nodes or for `accept-risk`. So does one whose split began before an `accept-risk 0`.
+**What is left.** This needs cluster format 4. A child that has taken over is a shard like any other, and waits for its nodes or for `accept-risk`. So does one whose split began before an `accept-risk 0`, or whose parent [has had an accepted loss](bug-call-off-drops-serving-child.md).
 
 **Cost.** A split that is called off copies its jobs again.
 

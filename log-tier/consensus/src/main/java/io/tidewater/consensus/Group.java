@@ -88,6 +88,9 @@ public interface Group {
    */
   long heldTerm();
 
+  /** Whether the log has committed entries that the machine has yet to see. */
+  boolean hasEntriesToApply();
+
   /** Whether the log, from where it now starts, has an entry for the machine. */
   boolean logHasProposal();
 
@@ -108,6 +111,12 @@ public interface Group {
    * diverges if a loss is accepted, even with an empty log. A restart forgets this.
    */
   void holdsStateOf(long term);
+
+  /**
+   * The machine lacks something that a replica from before this epoch may hold. While this node
+   * leads, such a replica {@linkplain #hasDiverged diverges}, even if its log fits.
+   */
+  void lacksStateFromBefore(long epoch);
 
   /** Empty when the replica is caught up and has a leader; else for whom it waits and why. */
   String trouble();

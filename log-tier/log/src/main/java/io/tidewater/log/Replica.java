@@ -4,7 +4,6 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.StateMachine;
-import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.copy.CatchUp;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
@@ -13,12 +12,12 @@ import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.SalvagerLink;
+import io.tidewater.log.salvage.Turn;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Usage;
 import io.tidewater.log.store.checkpoint.Checkpointer;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
-import io.tidewater.log.store.entry.Survival;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +60,7 @@ final class Replica implements StateMachine {
   private final CatchUp catchUp;
   private final Repair repair;
   private final PendingRequests pending;
+  private final Turn salvageTurn;
   private @Nullable ShardLeader leader;
   private @Nullable SplitImport splitImport;
   private long appliedAtMillis;
@@ -83,6 +84,7 @@ final class Replica implements StateMachine {
             context.quota());
     group.admitBySpace(context.quota());
     repair = new Repair(shard, store, group, platform, context.sizes().pageBytes());
+    salvageTurn = new Turn(platform.clock());
     pending = new PendingRequests(group, platform, () -> topology().map().version());
   }
 
@@ -197,7 +199,10 @@ final class Replica implements StateMachine {
       case LogMessage.Fetch fetch -> repair.serve(from, fetch);
       case LogMessage.Fetched fetched -> repair.receive(from, fetched);
       case LogMessage.Salvaged jobs ->
-          receive(new SalvagerLink(platform.network(), from, shard), jobs.request());
+          receive(
+              new SalvagerLink(platform.network(), from, shard, group.epoch(), jobs.from()),
+              jobs.request());
+      case LogMessage.SalvageEnded ended -> answer(from, ended);
       case LogMessage.LossQuery query -> answer(from, query);
       case LogMessage.LossAnswer _, LogMessage.Restored _ -> {}
     }
@@ -211,21 +216,32 @@ final class Replica implements StateMachine {
 
   /** After a commit, a majority has every job that the leader has. */
   private void answer(int asker, LogMessage.LossQuery query) {
-    if (leader != null && (query.leaving() == null || !group.voters().contains(asker))) {
+    if (query.salvaging() != null) {
+      salvageTurn.renew(query.id());
+    } else if (leader != null && (query.leaving() == null || !group.voters().contains(asker))) {
       boolean lost = group.acceptedLossSince(query.term());
-      leader.afterCommit(() ->
-          platform
-              .network()
-              .send(
-                  asker,
-                  new LogMessage.LossAnswer(shard, query.id(), lost, survivedBelow(query.term()))));
+      if (lost && query.leaving() == null && !salvageTurn.tryTake(query.id(), topology())) {
+        return;
+      }
+      var answer = new LogMessage.LossAnswer(shard, query.id(), lost);
+      leader.afterCommit(() -> platform.network().send(asker, answer));
     }
   }
 
-  private @Nullable Long survivedBelow(long term) {
-    Changes.Range range = store.range();
-    Survival survival = range == null || term <= 0 ? null : range.survivalOf(Epochs.of(term));
-    return survival == null ? null : survival.sequencesBelow();
+  private void answer(int salvager, LogMessage.SalvageEnded ended) {
+    IntConsumer reply =
+        count ->
+            platform
+                .network()
+                .send(
+                    salvager,
+                    new LogMessage.Restored(
+                        shard, ended.id(), count, group.leader(), group.epoch()));
+    if (leader != null && leader.survivals().note(ended)) {
+      leader.afterCommit(() -> reply.accept(1));
+    } else {
+      reply.accept(0);
+    }
   }
 
   private void serve(int from, LogMessage.PageRequest request) {
@@ -246,6 +262,10 @@ final class Replica implements StateMachine {
   void tick() {
     checkpointer.tick();
     repair.tick();
+    Changes.Range range = store.range();
+    if (range != null && range.damagedInEpoch() != null) {
+      group.lacksStateFromBefore(range.damagedInEpoch());
+    }
     if (group.leader() != 0 && group.leader() != platform.self()) {
       lastFollowed = group.leader();
     }

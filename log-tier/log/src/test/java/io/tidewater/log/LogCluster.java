@@ -49,6 +49,7 @@ final class LogCluster {
   private final Set<Integer> groups = new TreeSet<>();
   private Topology topology = new Topology(ClusterMap.NONE);
   private Map<TypeName, Policy> policies = Map.of();
+  private List<ClusterMap.Member> members = List.of();
   private int preferredLeader = 1;
   private int format = 3;
   private long serials;
@@ -102,7 +103,7 @@ final class LogCluster {
                 topology.map().version() + 1,
                 format,
                 nodes.size(),
-                List.of(),
+                members,
                 nodes,
                 shards,
                 policies,
@@ -137,6 +138,16 @@ final class LogCluster {
   void startSplit(ClusterMap.Split split) {
     found(split.child());
     publish(topology.map().shards(), List.of(split));
+  }
+
+  /** Only the map says so. */
+  void listEveryNodeAsDown() {
+    members =
+        nodes.stream()
+            .map(id -> new ClusterMap.Member(id, "", "", "", true, false))
+            .map(member -> member.with(member.duty(), true))
+            .toList();
+    publish(topology.map().shards(), topology.map().splits());
   }
 
   /** Shard 2 begins to form, but the map drops it and lists 3 in its place. */

@@ -1,10 +1,16 @@
 package io.tidewater.log;
 
+import static io.tidewater.log.Disasters.QUOTA_BYTES;
+import static io.tidewater.log.Disasters.acceptRisk;
+import static io.tidewater.log.Disasters.cluster;
+import static io.tidewater.log.Disasters.garbleIn;
+import static io.tidewater.log.Disasters.hasSetAside;
+import static io.tidewater.log.Disasters.loseIndex;
+import static io.tidewater.log.Disasters.textOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidewater.platform.DamagedIndexException;
-import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
@@ -18,7 +24,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,26 +36,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SalvageTest {
-  private static final long QUOTA_BYTES = 16_000_000;
-
   /** What a look-up must show again. A job's key does change. */
   private record Seen(String payload, long enqueuedAt, int attempts, long at, String error) {}
 
   private final Map<String, List<Seen>> expected = new TreeMap<>();
-
-  private static LogCluster cluster(long seed, Integer... nodes) {
-    LogCluster cluster = new LogCluster(seed, QUOTA_BYTES, List.of(nodes));
-    for (Host<LogNode> host : cluster.hosts) {
-      host.onStop(reason -> {
-        DamagedIndexException damage = DamagedIndexException.behind(reason);
-        if (damage != null) {
-          host.drive().setAside(damage, QUOTA_BYTES);
-        }
-        cluster.world.afterMillis(10, host::start);
-      });
-    }
-    return cluster;
-  }
 
   private static List<Seen> lookUp(LogCluster cluster, String id) {
     return cluster.lookUp(id).stream().map(SalvageTest::seen).toList();
@@ -84,7 +73,7 @@ class SalvageTest {
     cluster.world.runUntil(() -> troubles(cluster).isEmpty(), 60_000);
     assertThat(troubles(cluster)).isEmpty();
     cluster.world.runFor(100);
-    assertThat(cluster.hosts).noneMatch(SalvageTest::hasSetAside);
+    assertThat(cluster.hosts).noneMatch(Disasters::hasSetAside);
     expected.forEach((id, seen) -> assertThat(lookUp(cluster, id)).as(id).isEqualTo(seen));
     cluster.world.runFor(1_000);
     long unfinished = expected.values().stream().mapToLong(List::size).sum();
@@ -99,24 +88,10 @@ class SalvageTest {
         .toList();
   }
 
-  private static boolean hasSetAside(Host<LogNode> host) {
-    return !host.drive().list(SetAside.ALL).isEmpty();
-  }
-
   private static String troubleOn(Host<LogNode> host) {
     return host.program().log.replicas().stream()
         .map(NodeStats.Replica::trouble)
         .collect(Collectors.joining());
-  }
-
-  /** The rest of it can still be read. */
-  private static void loseIndex(Host<LogNode> host) {
-    host.crash();
-    host.drive().setAside(new DamagedIndexException("one block failed its checksum"), QUOTA_BYTES);
-  }
-
-  private static void acceptRisk(LogCluster cluster) {
-    cluster.hosts.forEach(host -> host.execute(node -> node.consensus.acceptRisk(1)));
   }
 
   private LogCluster withTwoIndexesLostAndTheThirdCopyBehind(long seed, int count) {
@@ -227,7 +202,7 @@ class SalvageTest {
     LogCluster cluster = withTwoIndexesLostAndTheThirdCopyBehind(seed, 600);
 
     cluster.world.runFor(20_000);
-    assertThat(cluster.hosts.subList(0, 2)).allMatch(SalvageTest::hasSetAside);
+    assertThat(cluster.hosts.subList(0, 2)).allMatch(Disasters::hasSetAside);
     assertThat(troubleOn(cluster.host(1))).contains("may be gone", "damaged/1");
 
     acceptRisk(cluster);
@@ -258,7 +233,7 @@ class SalvageTest {
     LogCluster cluster = cluster(1, 1, 2, 3);
     load(cluster, "a", 600);
     cluster.world.runFor(1_000);
-    cluster.hosts.forEach(SalvageTest::loseIndex);
+    cluster.hosts.forEach(Disasters::loseIndex);
     cluster.hosts.forEach(Host::start);
     cluster.world.runFor(3_000);
 
@@ -497,22 +472,6 @@ class SalvageTest {
 
   private static void garbleInLog(Host<LogNode> host, String text) throws IOException {
     garbleIn("wal", host, text);
-  }
-
-  private static void garbleIn(String folder, Host<LogNode> host, String text) throws IOException {
-    for (String name : host.drive().list(folder)) {
-      int at = textOf(host, folder + "/" + name).indexOf(text);
-      if (at >= 0) {
-        host.drive().garble(folder + "/" + name, at);
-      }
-    }
-  }
-
-  private static String textOf(Host<LogNode> host, String name) throws IOException {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(Objects.requireNonNull(host.drive().fileSizes().get(name)));
-    host.drive().open(name).read(0, bytes);
-    return new String(bytes.array(), StandardCharsets.ISO_8859_1);
   }
 
   @Test

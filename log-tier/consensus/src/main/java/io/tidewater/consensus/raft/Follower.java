@@ -81,6 +81,11 @@ final class Follower {
       replica.recovery().askAgain(from);
       return;
     }
+    Long lacksBefore = heartbeat.lacksBeforeEpoch();
+    if (lacksBefore != null && log.last() > 0 && logEpoch() < lacksBefore) {
+      diverge();
+      return;
+    }
     Position previous = heartbeat.previous();
     if (previous == null || matches(previous, heartbeat.round())) {
       ackDue = true;

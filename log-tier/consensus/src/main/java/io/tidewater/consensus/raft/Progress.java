@@ -221,7 +221,8 @@ final class Progress {
             placeToCheck(),
             commitToTell(),
             probing && sent == oldest,
-            quiet));
+            quiet,
+            replica.lacksBeforeEpoch()));
   }
 
   /** Never an entry in flight, which the heartbeat could overtake. */

@@ -3,6 +3,7 @@ package io.tidewater.consensus.raft;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.state.Position;
+import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public sealed interface RaftMessage {
    * @param previous a place that the follower should have, if any is known
    * @param oldest the leader can send nothing before {@code previous}
    * @param quiet the group is idle, and the next heartbeat may come later than usual
+   * @param lacksBeforeEpoch a follower whose log is from before this epoch must keep what it has
    */
   @Tag(123)
   record Heartbeat(
@@ -42,7 +44,8 @@ public sealed interface RaftMessage {
       @Nullable Position previous,
       long commit,
       boolean oldest,
-      boolean quiet)
+      boolean quiet,
+      @Extension(value = 290, advisory = true) @Nullable Long lacksBeforeEpoch)
       implements RaftMessage {}
 
   /** The log matches the leader's through {@code received}, and on disk through {@code durable}. */

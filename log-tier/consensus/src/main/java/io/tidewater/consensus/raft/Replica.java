@@ -50,6 +50,7 @@ public final class Replica implements Group {
   private long aimTrustedThrough = Long.MAX_VALUE;
   private int preferredLeader;
   private long unreadableThrough;
+  private @Nullable Long lacksBeforeEpoch;
   private long lastBeat;
   private boolean closed;
 
@@ -550,6 +551,11 @@ public final class Replica implements Group {
   }
 
   @Override
+  public boolean hasEntriesToApply() {
+    return store.applied() < store.commit();
+  }
+
+  @Override
   public boolean logHasProposal() {
     return LongStream.rangeClosed(log.base() + 1, log.last())
         .anyMatch(index -> log.kindAt(index) == Entry.Kind.PROPOSAL);
@@ -573,6 +579,15 @@ public final class Replica implements Group {
   @Override
   public void holdsStateOf(long term) {
     follower.holdsStateOf(term);
+  }
+
+  @Override
+  public void lacksStateFromBefore(long epoch) {
+    lacksBeforeEpoch = epoch;
+  }
+
+  @Nullable Long lacksBeforeEpoch() {
+    return lacksBeforeEpoch;
   }
 
   @Override

@@ -15,9 +15,16 @@ public final class OldLog {
   /** Part of a file. */
   public record Stretch(String file, long from, long to) {}
 
-  private record GroupLog(long lastTerm, long base, long unvouchedBase, List<Stretch> proposals) {}
+  private record GroupLog(
+      long lastTerm,
+      long base,
+      long unvouchedBase,
+      List<Stretch> proposals,
+      int committed,
+      long wholeAfter) {}
 
-  private static final GroupLog UNKNOWN = new GroupLog(0, Long.MAX_VALUE, 0, List.of());
+  private static final GroupLog UNKNOWN =
+      new GroupLog(0, Long.MAX_VALUE, 0, List.of(), 0, Long.MAX_VALUE);
 
   private final Map<Integer, GroupLog> groups = new TreeMap<>();
   private final List<Stretch> damaged = new ArrayList<>();
@@ -43,7 +50,13 @@ public final class OldLog {
           });
           groups.put(
               group,
-              new GroupLog(replay.lastTerm(), replay.base(), replay.unvouchedBase(), proposals));
+              new GroupLog(
+                  replay.lastTerm(),
+                  replay.base(),
+                  replay.unvouchedBase(),
+                  proposals,
+                  replay.committedProposals(),
+                  scan.gaps().isEmpty() ? replay.wholeAfter() : Long.MAX_VALUE));
         });
     for (LogScan.Gap gap : scan.gaps()) {
       addOverlaps(gap, scan.extents(), damaged);
@@ -82,6 +95,16 @@ public final class OldLog {
   /** In order. Damage may have left holes among them, and the last may never have committed. */
   public List<Stretch> proposals(int group) {
     return groups.getOrDefault(group, UNKNOWN).proposals();
+  }
+
+  /** How many of the first {@link #proposals} are known to have committed. */
+  public int committedProposals(int group) {
+    return groups.getOrDefault(group, UNKNOWN).committed();
+  }
+
+  /** No entry after this index is missing. */
+  public long wholeAfter(int group) {
+    return groups.getOrDefault(group, UNKNOWN).wholeAfter();
   }
 
   /** Batches that are not whole, and may hold parts of any group's proposals. */

@@ -4,6 +4,7 @@ import io.tidewater.consensus.Checkpoint;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.wire.Extension;
@@ -93,38 +94,54 @@ public sealed interface LogMessage extends Message {
    * aside or has left.
    *
    * @param leaving if not null, there is no answer while the group counts on the asker's vote
+   * @param salvaging if not null, the asker has its answer, and only keeps its turn
    */
   @Tag(221)
   record LossQuery(
       int shard,
       long id,
       long term,
-      @Extension(value = 140, advisory = true) @Nullable Boolean leaving)
+      @Extension(value = 140, advisory = true) @Nullable Boolean leaving,
+      @Extension(value = 292, advisory = true) @Nullable Boolean salvaging)
       implements LogMessage {}
 
   /** Jobs out of a set-aside replica. */
   @Tag(222)
-  record Salvaged(int shard, ShardRequest.Restore request) implements LogMessage {}
+  record Salvaged(
+      int shard,
+      ShardRequest.Restore request,
+      @Extension(value = 293, advisory = true) @Nullable History from)
+      implements LogMessage {}
+
+  /** Whose numbers a set-aside replica's jobs have: its shard, and the term of its last entry. */
+  record History(int shard, long term) {}
+
+  /**
+   * What a salvage has covered, once all its jobs are saved. From cluster format 4.
+   *
+   * @param lastHash where the sender takes the shard's range to end
+   * @param epoch the shard's when it saved them. In another it may have lost them again.
+   */
+  @Tag(290)
+  record SalvageEnded(int shard, long id, long lastHash, long epoch, List<Survival> covered)
+      implements LogMessage {}
 
   /** Answers for the node that salvages, whether or not it still has a replica. */
   sealed interface ToSalvage {
     long id();
   }
 
-  /**
-   * With no loss, the leader has every job.
-   *
-   * @param survivedBelow after a loss, it still had every job of the asker with a lower number
-   */
+  /** With no loss, the leader has every job. */
   @Tag(223)
-  record LossAnswer(
-      int shard,
-      long id,
-      boolean lossAccepted,
-      @Extension(value = 132, advisory = true) @Nullable Long survivedBelow)
-      implements LogMessage, ToSalvage {}
+  record LossAnswer(int shard, long id, boolean lossAccepted) implements LogMessage, ToSalvage {}
 
   /** How many of the first jobs are saved. With none, {@code leader} may name whom to try. */
   @Tag(224)
-  record Restored(int shard, long id, int count, int leader) implements LogMessage, ToSalvage {}
+  record Restored(
+      int shard,
+      long id,
+      int count,
+      int leader,
+      @Extension(value = 294, advisory = true) @Nullable Long epoch)
+      implements LogMessage, ToSalvage {}
 }

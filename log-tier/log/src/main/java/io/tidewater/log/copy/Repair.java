@@ -107,7 +107,12 @@ public final class Repair {
   }
 
   public void serve(int asker, LogMessage.Fetch request) {
-    long[] lacking = Arrays.stream(request.sequences()).filter(damage::lacks).toArray();
+    // The asker would give up a record that is still in this replica's log.
+    long knownBelow = group.hasEntriesToApply() ? store.nextSequence() : Long.MAX_VALUE;
+    long[] lacking =
+        Arrays.stream(request.sequences())
+            .filter(each -> each < knownBelow && damage.lacks(each))
+            .toArray();
     reads.find(
         Arrays.stream(request.sequences()).filter(each -> !damage.lacks(each)).toArray(),
         found -> {

@@ -1,9 +1,11 @@
 package io.tidewater.log.copy;
 
+import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.Survival;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import java.util.List;
@@ -94,9 +96,7 @@ public final class SplitImport {
                 pass.advance(page),
                 opens ? Objects.requireNonNull(ending).marks() : List.of(),
                 List.of(),
-                opens
-                    ? Objects.requireNonNull(page.range()).part(split.firstHash(), split.lastHash())
-                    : null,
+                opens ? rangeAfter(page) : null,
                 page.to())
             .with(opens ? Objects.requireNonNull(ending).outcomes() : List.of())
             .withFences(opens ? Objects.requireNonNull(ending).fences() : List.of());
@@ -107,6 +107,16 @@ public final class SplitImport {
             .toList();
     committing = true;
     child.proposeImport(records, changes, () -> committed(ending != null, opens));
+  }
+
+  /** A replica of the parent that missed the split must not bring back what finishes here. */
+  private Changes.Range rangeAfter(Page last) {
+    Changes.Range range =
+        Objects.requireNonNull(last.range()).part(split.firstHash(), split.lastHash());
+    long epoch = Epochs.of(last.place().term());
+    return range.isInFormatFour()
+        ? range.with(Survival.ofAll(split.parent(), epoch, last.to(), split.lastHash()))
+        : range;
   }
 
   private void committed(boolean passEnded, boolean opened) {

@@ -6,7 +6,6 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.log.store.entry.Seals;
-import io.tidewater.log.store.entry.Survival;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Topology;
@@ -35,19 +34,6 @@ public final class HashRange {
   HashRange(ShardLeader leader) {
     this.leader = leader;
     proposals = leader.proposals;
-    noteSurvival();
-  }
-
-  /** It comes before all else that the first leader after an accepted loss proposes. */
-  private void noteSurvival() {
-    Range range = proposals.range();
-    Survival had = leader.store.committed();
-    if (range != null
-        && range.isInFormatFour()
-        && had.epoch() < leader.group.epoch()
-        && range.survivalOf(had.epoch()) == null) {
-      proposals.setRange(range.with(had));
-    }
   }
 
   /**
@@ -92,6 +78,8 @@ public final class HashRange {
           && range.isInFormatFour()
           && range.contains(split.firstHash())
           && !hasCalledOff(split.child())
+          // An accepted loss may have undone the handover to a child that has saved jobs since.
+          && !leader.group.acceptedLossSince(0)
           // The copies in a child from before an accepted loss of the map would be salvaged.
           && Eras.ofShard(split.child()) == Eras.ofVersion(topology.map().version())
           && isMostlyDown(topology.shard(split.child()), topology)) {
@@ -156,7 +144,7 @@ public final class HashRange {
     Long seal =
         map.hasFormat(Seals.FORMAT) ? Seals.draw(leader.random, /* fromTheStart= */ true) : null;
     Range range =
-        new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null);
+        new Range(listed.firstHash(), listed.lastHash(), false, null, seal, null, null, null, null);
     if (!leader.group.acceptedLossSince(0)) {
       proposals.setRange(range);
       return;

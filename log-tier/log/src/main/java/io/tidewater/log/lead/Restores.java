@@ -1,11 +1,14 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Room;
+import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
+import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
@@ -15,8 +18,12 @@ import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes requests with jobs from a backup or from salvaged files. */
@@ -24,9 +31,11 @@ final class Restores {
   private final ShardLeader leader;
   private final Proposals proposals;
   private final Merger merger;
+  private final LogMessage.@Nullable History history;
 
-  Restores(ShardLeader leader, boolean salvaged) {
-    merger = new Merger(leader, salvaged);
+  Restores(ShardLeader leader, @Nullable SalvagerLink salvager) {
+    merger = new Merger(leader, salvager != null);
+    history = salvager == null ? null : salvager.from();
     this.leader = leader;
     proposals = leader.proposals;
   }
@@ -46,7 +55,30 @@ final class Restores {
         request.jobs().stream()
             .map(view -> ScopedId.of(view.job().queue(), view.job().id()))
             .toList();
-    leader.reads.findIds(ids, matches -> decide(call, request, ids, matches));
+    Consumer<IdMatches> decide = matches -> decide(call, request, ids, matches);
+    leader.reads.findIds(
+        ids,
+        matches -> {
+          Set<JobRef> twins = twinsOf(request, ids, matches);
+          if (twins.isEmpty()) {
+            decide.accept(matches);
+          } else {
+            // Only a read shows damage, and the job that is left out may be the last whole copy.
+            leader.reads.loadRecords(twins, _ -> leader.reads.findIds(ids, decide));
+          }
+        });
+  }
+
+  /** The records here that the request's jobs may be left out for. */
+  private static Set<JobRef> twinsOf(Restore request, List<ScopedId> ids, IdMatches matches) {
+    Set<JobRef> twins = new TreeSet<>(Comparator.comparingLong(JobRef::sequence));
+    for (int i = 0; i < ids.size(); i++) {
+      long time = request.jobs().get(i).job().enqueuedAtMillis();
+      matches.of(ids.get(i)).stream()
+          .filter(record -> record.enqueuedAtMillis() == time)
+          .forEach(twins::add);
+    }
+    return twins;
   }
 
   private @Nullable String problemOf(JobView view) {
@@ -83,15 +115,14 @@ final class Restores {
 
   private void decide(Call call, Restore request, List<ScopedId> ids, IdMatches matches) {
     Room room = leader.group.majorityRoom();
-    if (room == Room.EXHAUSTED) {
+    boolean hasRoom = room == Room.AVAILABLE && proposals.hasRoomForJobs();
+    int done = 0;
+    while (done < ids.size() && take(request, done, ids.get(done), matches, hasRoom)) {
+      done++;
+    }
+    if (done == 0 && room == Room.EXHAUSTED) {
       call.reply(new Refusal.Rejected(call.id(), "quota_exhausted", "the disk quota is exhausted"));
       return;
-    }
-    int done = 0;
-    if (room == Room.AVAILABLE && proposals.hasRoomForJobs()) {
-      while (done < ids.size() && take(request, done, ids.get(done), matches)) {
-        done++;
-      }
     }
     if (done == 0) {
       call.redirect();
@@ -101,13 +132,24 @@ final class Restores {
     proposals.afterCommit(() -> call.reply(reply));
   }
 
-  /** Whether a whole job can take the place of a damaged one, which would never run. */
-  private boolean isCopyOf(Job job, JobRef damaged) {
-    return leader.store.isDamaged(damaged)
-        && damaged.enqueuedAtMillis() == job.enqueuedAtMillis()
+  /** Whether a whole job can take the place of a damaged record, which would never run. */
+  private static boolean isCopyOf(Job job, JobRef damaged) {
+    return damaged.enqueuedAtMillis() == job.enqueuedAtMillis()
         && damaged.version() == null
-        && job.version() == null
+        && (job.version() != null || !damaged.statusOrInitial().isPayload())
         && !damaged.isStandIn();
+  }
+
+  /** A payload's job keeps its place and its past. */
+  private void mendPayload(Job payload, JobRef damaged, List<JobRef> sameId) {
+    for (JobRef owner : sameId) {
+      if (Objects.equals(owner.version(), damaged.sequence())) {
+        Status status = owner.statusOrInitial();
+        long rerunAt = Objects.requireNonNull(status.version()).rerunAtMillis();
+        proposals.addVersion(owner, payload, version -> status.withVersion(version, rerunAt));
+        return;
+      }
+    }
   }
 
   private boolean hasRunOrIsHere(Restore request, int i) {
@@ -117,7 +159,7 @@ final class Restores {
   }
 
   /** False if the job must be sent again later, or to another shard. */
-  private boolean take(Restore request, int i, ScopedId id, IdMatches matches) {
+  private boolean take(Restore request, int i, ScopedId id, IdMatches matches, boolean hasRoom) {
     long serial = request.serials()[i];
     if (!proposals.owns(id.hash())) {
       return false;
@@ -127,20 +169,37 @@ final class Restores {
         || proposals.marks().isOvertaken(request.sender(), request.requestId(), serial)) {
       return true;
     }
+    List<JobRef> damaged = new ArrayList<>(matches.damagedWith(id));
+    leader.store.hot().withId(id).stream().filter(leader.store::isDamaged).forEach(damaged::add);
     if (proposals.addedWithId(id.queue(), id.id()) != null
-        || !(matches.damagedWith(id).isEmpty() || leader.isOnlyCopy())) {
+        || leader.store.hasHotPlaceholder()
+        || !(damaged.isEmpty() || leader.isOnlyCopy())) {
       return false;
     }
 
     JobView view = request.jobs().get(i);
-    List<JobRef> sameId = new ArrayList<>(proposals.withId(id, matches.of(id)));
-    for (JobRef damaged : proposals.withId(id, matches.damagedWith(id))) {
-      if (isCopyOf(view.job(), damaged)) {
-        proposals.finish(damaged);
-        sameId.removeIf(record -> record.sequence() == damaged.sequence());
-      }
+    JobRef ruin =
+        proposals.withId(id, damaged).stream()
+            .filter(record -> leader.store.isDamaged(record) && isCopyOf(view.job(), record))
+            .findFirst()
+            .orElse(null);
+    if (ruin == null && history != null && leader.survivals().accountFor(history, view.key())) {
+      return true;
     }
-    merger.take(view, sameId);
+    if (!hasRoom) {
+      return false;
+    }
+    List<JobRef> sameId = new ArrayList<>(proposals.withId(id, matches.of(id)));
+    if (ruin == null) {
+      merger.take(view, sameId);
+    } else if (ruin.statusOrInitial().isPayload()) {
+      sameId.addAll(proposals.withId(id, damaged));
+      mendPayload(view.job(), ruin, sameId);
+    } else {
+      proposals.finish(ruin);
+      sameId.removeIf(record -> record.sequence() == ruin.sequence());
+      merger.take(view, sameId);
+    }
     proposals.mark(
         new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));
     return true;

@@ -111,6 +111,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Lookups lookups;
   private final Sweeps sweeps;
   private final HashRange hashRange;
+  private final Survivals survivals;
   private final Withheld withheld;
   private final Issuer issuer;
   private final Schedules schedules;
@@ -157,6 +158,8 @@ public final class ShardLeader implements Issuer.Host {
     moves = new Moves(this, admission);
     lookups = new Lookups(this);
     sweeps = new Sweeps(this, lookups, 2 * entryBytes);
+    survivals = new Survivals(this);
+    survivals.noteLoss();
     hashRange = new HashRange(this);
     withheld = new Withheld(this);
     issuer = new Issuer(this, platform);
@@ -205,7 +208,8 @@ public final class ShardLeader implements Issuer.Host {
           lookups.cancel(call.answeredThrough(relay::afterDrops), cancel);
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
       case ShardRequest.Restore restore ->
-          new Restores(this, client instanceof SalvagerLink).receive(call, restore);
+          new Restores(this, client instanceof SalvagerLink salvager ? salvager : null)
+              .receive(call, restore);
       case ShardRequest.Sweep sweep when sweep.operation() == Operation.PURGE ->
           sweeps.step(call.answeredThrough(relay::afterDrops), sweep);
       case ShardRequest.Sweep sweep -> sweeps.step(call, sweep);
@@ -232,6 +236,7 @@ public final class ShardLeader implements Issuer.Host {
 
   public void tick() {
     admission.tick();
+    survivals.tick();
     hashRange.tick();
     withheld.tick();
     issuer.tick();
@@ -319,6 +324,10 @@ public final class ShardLeader implements Issuer.Host {
 
   public Expiry expiry() {
     return expiry;
+  }
+
+  public Survivals survivals() {
+    return survivals;
   }
 
   public HashRange hashRange() {

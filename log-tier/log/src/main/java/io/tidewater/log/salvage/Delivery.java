@@ -8,8 +8,12 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Gets salvaged jobs saved by the shards that own their IDs now, one request at a time. */
 final class Delivery {
@@ -19,15 +23,23 @@ final class Delivery {
   private record Numbered(long serial, JobView view) {}
 
   private final Platform platform;
+  private final LogMessage.History history;
   private final long sender;
   private final List<Numbered> unsaved = new ArrayList<>();
   private List<Numbered> sent = List.of();
+
+  /** That of each shard when it first saved a job from here. */
+  private final Map<Integer, Long> epochs = new TreeMap<>();
+
+  private @Nullable Coverage untold;
+  private ClusterMap.@Nullable Shard awaited;
   private long lastSerial;
   private long requestId;
   private long sendAtMillis = Long.MIN_VALUE;
   private int leader;
 
-  Delivery(Platform platform) {
+  Delivery(Platform platform, LogMessage.History history) {
+    this.history = history;
     this.platform = platform;
     sender = platform.random().nextLong();
     requestId = sender >>> 2;
@@ -37,8 +49,16 @@ final class Delivery {
     jobs.forEach(job -> unsaved.add(new Numbered(++lastSerial, job)));
   }
 
+  /**
+   * Tells each owner, once all jobs are saved. Parents come before their children, so none is told
+   * if a shard that held its jobs has had another loss since.
+   */
+  void conclude(Coverage coverage) {
+    untold = coverage;
+  }
+
   boolean isDone() {
-    return unsaved.isEmpty();
+    return unsaved.isEmpty() && untold == null;
   }
 
   long savedCount() {
@@ -47,41 +67,75 @@ final class Delivery {
 
   void sendIfDue(Topology topology) {
     long now = platform.clock().monotonicMillis();
+    if (untold != null && epochs.keySet().stream().anyMatch(id -> topology.shard(id) == null)) {
+      untold = null;
+    }
     ClusterMap.Shard owner =
-        isDone() ? null : topology.shardOf(unsaved.getFirst().view().key().hash());
+        isDone()
+            ? null
+            : topology.shardOf(
+                untold != null ? untold.firstHash() : unsaved.getFirst().view().key().hash());
     if (owner == null || now < sendAtMillis) {
       return;
     }
     // A node that has said nothing is not tried again at once.
     List<Integer> replicas = owner.replicas();
-    if (!sent.isEmpty() || !replicas.contains(leader)) {
+    if (awaited != null || !replicas.contains(leader)) {
       leader = replicas.get(platform.random().nextInt(replicas.size()));
     }
+    awaited = owner;
+    sendAtMillis = now + SILENCE_MILLIS;
+    requestId++;
+    platform
+        .network()
+        .send(leader, untold != null ? endingFor(owner, untold) : jobsFor(owner, topology));
+  }
+
+  private LogMessage endingFor(ClusterMap.Shard owner, Coverage coverage) {
+    long epoch = epochs.getOrDefault(owner.id(), 0L);
+    return new LogMessage.SalvageEnded(
+        owner.id(), requestId, owner.lastHash(), epoch, coverage.survivals());
+  }
+
+  private LogMessage jobsFor(ClusterMap.Shard owner, Topology topology) {
     sent =
         unsaved.stream()
             .filter(job -> owner.equals(topology.shardOf(job.view().key().hash())))
             .toList();
-    sendAtMillis = now + SILENCE_MILLIS;
     var request =
         new ShardRequest.Restore(
-            ++requestId,
+            requestId,
             owner.id(),
             sender,
             sent.getFirst().serial(),
             sent.stream().mapToLong(Numbered::serial).toArray(),
             sent.stream().map(Numbered::view).toList());
-    platform.network().send(leader, new LogMessage.Salvaged(owner.id(), request));
+    return new LogMessage.Salvaged(owner.id(), request, history);
   }
 
   void receive(LogMessage.Restored answer) {
-    if (answer.id() != requestId || sent.isEmpty()) {
+    ClusterMap.Shard owner = awaited;
+    if (answer.id() != requestId || owner == null) {
       return;
     }
-    Set<Long> saved =
-        sent.stream().limit(answer.count()).map(Numbered::serial).collect(Collectors.toSet());
-    unsaved.removeIf(job -> saved.contains(job.serial()));
-    sent = List.of();
-    leader = saved.isEmpty() ? answer.leader() : leader;
-    sendAtMillis = platform.clock().monotonicMillis() + (saved.isEmpty() ? RETRY_MILLIS : 0);
+    awaited = null;
+    if (answer.count() == 0) {
+      leader = answer.leader();
+      sendAtMillis = platform.clock().monotonicMillis() + RETRY_MILLIS;
+      return;
+    }
+    sendAtMillis = Long.MIN_VALUE;
+    long epoch = Objects.requireNonNullElse(answer.epoch(), -1L);
+    boolean lostSince = epochs.computeIfAbsent(owner.id(), _ -> epoch) != epoch;
+    if (untold == null) {
+      Set<Long> saved =
+          sent.stream().limit(answer.count()).map(Numbered::serial).collect(Collectors.toSet());
+      unsaved.removeIf(job -> saved.contains(job.serial()));
+      sent = List.of();
+    } else if (lostSince || owner.lastHash() >= untold.lastHash()) {
+      untold = null;
+    } else {
+      untold = new Coverage(owner.lastHash() + 1, untold.lastHash(), untold.survivals());
+    }
   }
 }

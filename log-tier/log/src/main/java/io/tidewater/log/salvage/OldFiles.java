@@ -82,7 +82,7 @@ final class OldFiles {
     return pastTicks;
   }
 
-  Remains read(int shard, long survivedBelow, Topology topology) throws IOException {
+  Remains read(int shard, Topology topology) throws IOException {
     aside.noteEmptied(shard);
     Remains remains =
         new Remains(
@@ -90,7 +90,6 @@ final class OldFiles {
             log,
             index(),
             shard,
-            survivedBelow,
             hashesOf(shard, topology),
             segment -> doneWith(segment, shard));
     pastTicks.put(shard, remains.pastTicks());

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
@@ -51,7 +52,9 @@ final class OldStates {
   private final Roaring64Bitmap finishedInLog = new Roaring64Bitmap();
   private final Map<Long, JobRef> changedInLog = new HashMap<>();
   private final Roaring64Bitmap takenPayloads = new Roaring64Bitmap();
+  private final Roaring64Bitmap met = new Roaring64Bitmap();
   private @Nullable Map<Long, Status> statusesByPayload;
+  private long loggedBelow;
 
   /** The index is known to list every unfinished job below this number. */
   private long listedBelow;
@@ -88,11 +91,13 @@ final class OldStates {
     int end = EntryBuilder.recordsEnd(entry);
     for (int at = EntryBuilder.RECORDS_AT; at < end; at += JobRecords.lengthAt(entry, at)) {
       addedInLog.addLong(JobRecords.sequenceAt(entry, at));
+      loggedBelow = Math.max(loggedBelow, JobRecords.sequenceAt(entry, at) + 1);
       authenticity.know(JobRecords.sealAt(entry, at));
       lastEnqueuedAtMillis =
           Math.max(lastEnqueuedAtMillis, JobRecords.headAt(entry, at).enqueuedAtMillis());
     }
     Changes changes = EntryBuilder.changesOf(entry);
+    loggedBelow = Math.max(loggedBelow, changes.nextSequence());
     if (changes.range() != null) {
       loggedRange = changes.range();
       authenticity.know(loggedRange.seal());
@@ -102,6 +107,45 @@ final class OldStates {
       finishedInLog.addLong(sequence);
       changedInLog.remove(sequence);
     }
+  }
+
+  /** The index may have higher numbers, from a catch-up in a later epoch. */
+  long loggedBelow() {
+    return loggedBelow;
+  }
+
+  /** The last that the replica had. */
+  Changes.@Nullable Range range() {
+    Changes.Range indexed = shardRow == null ? null : shardRow.range();
+    // A catch-up can take the index past the log, and a range only ever shrinks.
+    return loggedRange == null || (indexed != null && indexed.lastHash() < loggedRange.lastHash())
+        ? indexed
+        : loggedRange;
+  }
+
+  /** Whether the index has all that comes before a log which starts after this index. */
+  boolean listsEveryJob(long logBase) {
+    return logBase == 0
+        || (knowsPlaces
+            && shardRow != null
+            && listedBelow > 0
+            && shardRow.checkpoint().index() >= logBase);
+  }
+
+  /** Ascending, the unfinished jobs that were listed or logged, and never {@link #take taken}. */
+  LongStream unmet() {
+    Roaring64Bitmap unmet = addedInLog.clone();
+    for (SpillFile file : filesByFirst.values()) {
+      file.live().stream().forEach(bit -> unmet.addLong(file.first() + bit));
+    }
+    unmet.andNot(met);
+    return unmet.stream().filter(sequence -> !hasFinished(sequence));
+  }
+
+  private boolean hasFinished(long sequence) {
+    SpillFile file = fileCovering(sequence);
+    return finishedInLog.contains(sequence)
+        || (file != null ? !file.live().contains(file.bit(sequence)) : sequence < listedBelow);
   }
 
   Authenticity authenticity() {
@@ -172,8 +216,11 @@ final class OldStates {
    */
   @Nullable Status take(long sequence, Job job) {
     Status status = statusOf(sequence, job);
-    if (status == null
-        || (status.version() != null && takenPayloads.contains(status.version().sequence()))) {
+    if (status == null) {
+      return null;
+    }
+    met.addLong(sequence);
+    if (status.version() != null && takenPayloads.contains(status.version().sequence())) {
       return null;
     }
     if (!status.isPayload()) {
@@ -206,8 +253,7 @@ final class OldStates {
   private @Nullable Status statusOf(long sequence, Job job) {
     SpillFile file = fileCovering(sequence);
     int bit = file == null ? 0 : file.bit(sequence);
-    if (finishedInLog.contains(sequence)
-        || (file != null ? !file.live().contains(bit) : sequence < listedBelow)) {
+    if (hasFinished(sequence)) {
       return null;
     }
 

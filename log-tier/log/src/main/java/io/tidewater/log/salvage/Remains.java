@@ -5,7 +5,9 @@ import static io.tidewater.platform.SetAside.CONTROL_GROUP;
 import io.tidewater.consensus.wal.OldLog;
 import io.tidewater.consensus.wal.OldLog.Stretch;
 import io.tidewater.consensus.wal.OldSegment;
+import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.Refill.PastTicks;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.ExpiryClock;
 import io.tidewater.log.store.entry.JobRecords;
@@ -26,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
@@ -59,7 +62,8 @@ public final class Remains {
 
   private final Disk disk;
   private final int shard;
-  private final long survivedBelow;
+  private final OldLog log;
+  private long committedBelow;
   private final SegmentListener segments;
   private final List<String> readSegments = new ArrayList<>();
   private final SetAside aside;
@@ -75,12 +79,10 @@ public final class Remains {
       OldLog log,
       @Nullable Index index,
       int shard,
-      long survivedBelow,
       LongPredicate ownsHash,
       SegmentListener segments)
       throws IOException {
-    this.survivedBelow = survivedBelow;
-    this.ownsHash = ownsHash;
+    this.log = log;
     disk = aside.disk();
     this.aside = aside;
     states = new OldStates(index, shard);
@@ -89,9 +91,11 @@ public final class Remains {
     this.shard = shard;
     addWhole(Source.KEPT_SEGMENT, keptSegments(aside), 0);
     addWhole(Source.SPILL_FILE, filesOf(aside, shard), SpillFile.HEADER_BYTES);
+    int committed = log.committedProposals(shard);
     for (Stretch proposal : log.proposals(shard)) {
       byte[] entry = read(aside, proposal);
       states.apply(entry);
+      committedBelow = committed-- > 0 ? states.loggedBelow() : committedBelow;
       if (JobRecords.anyIn(entry)) {
         long from = proposal.from() + EntryBuilder.RECORDS_AT;
         long to = proposal.from() + EntryBuilder.recordsEnd(entry);
@@ -106,6 +110,20 @@ public final class Remains {
       log.headless().forEach(stretch -> unread.add(new Part(Source.DAMAGED_BATCH, stretch, false)));
     }
     pastTicks = states.pastTicks(log.base(shard));
+    // A split may have taken hashes since.
+    Changes.Range range = states.range();
+    this.ownsHash = range == null ? ownsHash : ownsHash.or(range::contains);
+  }
+
+  /** What all the jobs that it has given amount to, as far as that can be proved. */
+  Optional<Coverage> coverage() {
+    Changes.Range range = states.range();
+    if (range == null || !states.listsEveryJob(log.wholeAfter(shard))) {
+      return Optional.empty();
+    }
+    var history = new LogMessage.History(shard, log.lastTerm(shard));
+    return Optional.of(
+        Coverage.of(history, range, committedBelow, states.loggedBelow(), states.unmet()));
   }
 
   /** Whether the index shows that the log starts too late. */
@@ -262,8 +280,7 @@ public final class Remains {
     } else if (record.framed()) {
       states.authenticity().accept(record.seal());
     }
-    boolean survived = key.sequence() < survivedBelow && ownsHash.test(key.hash());
-    if (survived || !isTakenFrom(source, key)) {
+    if (!isTakenFrom(source, key)) {
       return;
     }
     Status status =

@@ -8,7 +8,6 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import java.io.UncheckedIOException;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +20,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardSalvage {
   private static final long ASK_MILLIS = 100;
+
+  /** A salvage that is stuck gives up its turn, as the next may free the room that it needs. */
+  private static final long STUCK_MILLIS = 10_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(ShardSalvage.class);
 
   private enum Stage {
@@ -40,8 +43,10 @@ final class ShardSalvage {
   private @Nullable Remains remains;
   private boolean busy;
   private boolean moving;
+  private boolean concluded;
   private long replacedBelow = 1;
-  private long survivedBelow;
+  private long movedAtMillis;
+  private long renewAtMillis = Long.MIN_VALUE;
   private long notBeforeMillis = Long.MIN_VALUE;
 
   ShardSalvage(Platform platform, OldFiles files, int shard, int batchBytes) {
@@ -50,7 +55,7 @@ final class ShardSalvage {
     this.shard = shard;
     this.batchBytes = batchBytes;
     queryId = platform.random().nextLong();
-    delivery = new Delivery(platform);
+    delivery = new Delivery(platform, new LogMessage.History(shard, files.lastTerm(shard)));
     moving = files.wasMoving(shard);
   }
 
@@ -114,7 +119,22 @@ final class ShardSalvage {
     }
   }
 
+  private void keepTurn(Topology topology) {
+    long now = platform.clock().monotonicMillis();
+    ClusterMap.Shard listed = topology.shard(shard);
+    if (listed != null && now >= renewAtMillis && (busy || now - movedAtMillis < STUCK_MILLIS)) {
+      renewAtMillis = now + ASK_MILLIS;
+      var query =
+          new LogMessage.LossQuery(
+              shard, queryId, files.lastTerm(shard), null, /* salvaging= */ true);
+      listed.replicas().forEach(node -> platform.network().send(node, query));
+    }
+  }
+
   void step(Topology topology) {
+    if (isSalvaging() && Turn.isKeptIn(topology)) {
+      keepTurn(topology);
+    }
     if (busy || platform.clock().monotonicMillis() < notBeforeMillis) {
       return;
     }
@@ -130,7 +150,7 @@ final class ShardSalvage {
     ClusterMap.Shard listed = topology.shard(shard);
     if (listed != null) {
       notBeforeMillis = platform.clock().monotonicMillis() + ASK_MILLIS;
-      var query = new LogMessage.LossQuery(shard, queryId, files.lastTerm(shard), null);
+      var query = new LogMessage.LossQuery(shard, queryId, files.lastTerm(shard), null, null);
       listed.replicas().forEach(node -> platform.network().send(node, query));
     } else if (topology.hasFailedToForm(shard)) {
       // It never had a job, but would claim those of every shard in a damaged batch.
@@ -146,7 +166,7 @@ final class ShardSalvage {
     switch (answer) {
       case LogMessage.Restored restored -> delivery.receive(restored);
       case LogMessage.LossAnswer loss when stage == Stage.ASKING && loss.id() == queryId -> {
-        survivedBelow = Objects.requireNonNullElse(loss.survivedBelow(), 0L);
+        movedAtMillis = platform.clock().monotonicMillis();
         stage = loss.lossAccepted() ? Stage.SALVAGING : Stage.DELETING;
         LOG.info(
             loss.lossAccepted()
@@ -162,11 +182,18 @@ final class ShardSalvage {
   private void salvage(Topology topology) {
     Remains reading = remains;
     if (reading == null) {
-      inBackground(() -> files.read(shard, survivedBelow, topology), opened -> remains = opened);
+      inBackground(() -> files.read(shard, topology), opened -> remains = opened);
     } else if (!delivery.isDone()) {
       delivery.sendIfDue(topology);
     } else if (reading.hasNext()) {
       inBackground(() -> reading.next(batchBytes), delivery::add);
+    } else if (!concluded && Turn.isKeptIn(topology)) {
+      inBackground(
+          reading::coverage,
+          coverage -> {
+            concluded = true;
+            coverage.ifPresent(delivery::conclude);
+          });
     } else {
       LOG.warn("Salvaged {} jobs of shard {} from {}", delivery.savedCount(), shard, files.name());
       remains = null;
@@ -183,6 +210,7 @@ final class ShardSalvage {
             task,
             result -> {
               busy = false;
+              movedAtMillis = platform.clock().monotonicMillis();
               done.accept(result);
             },
             failure -> {

@@ -76,7 +76,11 @@ public final class Sequences {
   }
 
   private long firstOfLife() {
-    return store.nextSequence() / LIFE_SPAN * LIFE_SPAN;
+    return firstOfLife(store.nextSequence());
+  }
+
+  public static long firstOfLife(long sequence) {
+    return sequence / LIFE_SPAN * LIFE_SPAN;
   }
 
   /** Up to {@code count} numbers, ascending, in a range; fewer only if there are no more. */

@@ -14,7 +14,6 @@ import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
-import io.tidewater.log.store.entry.Survival;
 import io.tidewater.log.store.entry.Tally;
 import io.tidewater.log.store.files.LooseRecords;
 import io.tidewater.log.store.files.ReadGate;
@@ -53,6 +52,9 @@ public final class ShardStore {
   /** Stands for the log position of an entry that came from a peer's state, and is in no log. */
   private static final long NOT_IN_WAL = Long.MIN_VALUE;
 
+  /** The store has had every job that was committed in the epoch, below the number. */
+  public record Committed(long epoch, long sequencesBelow) {}
+
   private final Storage storage;
   private final int shard;
   private final ShardIndex index;
@@ -88,7 +90,7 @@ public final class ShardStore {
   private final FenceTable fences;
   private Changes.@Nullable Range range;
   private long nextSequence = 1;
-  private Survival committed = new Survival(0, 0);
+  private Committed committed = new Committed(0, 0);
   private long lastPlaceholder;
   private long mends;
 
@@ -181,7 +183,7 @@ public final class ShardStore {
             durable.outcomes(),
             durable.fences()),
         0);
-    committed = new Survival(Epochs.of(durable.checkpoint().term()), durable.coldBelow());
+    committed = new Committed(Epochs.of(durable.checkpoint().term()), durable.coldBelow());
     cold.lanes().recover(durable);
     index.forEachFile(row -> cold.add(new SpillFile(row, nowMillis())));
 
@@ -426,15 +428,12 @@ public final class ShardStore {
   }
 
   /** As of the last entry that was applied in the epoch in which it was proposed. */
-  public Survival committed() {
-    // A damaged job has not survived, and a lost disk that turns up may have it whole.
-    long below =
-        Math.min(committed.sequencesBelow(), damaged.isEmpty() ? Long.MAX_VALUE : damaged.first());
-    return new Survival(committed.epoch(), below);
+  public Committed committed() {
+    return committed;
   }
 
   public void noteCommittedIn(long epoch) {
-    committed = new Survival(epoch, nextSequence);
+    committed = new Committed(epoch, nextSequence);
   }
 
   public long nextSequence() {
@@ -456,6 +455,10 @@ public final class ShardStore {
   public boolean isDamaged(JobRef job) {
     return !damaged.isEmpty()
         && damaged.contains(Objects.requireNonNullElse(job.version(), job.sequence()));
+  }
+
+  public boolean hasDamage() {
+    return !damaged.isEmpty();
   }
 
   Set<Long> ruined() {

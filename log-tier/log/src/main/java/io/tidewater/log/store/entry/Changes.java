@@ -3,7 +3,6 @@ package io.tidewater.log.store.entry;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.wire.Extension;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -151,7 +150,8 @@ public record Changes(
    * @param strays jobs that a split gave away are still here
    * @param ticked goes with the hashes, so that a split hands over both at once
    * @param seal see {@link Seals}
-   * @param survivals what the shard kept through each of its accepted losses
+   * @param survivals what has been here of each history that a salvage may bring back
+   * @param damagedInEpoch the last in which a leader had a damaged record, if a loss began it
    * @param purges the latest last. From cluster format 4
    */
   public record Range(
@@ -162,40 +162,72 @@ public record Changes(
       @Extension(130) @Nullable Long seal,
       @Extension(131) @Nullable List<Survival> survivals,
       @Extension(201) @Nullable Integer calledOffChild,
-      @Extension(260) @Nullable List<Purge> purges) {
+      @Extension(260) @Nullable List<Purge> purges,
+      @Extension(291) @Nullable Long damagedInEpoch) {
     public boolean contains(long hash) {
       return hash >= firstHash && hash <= lastHash;
     }
 
     public Range with(Ticked later) {
-      return new Range(firstHash, lastHash, strays, later, seal, survivals, calledOffChild, purges);
+      return new Range(
+          firstHash,
+          lastHash,
+          strays,
+          later,
+          seal,
+          survivals,
+          calledOffChild,
+          purges,
+          damagedInEpoch);
+    }
+
+    public List<Survival> survivalsOrNone() {
+      return survivals == null ? List.of() : survivals;
+    }
+
+    public Range withSurvivals(List<Survival> all) {
+      return new Range(
+          firstHash, lastHash, strays, ticked, seal, all, calledOffChild, purges, damagedInEpoch);
     }
 
     public Range with(Survival kept) {
-      List<Survival> all = new ArrayList<>(survivals == null ? List.of() : survivals);
-      all.add(kept);
+      return withSurvivals(Stream.concat(survivalsOrNone().stream(), Stream.of(kept)).toList());
+    }
+
+    public Range withDamageIn(long epoch) {
       return new Range(
-          firstHash, lastHash, strays, ticked, seal, List.copyOf(all), calledOffChild, purges);
+          firstHash, lastHash, strays, ticked, seal, survivals, calledOffChild, purges, epoch);
     }
 
     public Range purging(List<JobRef> jobs, long nowMillis) {
       List<Purge> all = Purge.note(purges == null ? List.of() : purges, jobs, nowMillis);
-      return new Range(firstHash, lastHash, strays, ticked, seal, survivals, calledOffChild, all);
+      return new Range(
+          firstHash,
+          lastHash,
+          strays,
+          ticked,
+          seal,
+          survivals,
+          calledOffChild,
+          all,
+          damagedInEpoch);
     }
 
     public boolean mayHavePurged(Job job, long sinceMillis) {
       return purges != null && purges.stream().anyMatch(purge -> purge.covers(job, sinceMillis));
     }
 
-    public @Nullable Survival survivalOf(long epoch) {
-      return survivals == null
-          ? null
-          : survivals.stream().filter(each -> each.epoch() == epoch).findAny().orElse(null);
-    }
-
     public Range withSeal(long drawn) {
       return new Range(
-          firstHash, lastHash, strays, ticked, drawn, survivals, calledOffChild, purges);
+          firstHash,
+          lastHash,
+          strays,
+          ticked,
+          drawn,
+          survivals,
+          calledOffChild,
+          purges,
+          damagedInEpoch);
     }
 
     /** A shard draws its seal as soon as the cluster has that format. */
@@ -205,17 +237,26 @@ public record Changes(
 
     public Range endingAt(long last, boolean withStrays) {
       return new Range(
-          firstHash, last, withStrays, ticked, seal, survivals, calledOffChild, purges);
+          firstHash,
+          last,
+          withStrays,
+          ticked,
+          seal,
+          survivals,
+          calledOffChild,
+          purges,
+          damagedInEpoch);
     }
 
     /** That child of a split, and every earlier one, will never get a part of this range. */
     public Range callingOff(int child) {
-      return new Range(firstHash, lastHash, strays, ticked, seal, survivals, child, purges);
+      return new Range(
+          firstHash, lastHash, strays, ticked, seal, survivals, child, purges, damagedInEpoch);
     }
 
     /** For the child of a split, which has a history of its own. */
     public Range part(long first, long last) {
-      return new Range(first, last, false, ticked, seal, null, null, purges);
+      return new Range(first, last, false, ticked, seal, survivals, null, purges, null);
     }
   }
 

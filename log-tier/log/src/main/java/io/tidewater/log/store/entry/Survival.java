@@ -1,7 +1,30 @@
 package io.tidewater.log.store.entry;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A shard had every job that was committed in an epoch of its history, below a number. If it lacks
- * one of them now, that job has finished, and must not be salvaged.
+ * Some jobs from one epoch of a shard's history, each of which has been at the shard that keeps
+ * this record, or had finished before. One that is not there now must not be salvaged.
+ *
+ * @param term if not null, the numbers mean these jobs only in a log that ends in this term
+ * @param except numbers that it says nothing of
+ * @param keptBelow the keeper's next number as it logged this
  */
-public record Survival(long epoch, long sequencesBelow) {}
+public record Survival(
+    int shard,
+    long epoch,
+    @Nullable Long term,
+    long sequencesBelow,
+    List<Long> except,
+    long lastHash,
+    long keptBelow) {
+  /** Of a keeper that goes on with the shard's own numbers. */
+  public static Survival ofAll(int shard, long epoch, long sequencesBelow, long lastHash) {
+    return new Survival(shard, epoch, null, sequencesBelow, List.of(), lastHash, sequencesBelow);
+  }
+
+  public Survival keptBelow(long next) {
+    return new Survival(shard, epoch, term, sequencesBelow, except, lastHash, next);
+  }
+}
