@@ -32,8 +32,8 @@ import picocli.CommandLine.Parameters;
           + " completes the job. Any other fails it, with its standard error as the error."
     })
 final class WorkCommand extends ClientCommand {
-  /** The shell's convention for a process that SIGINT or SIGTERM ended. */
-  private static final Set<Integer> SIGNALLED = Set.of(128 + 2, 128 + 15);
+  /** The shell's convention for a process that SIGHUP, SIGINT or SIGTERM ended. */
+  private static final Set<Integer> SIGNALLED = Set.of(128 + 1, 128 + 2, 128 + 15);
 
   @Parameters(
       arity = "1..*",
@@ -187,7 +187,7 @@ final class WorkCommand extends ClientCommand {
     if (snooze != null) {
       throw JobFailure.snooze(snooze);
     }
-    // Ctrl-C reaches the command as well as this process, perhaps a moment sooner.
+    // Ctrl-C or a hang-up reaches the command as well as this process, perhaps a moment sooner.
     if (SIGNALLED.contains(code) && signalled.await(200, TimeUnit.MILLISECONDS)) {
       throw JobFailure.release();
     }

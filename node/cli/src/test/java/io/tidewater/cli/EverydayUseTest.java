@@ -216,6 +216,20 @@ class EverydayUseTest {
     assertThat(Run.of(work, "").out()).isEqualTo("x\n".repeat(5));
   }
 
+  /** A terminal signals both. The command stands in for it, whatever signals this test ignores. */
+  @ParameterizedTest
+  @ValueSource(strings = {"HUP", "INT", "TERM"})
+  void aSignalThatEndsTheWorkerAndItsCommandCostsNoAttempt(String signal) throws Exception {
+    run("enqueue", "-q", signal, "-t", "t", "--id", signal, "-p", "x").ok();
+    String script = "kill -$0 $PPID; sleep 2; kill -$0 $$";
+    ProcessBuilder work =
+        Run.command(cluster, "work", "-q", signal, "--", "sh", "-c", script, signal);
+    work.command().addAll(0, List.of("env", "--default-signal"));
+    Run.of(work, "");
+
+    assertThat(run("job", "show", signal, "--json").json().get("attempts").asInt()).isZero();
+  }
+
   @Test
   void aCommandThatCannotStartCostsNoAttempt() throws Exception {
     run("enqueue", "-q", "typo", "-t", "t", "--id", "t1", "-p", "x").ok();
