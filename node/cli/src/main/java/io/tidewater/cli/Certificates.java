@@ -15,9 +15,11 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,6 +32,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -40,6 +43,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 
 /** A cluster's own certificate authority, in a folder, with a subfolder for each node. */
 final class Certificates {
@@ -47,15 +51,42 @@ final class Certificates {
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
 
   private final Path folder;
+
+  /** Several, while one authority replaces another. */
+  private final List<X509CertificateHolder> trusted;
+
   private final X509CertificateHolder authority;
   private final PrivateKey authorityKey;
 
   private Certificates(Path folder) throws IOException {
     this.folder = folder;
-    authority = read(folder.resolve(Tls.AUTHORITY), X509CertificateHolder.class);
+    trusted = read(folder.resolve(Tls.AUTHORITY), X509CertificateHolder.class);
     authorityKey =
         new JcaPEMKeyConverter()
-            .getPrivateKey(read(folder.resolve(AUTHORITY_KEY), PrivateKeyInfo.class));
+            .getPrivateKey(read(folder.resolve(AUTHORITY_KEY), PrivateKeyInfo.class).getFirst());
+    authority = ownerOfKey();
+  }
+
+  private X509CertificateHolder ownerOfKey() throws IOException {
+    X500Name name = new X500Name("CN=probe");
+    X509CertificateHolder probe =
+        sign(draft(name, name, newKeys().getPublic(), Duration.ZERO), authorityKey);
+    for (X509CertificateHolder each : trusted) {
+      if (isSignedBy(probe, each)) {
+        return each;
+      }
+    }
+    throw new UserError(
+        folder.resolve(AUTHORITY_KEY) + " is not the key of any authority in " + Tls.AUTHORITY);
+  }
+
+  private static boolean isSignedBy(X509CertificateHolder signed, X509CertificateHolder signer) {
+    try {
+      return signed.isSignatureValid(new JcaContentVerifierProviderBuilder().build(signer));
+    } catch (CertException | CertificateException | OperatorCreationException e) {
+      // Its key is of another kind.
+      return false;
+    }
   }
 
   static Certificates openOrCreate(Path folder) throws IOException {
@@ -101,7 +132,7 @@ final class Certificates {
     Path node = Files.createDirectories(folder.resolve(given.getFirst()));
     writeKey(node.resolve(Tls.KEY), keys.getPrivate());
     write(node.resolve(Tls.CERTIFICATE), sign(draft, authorityKey));
-    write(node.resolve(Tls.AUTHORITY), authority);
+    write(node.resolve(Tls.AUTHORITY), trusted.toArray());
     return node;
   }
 
@@ -157,14 +188,19 @@ final class Certificates {
     }
   }
 
-  private static <T> T read(Path file, Class<T> type) throws IOException {
+  private static <T> List<T> read(Path file, Class<T> type) throws IOException {
     try (Reader text = Files.newBufferedReader(file);
         PEMParser pem = new PEMParser(text)) {
-      Object content = pem.readObject();
-      if (!type.isInstance(content)) {
+      List<T> found = new ArrayList<>();
+      for (Object content; (content = pem.readObject()) != null; ) {
+        if (type.isInstance(content)) {
+          found.add(type.cast(content));
+        }
+      }
+      if (found.isEmpty()) {
         throw new UserError(file + " was not made by `tidewater certs`");
       }
-      return type.cast(content);
+      return found;
     }
   }
 
@@ -175,10 +211,12 @@ final class Certificates {
     write(file, new JcaPKCS8Generator(key, null));
   }
 
-  private static void write(Path file, Object content) throws IOException {
+  private static void write(Path file, Object... contents) throws IOException {
     try (Writer text = Files.newBufferedWriter(file);
         JcaPEMWriter pem = new JcaPEMWriter(text)) {
-      pem.writeObject(content);
+      for (Object content : contents) {
+        pem.writeObject(content);
+      }
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CertificateRenewalTest {
   @TempDir Path folder;
@@ -52,6 +55,33 @@ class CertificateRenewalTest {
 
   private static long daysUntil(Instant time) {
     return Duration.between(Instant.now(), time).plusHours(12).toDays();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old, new", "new, old"})
+  void whileAnAuthorityIsReplacedANodeTrustsBothAndIsSignedByTheNewOne(String first, String second)
+      throws IOException {
+    issue("old", "a", 10);
+    Path newAlone = issue("new", "a", 10).resolve(Tls.AUTHORITY);
+    String both =
+        Files.readString(folder.resolve(first).resolve(Tls.AUTHORITY))
+            + Files.readString(folder.resolve(second).resolve(Tls.AUTHORITY));
+    Files.writeString(folder.resolve("new").resolve(Tls.AUTHORITY), both);
+
+    Path node = issue("new", "b", 100);
+
+    assertThat(node.resolve(Tls.AUTHORITY)).hasContent(both);
+    Tls tls = Objects.requireNonNull(new Security(node, null).tls());
+    assertThat(daysShownBy(tls.httpPort(), newAlone)).isEqualTo(100);
+  }
+
+  @Test
+  void theKeyOfAnotherAuthorityIssuesNothing() throws IOException {
+    issue("ours", "a", 10);
+    issue("theirs", "a", 10);
+    copy(Certificates.AUTHORITY_KEY, folder.resolve("theirs"), folder.resolve("ours"));
+
+    assertThatThrownBy(() -> issue("ours", "a", 10)).hasMessageContaining("is not the key of");
   }
 
   @Test
