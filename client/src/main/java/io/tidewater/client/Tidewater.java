@@ -141,8 +141,8 @@ public final class Tidewater implements AutoCloseable {
   }
 
   /** For Tidewater's own gateway: ends the calls that wait for shards or jobs, as timeouts do. */
-  public void giveUp(String reason) {
-    engine.run(() -> engine.core().giveUp(reason));
+  public void giveUp(String code, String reason) {
+    engine.run(() -> engine.core().giveUp(code, reason));
   }
 
   private CompletableFuture<Receipt> hooked(

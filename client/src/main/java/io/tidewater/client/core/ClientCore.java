@@ -217,9 +217,8 @@ public final class ClientCore {
   }
 
   /** Fails the open polls, enqueues, reports and calls to shards as if their time were up. */
-  public void giveUp(String reason) {
-    List.of(polls, enqueues, timedOutcomes, shardCalls)
-        .forEach(part -> part.abandon(Failure.UNAVAILABLE, reason));
+  public void giveUp(String code, String reason) {
+    List.of(polls, enqueues, timedOutcomes, shardCalls).forEach(part -> part.abandon(code, reason));
   }
 
   /** Drops every connection and fails every call, now and later. Follow it with a flush. */

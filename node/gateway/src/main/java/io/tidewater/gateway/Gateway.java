@@ -21,7 +21,7 @@ public final class Gateway implements AutoCloseable {
   /** Long enough for any failover; short enough that callers hear "unknown" before they give up. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
 
-  private static final long CUT_OFF_CHECK_MILLIS = 100;
+  private static final long CHECK_MILLIS = 100;
 
   private final Transport transport;
   private final ExecutorService heavyWork;
@@ -66,7 +66,13 @@ public final class Gateway implements AutoCloseable {
         transport
             .group()
             .scheduleWithFixedDelay(
-                clusters::giveUpIfCutOff, 0, CUT_OFF_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+                () -> {
+                  clusters.closeClientsOfRemovedTokens();
+                  clusters.giveUpIfCutOff();
+                },
+                0,
+                CHECK_MILLIS,
+                TimeUnit.MILLISECONDS);
   }
 
   @Override

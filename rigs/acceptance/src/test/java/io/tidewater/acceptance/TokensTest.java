@@ -49,6 +49,7 @@ class TokensTest {
 
   private static final String OWNER = "the-owners-own-secret";
   private static final String SELDOM = "a-secret-that-is-seldom-used";
+  private static final String LEAVER = "a-secret-that-is-removed";
 
   private Path directory;
   private LocalCluster cluster;
@@ -70,6 +71,7 @@ class TokensTest {
                 new TokenFile.Entry("worker", WORKER, List.of(), mail, List.of(), List.of()),
                 new TokenFile.Entry("owner", OWNER, owned, owned, owned, owned),
                 new TokenFile.Entry("seldom", SELDOM, all, List.of(), List.of(), List.of()),
+                new TokenFile.Entry("leaver", LEAVER, List.of(), all, List.of(), List.of()),
                 new TokenFile.Entry("scraper", SCRAPER, List.of(), List.of(), List.of(), all)))
         .write(directory.resolve("tokens.json"));
     cluster =
@@ -275,6 +277,23 @@ class TokensTest {
       assertThat(as(cluster.access().token()).get("/v1/jobs/" + id).ok().get("state").asString())
           .isEqualTo("delayed");
     }
+  }
+
+  @Test
+  void aWaitingPollIsToldThatItsTokenWasRemoved() throws Exception {
+    var poll =
+        CompletableFuture.supplyAsync(
+            () -> as(LEAVER).post("/v1/leases", "{'queue': 'left', 'wait_ms': 20000}"));
+    Api.eventually(() ->
+        assertThat(as(cluster.access().token()).get("/v1/workers?queue=left").ok().get("workers"))
+            .hasSize(1));
+
+    Path file = directory.resolve("tokens.json");
+    TokenFile before = TokenFile.read(file);
+    var rest = before.tokens().stream().filter(token -> !token.name().equals("leaver")).toList();
+    new TokenFile(before.clusterSecret(), rest).write(file);
+
+    poll.get().error(401);
   }
 
   private static void assertRefused(SqsClient sqs, String url, String code) {

@@ -1,7 +1,5 @@
 package io.tidewater.gateway.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.client.Tidewater;
@@ -9,7 +7,6 @@ import io.tidewater.gateway.http.HttpError;
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
 import io.tidewater.transport.Transport;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -59,8 +56,7 @@ public final class Clusters implements AutoCloseable {
   /** The token is one of {@link #tokens}, or null if they are open. */
   public Cluster of(@Nullable Token token) {
     Key key = new Key(token == null ? "" : token.secret(), nearestLoop());
-    Tidewater known = clients.get(key);
-    return new Cluster(known != null ? known : open(key), token, typeLists, moveBytes);
+    return new Cluster(clients.computeIfAbsent(key, this::connect), token, typeLists, moveBytes);
   }
 
   /** Cluster time. */
@@ -78,8 +74,20 @@ public final class Clusters implements AutoCloseable {
   /** Callers stay with a node until it fails them, and another may be able to serve them now. */
   public void giveUpIfCutOff() {
     if (cutOff.getAsBoolean()) {
-      clients.values().forEach(client -> client.giveUp(CUT_OFF));
+      clients.values().forEach(client -> client.giveUp("unavailable", CUT_OFF));
     }
+  }
+
+  /** Their calls would otherwise wait out their time, and then seem worth another try. */
+  public void closeClientsOfRemovedTokens() {
+    clients.forEach((key, client) -> {
+      if (!key.secret.isEmpty()
+          && tokens().bySecret(key.secret) == null
+          && clients.remove(key, client)) {
+        client.giveUp("unauthenticated", "the token is no longer valid");
+        client.abort();
+      }
+    });
   }
 
   @Override
@@ -94,16 +102,6 @@ public final class Clusters implements AutoCloseable {
       }
     }
     return transport.group().next();
-  }
-
-  /** This is also when the clients of revoked tokens go, which keeps their number bounded. */
-  private synchronized Tidewater open(Key key) {
-    for (Key old : List.copyOf(clients.keySet())) {
-      if (!old.secret.isEmpty() && tokens().bySecret(old.secret) == null) {
-        requireNonNull(clients.remove(old)).abort();
-      }
-    }
-    return clients.computeIfAbsent(key, this::connect);
   }
 
   private Tidewater connect(Key key) {
