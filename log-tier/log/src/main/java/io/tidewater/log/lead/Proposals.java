@@ -147,6 +147,15 @@ public final class Proposals {
     return sequence;
   }
 
+  /** For the job that was added last, with which this commits. */
+  void countExpiryFrom(ScopedId id, long millis) {
+    JobRef job = Objects.requireNonNull(addedWithId(id.queue(), id.id()));
+    Status status = job.statusOrInitial();
+    if (millis < status.expiresFromMillis()) {
+      addStatus(job.with(status.expiringFrom(millis)));
+    }
+  }
+
   /**
    * Adds a later payload for a job, whose status the function then makes from the record's number.
    */

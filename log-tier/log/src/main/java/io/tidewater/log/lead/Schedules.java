@@ -10,6 +10,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -94,13 +95,22 @@ final class Schedules {
       ScopedId id = tick.jobId();
       if (proposals.owns(id.hash())) {
         NewJob job = tick.scheduled().schedule().job().withId(id.id());
+        long sequence = proposals.nextSequence();
         admission.admitScheduled(job, tick.atMillis(), id, withId);
+        if (proposals.nextSequence() > sequence && canExpire(job)) {
+          proposals.countExpiryFrom(id, tick.atMillis() + job.delayMillis());
+        }
         Map<String, Long> last = new TreeMap<>(lastTicks());
         last.keySet().retainAll(map.defined().schedules().keySet());
         last.put(tick.name(), tick.atMillis());
         proposals.setRange(range().with(new Ticked(map.version(), last)));
       }
     }
+  }
+
+  private boolean canExpire(NewJob job) {
+    return job.expiresInMillis() > 0
+        || leader.policies().expiresInMillis(new TypeName(job.queue(), job.type())) > 0;
   }
 
   private void follow(ClusterMap latest) {
