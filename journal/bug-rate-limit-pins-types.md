@@ -12,4 +12,4 @@
 
 **Cost.** Pinned types were what bounded the issuer's buckets, so it now has a bound of its own: 100,000 slow rates at a time. Past it, a further slow type's first job waits. That part stays open, with a test that is expected to fail. An evicted type may start one job early after the issuer's failover, as the manual allows.
 
-**Test.** `SlowRatesTest`.
+**Test.** `SlowRatesTest`, whose `firstJobsRunAmongMoreTypesThanAnIssuerKeepsTrackOf` is expected to fail.

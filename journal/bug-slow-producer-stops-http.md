@@ -14,7 +14,7 @@ Closing slow senders while others wait, as the native port does, was rejected: t
 
 **Cost.** Enqueues may take up to twice the memory that they did. The other kinds' budgets were halved to pay for part of it.
 
-**Tests.** `HttpServerTest.aSenderThatStallsInALargeBodyHoldsUpNoOther` and `manySuchSendersHoldUpNoSmallRequest`. `manySendersThatStallHoldUpNoLargeRequest` is expected to fail.
+**Tests.** `HttpServerTest.aSenderThatStallsInALargeBodyHoldsUpNoOther` and `manySuchSendersHoldUpNoSmallRequest`.
 
 ## What that left
 

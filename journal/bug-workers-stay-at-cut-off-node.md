@@ -18,6 +18,6 @@ Readiness and the control group's majority would both be the wrong test: the fir
 
 **Cost.** Where every shard loses its majority, HTTP requests fail after about 2 s instead of waiting 15 s for one.
 
-**Still open.** A minority that holds one shard's majority is not cut off. Its HTTP workers stay, and get only that shard's jobs. Refusing there would also stop the healthy shards where the others are really down. A test in `CutOffTest` is expected to fail.
+**Still open.** A minority that holds one shard's majority is not cut off. Its HTTP workers stay, and get only that shard's jobs. Refusing there would also stop the healthy shards where the others are really down. `CutOffTest.nodesThatAreCutOffWithOneShardTellNoPollThatTheQueueIsEmpty` is expected to fail.
 
 **Tests.** `CutOffTest` and `CutOffGatewayTest`.

@@ -29,7 +29,6 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | A change of members stopped a shard | Fixed | [split-without-control](bug-split-without-control.md), [moved-together](bug-moved-together.md), [zone-lost-in-a-move](bug-zone-lost-in-a-move.md) |
 | | A client hung | Fixed | [python-callback-stops-client](bug-python-callback-stops-client.md), [python-dies-of-proxy-error](bug-python-dies-of-proxy-error.md), [python-children-ignore-sigterm](bug-python-children-ignore-sigterm.md), [work-cannot-kill-large-payload](bug-work-cannot-kill-large-payload.md) |
 | | Wrong statistics and needless refusals | Fixed | [stats-forget-running-jobs](bug-stats-forget-running-jobs.md), [metrics-false-no-workers](bug-metrics-false-no-workers.md), [empty-queue-at-quota](bug-empty-queue-at-quota.md), [valid-items-refused](bug-valid-items-refused.md), [cron-week-from-sunday](bug-cron-week-from-sunday.md) |
-| | IDs remembered below format 4 fill a queue's quota | Open | [empty-queue-at-quota](bug-empty-queue-at-quota.md) |
 | | A step beside a weekday ticks unlike Vixie cron | No bug | It is the rule of POSIX, the manual states it, and a change would move stored ticks: [cron-unlike-unix](bug-cron-unlike-unix.md) |
 | | **The dashboard** | | |
 | W1, W2, W3 | Cancel, Resume and Redrive hit what was not shown | Fixed | [dashboard-hits-other-jobs](bug-dashboard-hits-other-jobs.md), [dashboard-cancels-newer-payload](bug-dashboard-cancels-newer-payload.md) |
@@ -63,7 +62,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K15 | Each queue has the whole of a shared limit; a handler past its lease is not counted | No bug | A limit is defined on a queue's types, and on leases. Nothing tells a dead worker from one that runs on |
 | K16 | A begun job expired, and a limited one started late | Fixed | [started-job-expires](bug-started-job-expires.md) |
 | K17 | Node.js and Python resends made a second job | Fixed | [resend-undoes-newer-payload](bug-resend-undoes-newer-payload.md) |
-| K17 | An SQS SDK's retry makes a second message | Open | [sqs-retry-makes-second-message](bug-sqs-retry-makes-second-message.md) |
+| K17 | An SQS SDK's retry made a second message | Fixed | [sqs-retry-makes-second-message](bug-sqs-retry-makes-second-message.md), within the bounds that it gives |
 | K17 | Finishing a partial restore ran finished jobs again | Fixed | [merge-reruns-finished-jobs](bug-merge-reruns-finished-jobs.md) |
 | K17 | Two nodes that start cold take the wrong clock | Open | [two-clocks-at-a-cold-start](bug-two-clocks-at-a-cold-start.md) |
 | K17 | A replica that was only behind counted as diverged | Fixed | [far-behind-replica-diverges](bug-far-behind-replica-diverges.md). It is still set aside, which costs only time |
@@ -72,8 +71,9 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K21 | Full disks did not drain: a compaction's claim | Fixed | [compaction-claim-stops-log](bug-compaction-claim-stops-log.md) |
 | K21 | Full disks do not drain: a needed replica lacks jobs | Open | [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
 | K22 | A full follower fills its log and stalls | Unsettled | Not seen in 1,500 seeds with full disks, and no fix was made: [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
-| K23 | Many failures on a full file system stop all calls | Open | [statuses-need-free-room](bug-statuses-need-free-room.md) |
-| K24 | A full node with a damaged index cannot start | Open | [full-node-cannot-start-anew](bug-full-node-cannot-start-anew.md) |
+| K23 | Many failures on a full file system stopped all calls | Fixed | [statuses-need-free-room](bug-statuses-need-free-room.md) |
+| K23 | Jobs that fail there again and again still do | Open | [full-index-keeps-old-rows](bug-full-index-keeps-old-rows.md) |
+| K24 | A full node with a damaged index could not start | Fixed | [full-node-cannot-start-anew](bug-full-node-cannot-start-anew.md) |
 | K25 | A long lease that had ended held up limited jobs | Fixed | [horizon-outlasts-its-lease](bug-horizon-outlasts-its-lease.md) |
 | K25 | Limited jobs stop while half of the hashes have no majority | No bug | Two sides of a partition cannot both keep one limit, and the limit wins ([limits](../docs/limits.md#when-a-shard-has-no-majority)). The README lists it |
 | K26 | Ticks made no job while dead letters filled the disks | No bug | The check was wrong, and every tick came once there was room: [ticks-wait-for-room](bug-ticks-wait-for-room.md) |
@@ -98,8 +98,8 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K39 | Thousands of different lists of types delayed jobs | Unsettled | Not reproduced in the model, which has no gateway and no cost in CPU |
 | K41 | A due retry waited behind a held job | Fixed | [retry-waits-behind-held-job](bug-retry-waits-behind-held-job.md) |
 | K41 | The other blind spots of the back-off | Open | [worker-fails-one-type](bug-worker-fails-one-type.md), [breaker-holds-good-jobs](bug-breaker-holds-good-jobs.md), [collapses-share-a-limit](bug-collapses-share-a-limit.md), [mild-overload-passes-for-normal](bug-mild-overload-passes-for-normal.md) |
-| K42 | Jobs are refused before the log has shrunk | Open | [refused-before-the-log-shrinks](bug-refused-before-the-log-shrinks.md) |
-| K43 | The copy of a damaged log passes the quota | Open | [damaged-log-copy-passes-quota](bug-damaged-log-copy-passes-quota.md) |
+| K42 | Jobs were refused before the log had shrunk | Fixed | [refused-before-the-log-shrinks](bug-refused-before-the-log-shrinks.md) |
+| K43 | The copy of a damaged log passed the quota | Fixed | [damaged-log-copy-passes-quota](bug-damaged-log-copy-passes-quota.md) |
 | K44 | Memory passed its bound at 144 million jobs | Unsettled | That size was not run again. Nodes of 384 MB kept their bound with 11.5 million: [mass-expiry-fills-memory](bug-mass-expiry-fills-memory.md) |
 | K45 | Cost grows with the backlog, and disk comes back late | Not tried | Left as speed work |
 | K46 | An unreleased build could not read later data | No bug | No release is affected. What is stored anew since 5226a23d waits for cluster format 4 ([formats](../docs/formats.md)) |
@@ -114,31 +114,35 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | **Leads in the core** | | |
 | | An old payload started after a join | Fixed | [edit-between-rounds](bug-edit-between-rounds.md), [replaced-payload-still-starts](bug-replaced-payload-still-starts.md) |
 | | A late completion and an edit made two jobs of one ID | Fixed | [late-complete-doubles-id](bug-late-complete-doubles-id.md) |
-| | Jobs reached a poller 0.6 s after their expiry, in a join and after a kill | Not tried | [started-job-expires](bug-started-job-expires.md) does not explain them |
-| | A pause took about 2 s to apply around a link cut | Not tried | |
+| | Jobs reached a poller 0.6 s after their expiry, in a join and after a kill | Unsettled | Not reproduced through three kills and a join. Of 11,598 starts, half in their last 200 ms, none went to a poll that was made after the deadline, and the latest reply came 161 ms after it |
+| | A pause took about 2 s to apply around a link cut | Unsettled | Of 36 pauses on real nodes, three that came just after a cut took 1.1 to 1.2 s, and with no cut none was late. The manual promises one calm second. It was not traced, and has no test |
 | | `/readyz` gave 200 before a catch-up | Fixed | [ready-before-catch-up](bug-ready-before-catch-up.md) |
-| | With 30,000 types and a kill, delayed jobs ran up to 21 s late | Not tried | |
+| | With 30,000 types and a kill, delayed jobs ran up to 21 s late | Unsettled | Not reproduced: in one run on shared cores the latest was 2.5 s late, and 0.6 s with no kill |
 | | Shards had no leader after a catch-up with 700,000 types | Unsettled | Not reproduced: with 2 million types a catch-up took 35 s, and every shard was led |
 | | A catch-up or a split never ended while statuses changed | Fixed | [catch-up-with-retries](bug-catch-up-with-retries.md), [split-with-retries](bug-split-with-retries.md) |
+| | Statistics count jobs twice just after a split | Open | [stats-count-strays](bug-stats-count-strays.md) |
 | | A cut link, or a lost child, stopped a split | Fixed | [cut-link-in-split-stops-range](bug-cut-link-in-split-stops-range.md), [split-child-lost-blocks-removal](bug-split-child-lost-blocks-removal.md) |
 | | Dispatch stopped beside a drained dispatcher | Fixed | [drained-dispatcher-stands-by](bug-drained-dispatcher-stands-by.md) |
-| | With no dispatcher a poll had no answer, and `status` exited 0 | Not tried | |
+| | With no dispatcher a poll had no answer, and `status` exited 0 | No bug | On a real node the poll got 503 `no dispatcher answers`, after the 5 s that it allows for a failover. `status` promises exit 1 only for a shard with no leader, or for refusals |
 | | Crash suspects called no worker; a slot leaked | Fixed | [suspects-call-no-worker](bug-suspects-call-no-worker.md), [slot-leaks-while-connecting](bug-slot-leaks-while-connecting.md) |
-| | Offers and limited types lag after every node restarts | Not tried | |
-| | 2,000 schedules that tick every 100 ms | Not tried | |
-| | Jobs of 1 MiB in 4 MiB of dispatch memory, beside many long leases | Not tried | |
+| | Offers and limited types lagged up to 4 s after every node restarted | Unsettled | Not reproduced in four restarts of three nearly empty nodes. Just after `/readyz`, plain jobs waited up to 0.8 s, and limited ones 1.05 s |
+| | 2,000 schedules that tick every 100 ms fall behind | Open | [ticks-fall-behind](bug-ticks-fall-behind.md) |
+| | A late tick's expiry counted from when its job was made | Fixed | [stale-ticks-run](bug-stale-ticks-run.md) |
+| | Jobs of 1 MiB in 4 MiB of dispatch memory, beside many long leases | Fixed | [sqs-in-flight-stops-other-queues](bug-sqs-in-flight-stops-other-queues.md). Beside 20,000 leases, 20 such jobs ran in 1.5 s |
+| | The same, if those leases are under a concurrency | Open | [limited-leases-fill-dispatcher](bug-limited-leases-fill-dispatcher.md) |
 | | Thousands of workers fetch a map of 3 MiB at once; both ports are full | Not tried | |
 | | **Leads in storage and the operator's tools** | | |
 | | Salvage buried replaced jobs, or ran them early | Fixed | [restore-buries-replaced-job](bug-restore-buries-replaced-job.md), [restore-runs-rerun-early](bug-restore-runs-rerun-early.md) |
-| | Grown payloads in a listing or redrive of dead letters | Not tried | |
-| | An `index/` from an older copy | Fixed | [damaged-index-deletes-backlog](bug-damaged-index-deletes-backlog.md) |
-| | A second copy of a directory over the first, with nothing deleted | Not tried | |
+| | Grown payloads in a listing or redrive of dead letters | Fixed | [grown-payloads](bug-grown-payloads.md). A node of 384 MB listed and redrove 1,500 that had grown to 300 KB, and each ran with its newest payload |
+| | An `index/` from an older copy | Fixed | [damaged-index-deletes-backlog](bug-damaged-index-deletes-backlog.md). On real nodes, with one copy and with three, none of 24,000 jobs was lost and none of 16,000 completed ones ran again |
+| | A second copy of a directory over the first, with nothing deleted | No bug | Nodes started beside stale files of the index, the log and the spills. With one copy and with three, none of 24,000 jobs was lost and none of 16,000 completed ones ran again. That is one run of each |
 | | Failed reads in a compaction, a salvage or the index | Fixed | [failed-read-erases-jobs](bug-failed-read-erases-jobs.md), [salvage-skips-failed-read](bug-salvage-skips-failed-read.md), [salvage-gives-up-on-index](bug-salvage-gives-up-on-index.md), [unreadable-sector-keeps-node-down](bug-unreadable-sector-keeps-node-down.md) |
 | | A split met a damaged job, with one copy | Fixed | [damaged-job-stops-moves](bug-damaged-job-stops-moves.md) |
 | | `ok-to-stop` counted on a full peer | Fixed | [ok-to-stop-hung-disk](bug-ok-to-stop-hung-disk.md) |
 | | A restore put expiries into format 2 | Fixed | [restore-ignores-format](bug-restore-ignores-format.md) |
 | | `drain --wait` never ended; bad settings restarted for ever | Fixed | [drain-waits-for-ever](bug-drain-waits-for-ever.md), [bad-settings-restart-for-ever](bug-bad-settings-restart-for-ever.md) |
 | | Under `remember_ms`, full disks drained slowly and spent their ballast | Not tried | |
+| | `certs` copied one of two authorities | Fixed | [certs-drops-second-authority](bug-certs-drops-second-authority.md) |
 | | **Leads in the clients and connectors** | | |
 | | A generator completed its job unrun | Fixed | [generator-handler-completes-job](bug-generator-handler-completes-job.md) |
 | | `enqueue` misread an array, and a delay of zero | Fixed | [enqueue-misreads-lines](bug-enqueue-misreads-lines.md) |
@@ -148,9 +152,10 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | Leases of over 12 hours could not be renewed | Fixed | [cut-off-worker-not-told](bug-cut-off-worker-not-told.md) |
 | | SQS signatures went by the machine's clock | Fixed | [sqs-goes-by-machine-clock](bug-sqs-goes-by-machine-clock.md) |
 | | A large SQS reply was dropped | Fixed | [sqs-reply-too-large](bug-sqs-reply-too-large.md) |
-| | sqs-consumer's heartbeat once got `MessageNotInflight` | Not tried | |
+| | sqs-consumer's heartbeat once got `MessageNotInflight` | No bug | It races the consumer's own delete. With handlers that ended near a heartbeat, 405 of 1,611 got an error, each after its message's delete had been sent. All 1,500 messages ran once |
 | | A token's rights changed between a try and its resend | Fixed | [refused-after-token-change](bug-refused-after-token-change.md) |
-| | `work` on SIGHUP | Not tried | |
+| | `work` failed its jobs on SIGHUP | Fixed | [hang-up-fails-jobs](bug-hang-up-fails-jobs.md) |
+| | A poll whose token was removed got a late 503 | Fixed | [removed-token-gets-late-503](bug-removed-token-gets-late-503.md) |
 | | **Weak promises** | | |
 | P1 | A killed node restores no majority | Open | [killed-node-waits-for-peer](bug-killed-node-waits-for-peer.md) |
 | P2 | A snapshot of memory is assumed away | Open | [two-old-disks](bug-two-old-disks.md) |
@@ -163,15 +168,15 @@ and P for places where the manual promised less than the brief, or contradicted 
 | P8 | A misspelt SQS queue is a new queue | No bug | Its messages are saved and listed, and none is dropped |
 | P9 | Each queue has its own IDs | No bug | Within a queue the brief's promise holds whole. Across queues, one team's job [swallowed another's](ids-by-queue.md) |
 | P10 | A Node.js or Python resend doubled a job | Fixed | [resend-undoes-newer-payload](bug-resend-undoes-newer-payload.md) |
-| P11 | An SQS retry doubles a message | Open | [sqs-retry-makes-second-message](bug-sqs-retry-makes-second-message.md) |
+| P11 | An SQS retry doubled a message | Fixed | As K17: [sqs-retry-makes-second-message](bug-sqs-retry-makes-second-message.md) |
 | P12 | A repeat is refused with `run_again` at the quota, or after damage | No bug | A new payload needs disk, so that is a refusal for quota. For a job that is damaged, `duplicate` would promise a run that cannot come |
 | P13 | Payloads fill only part of the quota, and a queue may have its own | No bug | The rest is the log, the index and the room that lets a full node drain. A queue's quota is a disk quota too |
-| P13 | Refusals that do come early | Open | [refused-before-the-log-shrinks](bug-refused-before-the-log-shrinks.md), [queue-quota-refuses-early](bug-queue-quota-refuses-early.md) |
+| P13 | A queue's quota can refuse early | Open | [queue-quota-refuses-early](bug-queue-quota-refuses-early.md) |
 | P14 | A lasting overload times enqueues out | No bug | No node can take more than its CPU allows, and a timeout is no refusal: [timeout-is-a-refusal](bug-timeout-is-a-refusal.md). For the drop in completions, see K28 |
 | P15 | Enqueues fail at the connection limit, or at a waiting shard | No bug | The job is not refused. The client tries on, and ends with `Unknown`: [timeout-is-a-refusal](bug-timeout-is-a-refusal.md) |
-| P16 | Draining can stop on a full disk | Open | [statuses-need-free-room](bug-statuses-need-free-room.md), [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
+| P16 | Draining can stop on a full disk | Open | [full-index-keeps-old-rows](bug-full-index-keeps-old-rows.md), [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
 | P17 | At the quota an error's text is not kept | No bug | The failure and its attempt are. Room for every text would be taken from jobs, and waiting for it would stop the drain |
-| P18 | The quota can be passed | Open | [damaged-log-copy-passes-quota](bug-damaged-log-copy-passes-quota.md) |
+| P18 | The quota could be passed | Fixed | As K43: [damaged-log-copy-passes-quota](bug-damaged-log-copy-passes-quota.md). The manual keeps the caveat for file systems with no hard links |
 | P19 | Full dispatch memory refuses workers | Open | [workers-beyond-memory-take-turns](bug-workers-beyond-memory-take-turns.md) |
 | P20 | The second does not hold under a limit or in a failover | No bug | A limit is the user's own order, and a dead node cannot be told from a slow one at once. For starved nodes, see K30 |
 | P21 | Queues got no job for up to 12 s after a fault | Unsettled | The likely cause is fixed: [suspect-stops-other-queues](bug-suspect-stops-other-queues.md). Separate machines have not been run again, so the manual keeps those figures |
@@ -198,8 +203,8 @@ and P for places where the manual promised less than the brief, or contradicted 
 | P38 | The README says that slow types cannot starve healthy ones | Open | The promise stands: [slow-types-outnumber-slots](bug-slow-types-outnumber-slots.md) |
 | P40 | A lost dispatcher reruns 1.5 s or 1 s | Fixed | Both pages say 1.5 s, which both checks use. A lease is recorded after a second, and that takes a commit |
 | P41 | "Charged only for its own failure", against the eighth and fourth loss | Fixed | The fourth is gone: [crash-kills-innocent-job](bug-crash-kills-innocent-job.md). For the eighth, see K6 |
-| P42 | "Never starts after its expiry", though a retry does | Not tried | |
-| P43 | "Repeats are still answered" and "each tick", against P12 and P7 | Not tried | |
+| P42 | "Never starts after its expiry", though a retry does | Fixed | The guarantee now says that a job which has begun does not expire. Ending it half done would break [another promise](bug-started-job-expires.md) |
+| P43 | "Repeats are still answered" and "each tick", against P12 and P7 | Fixed | The guarantees now name both cases, for the reasons under P12 and P7 |
 | P44 | Whether one right includes another | Fixed | Each includes `read`, and both pages want it on `*` for `/metrics` |
 | P45 | `max_run_ms` was said to bind only Java | Fixed | The page names all the clients and `work` |
 | P46 | "Can be rolled back", against "copy the directories first" | Fixed | The promise stands for this release, whose upgrade needs no copy. The advice is for 0.2.0 alone |
