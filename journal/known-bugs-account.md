@@ -59,6 +59,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K14 | A cut-off dispatcher started finished jobs | Fixed | [cut-off-dispatcher-runs-finished-job](bug-cut-off-dispatcher-runs-finished-job.md), [completed-job-starts-at-lost-dispatcher](bug-completed-job-starts-at-lost-dispatcher.md), [new-leader-forgets-write-off](bug-new-leader-forgets-write-off.md) |
 | K14 | One starved run of `chaos` saw a start 1.14 s into an outage | Not tried | Seed 575277 has not been run again |
 | K15 | A rate was passed, and a cancelled job freed its slot | Fixed | [rate-is-passed](bug-rate-is-passed.md), [cancelled-job-frees-its-slot](bug-cancelled-job-frees-its-slot.md) |
+| K15 | After a failover, a slow rate charges a start that was never used | Open | It came with that fix: [slow-rate-counts-unused-start](bug-slow-rate-counts-unused-start.md) |
 | K15 | Each queue has the whole of a shared limit; a handler past its lease is not counted | No bug | A limit is defined on a queue's types, and on leases. Nothing tells a dead worker from one that runs on |
 | K16 | A begun job expired, and a limited one started late | Fixed | [started-job-expires](bug-started-job-expires.md) |
 | K17 | Node.js and Python resends made a second job | Fixed | [resend-undoes-newer-payload](bug-resend-undoes-newer-payload.md) |
