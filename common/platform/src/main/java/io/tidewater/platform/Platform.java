@@ -14,6 +14,10 @@ public record Platform(
     Background background,
     Disk disk,
     Index index) {
+  public Platform withNetwork(Network other) {
+    return new Platform(self, clock, random, other, background, disk, index);
+  }
+
   public Platform withClock(Clock other) {
     return new Platform(self, other, random, network, background, disk, index);
   }

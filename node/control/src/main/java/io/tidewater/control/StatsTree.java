@@ -148,8 +148,9 @@ final class StatsTree {
     for (Map.Entry<Long, Branch> entry : List.copyOf(branches.entrySet())) {
       Branch branch = entry.getValue();
       long waitedMillis = nowMillis - branch.heardAtMillis;
+      // Beyond a cut link, a node's answers to the repeats still come through a third.
       boolean broken =
-          waitedMillis >= RESEND_MILLIS && platform.network().isBroken(branch.nodes.getFirst());
+          waitedMillis >= 2 * RESEND_MILLIS && platform.network().isBroken(branch.nodes.getFirst());
       boolean late = nowMillis >= branch.sum.deadlineMillis;
       if (late || broken || waitedMillis >= silenceMillisMax()) {
         branches.remove(entry.getKey());

@@ -25,11 +25,13 @@ import java.util.Map;
 public final class DispatchSide implements Side {
   private final Dispatcher dispatcher;
   private final LagTolerance lagTolerance;
+  private final Detours detours;
   private final boolean takesWorkers;
   private long mapVersion;
   private boolean retired;
 
-  DispatchSide(Platform platform, NodeSettings settings) {
+  DispatchSide(Platform platform, NodeSettings settings, Detours detours) {
+    this.detours = detours;
     dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
     lagTolerance = new LagTolerance(platform.clock(), dispatcher);
     takesWorkers = settings.dispatch();
@@ -39,7 +41,8 @@ public final class DispatchSide implements Side {
   public static boolean takesFromPeer(Message message) {
     return message instanceof RelayMessage.ToDispatcher
         || message instanceof DispatchMessage
-        || message instanceof LimitMessage.PermitsGranted;
+        || message instanceof LimitMessage.PermitsGranted
+        || (message instanceof RouteMessage.Detour detour && detour.forDispatcher());
   }
 
   /** Whether a client's message is for this side. */
@@ -49,6 +52,10 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized void receive(int from, Message message) {
+    detours.receive(from, message, this::take);
+  }
+
+  private void take(int from, Message message) {
     if (message instanceof DispatchMessage fromDispatcher) {
       dispatcher.receive(from, fromDispatcher);
     } else if (message instanceof LimitMessage.PermitsGranted granted) {

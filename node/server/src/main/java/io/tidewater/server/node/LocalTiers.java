@@ -16,10 +16,15 @@ import java.util.function.Function;
 
 /** A node's tiers, as its control plane sees them. */
 record LocalTiers(
-    LogTier log, RelayTier relays, DispatchSide dispatcher, Function<Boolean, NodeStats> nodeStats)
+    LogTier log,
+    RelayTier relays,
+    DispatchSide dispatcher,
+    Detours detours,
+    Function<Boolean, NodeStats> nodeStats)
     implements Tiers {
   @Override
   public void topologyChanged(Topology topology) {
+    detours.topologyChanged(topology);
     log.topologyChanged(topology);
     relays.topologyChanged(topology);
     dispatcher.topologyChanged(topology);

@@ -65,6 +65,7 @@ public final class Node implements Side {
   private final DispatchSide dispatcher;
   private final Side logSide = new LogSide();
   private final Control control;
+  private final Detours detours;
   private final Network network;
   private final Witness witness;
   private final Reach reach;
@@ -76,7 +77,9 @@ public final class Node implements Side {
   /** Recovers from the disk, and so blocks. */
   public Node(Platform bare, NodeSettings settings, AddressBook book) throws IOException {
     clock = new ClusterClock(bare);
-    Ballast ballast = new Ballast(bare.withClock(clock), settings.diskQuotaBytes());
+    detours = new Detours(bare, book);
+    Ballast ballast =
+        new Ballast(bare.withClock(clock).withNetwork(detours), settings.diskQuotaBytes());
     Platform platform = ballast.platform();
     this.self = platform.self();
     this.settings = settings;
@@ -90,7 +93,7 @@ public final class Node implements Side {
             settings.diskQuotaBytes(),
             settings.logMemoryBytes(),
             relays::attach);
-    dispatcher = new DispatchSide(platform, settings);
+    dispatcher = new DispatchSide(platform, settings, detours);
     var member =
         new ClusterMap.Member(
             self,
@@ -99,7 +102,7 @@ public final class Node implements Side {
             settings.zone(),
             settings.log(),
             settings.dispatch());
-    var tiers = new LocalTiers(log, relays, dispatcher, this::stats);
+    var tiers = new LocalTiers(log, relays, dispatcher, detours, this::stats);
     control = new Control(platform, consensus, book, member, settings.pacing(), tiers);
     network = platform.network();
     witness = new Witness(platform, control::topology);
@@ -278,6 +281,10 @@ public final class Node implements Side {
 
     @Override
     public void receive(int from, Message message) {
+      detours.receive(from, message, this::take);
+    }
+
+    private void take(int from, Message message) {
       switch (message) {
         case ConsensusMessage each -> {
           relays.heardFrom(from, each.acknowledges());

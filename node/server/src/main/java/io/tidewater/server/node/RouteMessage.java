@@ -80,6 +80,23 @@ public sealed interface RouteMessage extends Message {
     }
   }
 
+  /**
+   * A copy of a message, on its way through a third node. See {@link Detours}.
+   *
+   * @param address the origin's
+   * @param unheard the origin does not hear the destination, whose answers should go round too
+   */
+  @Tag(111)
+  record Detour(
+      int origin,
+      String address,
+      int destination,
+      boolean unheard,
+      boolean forDispatcher,
+      Traffic traffic,
+      byte[] message)
+      implements RouteMessage {}
+
   @Tag(29)
   record Pong() implements RouteMessage {
     @Override

@@ -1,0 +1,139 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One link between two nodes is cut, so every shard keeps its leader and a majority. */
+class CutLinkTest {
+  private static final String LINKS =
+      """
+      1, 2, true
+      1, 3, true
+      2, 3, true
+      1, 2, false
+      2, 1, false
+      1, 3, false
+      3, 1, false
+      2, 3, false
+      3, 2, false
+      """;
+
+  @ParameterizedTest(name = "{0} to {1}, both ways: {2}")
+  @CsvSource(textBlock = LINKS)
+  void aConcurrencyIsUsedAndNotPassed(int from, int to, boolean bothWays) {
+    Traffic traffic = runThroughCut(Policy.EMPTY.withConcurrency(6), from, to, bothWays);
+    assertThat(traffic.runningPeak).isLessThanOrEqualTo(6);
+  }
+
+  @ParameterizedTest(name = "{0} to {1}, both ways: {2}")
+  @CsvSource(textBlock = LINKS)
+  void aRateIsUsedAndNotPassed(int from, int to, boolean bothWays) {
+    Traffic traffic = runThroughCut(Policy.EMPTY.withRate(50.0), from, to, bothWays);
+    assertThat(traffic.startMillis).hasSizeLessThanOrEqualTo(3 * 50);
+  }
+
+  @ParameterizedTest(name = "{0} to {1}, both ways: {2}")
+  @CsvSource(textBlock = LINKS)
+  void everyNodeHasWholeStatistics(int from, int to, boolean bothWays) {
+    SmallCluster cluster = settledCluster();
+    cut(cluster, from, to, bothWays);
+    cluster.world.runFor(3_000);
+    IntStream.rangeClosed(1, 3).forEach(node -> assertWholeStatistics(cluster, node));
+  }
+
+  @Test
+  void statisticsAreWholeBeforeTheConnectionIsKnownToBeBroken() {
+    SmallCluster cluster = settledCluster();
+    cut(cluster, 1, 2, true);
+    assertWholeStatistics(cluster, 1);
+  }
+
+  @Test
+  void statisticsAreWholeWhicheverLinkOfALargerClusterIsCut() {
+    SmallCluster cluster = new SmallCluster(1);
+    IntStream.rangeClosed(4, 8).forEach(cluster::start);
+    cluster.world.runFor(90_000);
+    for (int other = 1; other < 8; other++) {
+      cut(cluster, 8, other, true);
+      cluster.world.runFor(3_000);
+      assertWholeStatistics(cluster, 8);
+      assertWholeStatistics(cluster, other);
+      cluster.world.network().heal();
+      cluster.world.runFor(3_000);
+    }
+  }
+
+  @Test
+  void nothingGoesRoundOnceTheLinkIsBack() {
+    SmallCluster cluster = settledCluster();
+    List<Integer> senders = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((from, _, message) -> !(message instanceof RouteMessage.Detour) || senders.add(from));
+    cut(cluster, 1, 2, true);
+    assertWholeStatistics(cluster, 1);
+    assertThat(senders).contains(1, 2, 3);
+
+    cluster.world.network().heal();
+    cluster.world.runFor(1_500);
+    senders.clear();
+    IntStream.rangeClosed(1, 3).forEach(node -> assertWholeStatistics(cluster, node));
+    assertThat(senders).isEmpty();
+  }
+
+  /** Ends with three seconds in which more jobs come than the limit allows. */
+  private static Traffic runThroughCut(Policy limit, int from, int to, boolean bothWays) {
+    SmallCluster cluster = settledCluster();
+    var change = new PolicyChange(limit.withLease(2_000L), List.of());
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName("default", "*"), change));
+    var traffic = new Traffic(cluster.world, 100, List.of("1", "2", "3"), 1, 8);
+    traffic.runMillis = 100;
+    traffic.setRate(10);
+    cluster.world.runFor(2_000);
+
+    cut(cluster, from, to, bothWays);
+    cluster.world.runFor(6_000);
+    traffic.waitMillis.clear();
+    cluster.world.runFor(6_000);
+    assertThat(traffic.waitMillis).hasSizeGreaterThan(55).allMatch(millis -> millis < 1_000);
+
+    traffic.startMillis.clear();
+    traffic.setRate(200);
+    cluster.world.runFor(3_000);
+    assertThat(traffic.startMillis).hasSizeGreaterThan(120);
+    return traffic;
+  }
+
+  private static SmallCluster settledCluster() {
+    SmallCluster cluster = new SmallCluster(1);
+    cluster.world.runFor(10_000);
+    assertWholeStatistics(cluster, 1);
+    return cluster;
+  }
+
+  private static void cut(SmallCluster cluster, int from, int to, boolean bothWays) {
+    cluster.world.network().cutOneWay(from, to);
+    if (bothWays) {
+      cluster.world.network().cutOneWay(to, from);
+    }
+  }
+
+  private static void assertWholeStatistics(SmallCluster cluster, int node) {
+    var reply =
+        (ControlReply.Stats) cluster.ask(node, new ControlRequest.GetStats(1, true, true, ""));
+    assertThat(reply.stats().silent()).isEmpty();
+    assertThat(reply.stats().shardsMissing()).isEmpty();
+  }
+}
