@@ -6,7 +6,7 @@
 
 **Cause.** A job is never due before it is made, and its expiry counted from then.
 
-**Fix.** If a tick's job can expire, the entry that makes it also says that its expiry counts from the tick, plus the job's delay. The status has had that field since cluster format 3.
+**Fix.** If a tick's job can expire, the entry that makes it also says that its expiry counts from the tick, plus the job's delay. The status has had that field since cluster format 3. In the same run none then started late, and 20 expired.
 
 **Not chosen.** Dating the job itself back would change what a selection by time finds.
 

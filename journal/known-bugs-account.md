@@ -142,7 +142,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | `ok-to-stop` counted on a full peer | Fixed | [ok-to-stop-hung-disk](bug-ok-to-stop-hung-disk.md) |
 | | A restore put expiries into format 2 | Fixed | [restore-ignores-format](bug-restore-ignores-format.md) |
 | | `drain --wait` never ended; bad settings restarted for ever | Fixed | [drain-waits-for-ever](bug-drain-waits-for-ever.md), [bad-settings-restart-for-ever](bug-bad-settings-restart-for-ever.md) |
-| | Under `remember_ms`, full disks drained slowly and spent their ballast | Not tried | |
+| | Under `remember_ms`, full disks drained slowly and spent their ballast | No bug | On three full disks all 400,000 jobs drained, in 43 s against 24 s without it, and each node kept 22 MB of ballast or more. That is one run of each, after [statuses-need-free-room](bug-statuses-need-free-room.md). A remembered ID is one more write |
 | | `certs` copied one of two authorities | Fixed | [certs-drops-second-authority](bug-certs-drops-second-authority.md) |
 | | **Leads in the clients and connectors** | | |
 | | A generator completed its job unrun | Fixed | [generator-handler-completes-job](bug-generator-handler-completes-job.md) |
