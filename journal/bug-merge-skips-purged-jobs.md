@@ -8,6 +8,6 @@
 
 **Fix.** Each shard notes, for its last 32 types, the span of enqueue times that purges and deletions of dead letters have removed, and when. A merge offers the jobs before its place again, and a shard takes only those in a span that was purged since that restore began. A purge needs nothing of the control group.
 
-**Cost.** A merge sends the whole backup. A job that had finished runs again if jobs of its type from both before and after it were purged, or if the purge took over 32 types. Below cluster format 4 shards keep no such notes, so a merge takes the whole backup.
+**Cost.** A merge sends the whole backup. A job that had finished runs again if jobs of its type from both before and after it were purged, [or any that were made since the restore began](bug-merge-skips-moved-then-purged.md), or if the purge took over 32 types. Below cluster format 4 shards keep no such notes, so a merge takes the whole backup.
 
 **Tests.** `PurgeNotesTest`; `BackupTest.aMergeBringsBackTheJobsOfAPartialRestoreThatWerePurged`, and the two after it.

@@ -44,12 +44,27 @@ class PurgeNotesTest {
     user.run("died", Action.FAIL_PERMANENTLY);
     user.sweep(Operation.DELETE_DEAD, ALL);
     user.sweep(Operation.PURGE, ALL);
-    long restoredAt = backup.getFirst().job().enqueuedAtMillis();
+    long restoredAt = backup.getLast().job().enqueuedAtMillis() + 1;
 
     offer(backup, restoredAt + 60_000);
     assertThat(user.contents()).isEmpty();
     offer(backup, restoredAt);
     assertThat(user.contents()).containsExactly("died WAITING", "purged WAITING");
+  }
+
+  @Test
+  void soDoesAJobThatWasRedrivenBeforeItsPurge() {
+    user.enqueue("died", "died");
+    user.run("died", Action.FAIL_PERMANENTLY);
+    List<JobView> backup = user.sweep(Operation.EXPORT, ALL);
+    long restoredAt = backup.getFirst().job().enqueuedAtMillis() + 500;
+    cluster.world.runFor(1_000);
+    user.sweep(Operation.REDRIVE, ALL);
+    user.sweep(Operation.PURGE, ALL);
+
+    offer(backup, restoredAt);
+
+    assertThat(user.contents()).containsExactly("died DEAD");
   }
 
   @Test

@@ -45,10 +45,14 @@ public record Purge(TypeName name, long firstMillis, long lastMillis, long atMil
   }
 
   boolean covers(Job job, long sinceMillis) {
+    boolean hasItsRecord =
+        job.enqueuedAtMillis() >= firstMillis
+            && job.enqueuedAtMillis() <= lastMillis
+            && (name.queue().isEmpty() || name.queue().equals(job.queue()));
+    // A redrive or a move gives a restored job a new time, and a move another queue.
+    boolean mayHaveALaterOne = lastMillis >= sinceMillis;
     return atMillis >= sinceMillis
-        && job.enqueuedAtMillis() >= firstMillis
-        && job.enqueuedAtMillis() <= lastMillis
-        && (name.queue().isEmpty() || name.queue().equals(job.queue()))
+        && (hasItsRecord || mayHaveALaterOne)
         && (name.type().isEmpty() || name.type().equals(job.type()));
   }
 }
