@@ -20,6 +20,9 @@ class IsolationTest {
   private static final long SEEDS = Long.getLong("isolation.seeds", 3);
   private static final String CROWDED = "brownout-x0.02";
 
+  /** Even there, no healthy type may wait out the slow ones' brownout. */
+  private static final double KNOWN_MISS_MILLIS_MAX = 10_000;
+
   static Stream<Arguments> runs() {
     return Scenario.small().stream()
         .flatMap(scenario ->
@@ -34,9 +37,10 @@ class IsolationTest {
 
     assertThat(verdict.rules()).allMatch(Verdict.Rule::ok);
     assertThat(verdict.conditions())
-        .filteredOn(measured -> !isKnownMiss(scenario, measured))
         .isNotEmpty()
-        .allMatch(Verdict.Measured::ok);
+        .allMatch(measured ->
+            measured.ok()
+                || (isKnownMiss(scenario, measured) && measured.value() <= KNOWN_MISS_MILLIS_MAX));
   }
 
   /** On 240 slots, the first tries of 700 slow types leave no slot for a healthy type's second. */

@@ -91,6 +91,7 @@ class MovedHangTest {
     rig.runMillis(30_000);
 
     assertAHealthyJobStarts();
+    assertThat(hungStarts).isPositive().isEqualTo(running.size());
   }
 
   /** A poll says nothing of the jobs that its worker, or any other, is running. */
