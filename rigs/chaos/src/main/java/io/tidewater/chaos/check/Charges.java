@@ -34,7 +34,16 @@ record Charges(History history, Verdict verdict, Faults faults) {
 
   private static final long SINGLY_FOR = 5 * Faults.SECOND;
 
-  private record Suspect(Run run, Job job, int losses) {}
+  /** How often a job has been lost in company. After a fault, only bounds are known. */
+  private record Losses(long least, long most) {
+    static final Losses NONE = new Losses(0, 0);
+
+    boolean mayEqual(Losses other) {
+      return least <= other.most && other.least <= most;
+    }
+  }
+
+  private record Suspect(Run run, Job job, Losses losses) {}
 
   /** A dispatcher that is later than this in ending a lease has stalled, and that is not calm. */
   private static final long NOTICED_WITHIN = Faults.SECOND / 4;
@@ -47,27 +56,27 @@ record Charges(History history, Verdict verdict, Faults faults) {
     Map<Run, Suspect> suspects = new LinkedHashMap<>();
     for (Job job : history.jobs.values()) {
       History.Id id = history.id(job.send.id());
-      int losses = 0;
+      Losses losses = Losses.NONE;
       for (int i = 0; i < job.runs.size(); i++) {
         Run run = job.runs.get(i);
-        long since = job.runs.getFirst().delivery().start();
         boolean isLast = i + 1 == job.runs.size();
         long until = isLast ? run.endsBy() + NOTICED_WITHIN : job.runs.get(i + 1).delivery().end();
-        if (!faults.isCalm(since, until)) {
-          break;
+        if (!faults.isCalm(run.delivery().start(), until)) {
+          losses = afterFault(losses, job, run, until);
+          continue;
         }
-        if (losses >= LOSSES_OF_A_SUSPECT) {
+        if (losses.least >= LOSSES_OF_A_SUSPECT) {
           suspects.put(run, new Suspect(run, job, losses));
         }
         boolean spared =
-            losses < SHARED_LOSSES_MAX && (wasLostInCompany(run) || wasLostBesideOlder(run));
+            losses.most < SHARED_LOSSES_MAX && (wasLostInCompany(run) || wasLostBesideOlder(run));
         if (!isLast) {
           int cost = job.runs.get(i + 1).delivery().attempt() - run.delivery().attempt();
           checkCost(id, run, spared, losses, cost);
           if (run.confirmed(Action.FAIL).findAny().isPresent()) {
-            losses = 0;
+            losses = Losses.NONE;
           } else if (cost == 0 && expired(run)) {
-            losses++;
+            losses = new Losses(losses.least + 1, losses.most + 1);
           }
         } else if (spared) {
           verdict.expect(
@@ -90,13 +99,23 @@ record Charges(History history, Verdict verdict, Faults faults) {
             history.id(suspect.job.send.id())));
   }
 
+  /** A fault may have lowered the count, or hidden runs. Each loss takes a lease's time. */
+  private Losses afterFault(Losses before, Job job, Run run, long until) {
+    long since = faults.leasedAfter(run.delivery());
+    long lease = 1_000 * Math.min(Kind.LEASE_MILLIS, job.send.kind().leaseMillis());
+    long unseen = (until - since + faults.skew(since, until)) / lease;
+    boolean failed = run.confirmed(Action.FAIL).findAny().isPresent();
+    return new Losses(0, (failed ? 0 : before.most + 1) + unseen);
+  }
+
   /** After its turn, or in a group of a type whose suspects have begun to prove harmless. */
   private boolean mayJoin(Suspect later, Suspect earlier) {
     long joinedBy = later.run.delivery().end();
-    long turn = TURN << (2 * (earlier.losses - LOSSES_OF_A_SUSPECT));
-    return (earlier.losses < SHARED_LOSSES_MAX && joinedBy - earlier.run.delivery().start() >= turn)
+    long turn = TURN << (2 * (earlier.losses.least - LOSSES_OF_A_SUSPECT));
+    return (earlier.losses.least < SHARED_LOSSES_MAX
+            && joinedBy - earlier.run.delivery().start() >= turn)
         || (later.job.send.kind() == earlier.job.send.kind()
-            && later.losses == earlier.losses
+            && later.losses.mayEqual(earlier.losses)
             && mayHaveProvedHarmless(later.job.send.kind(), joinedBy));
   }
 
@@ -120,7 +139,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
         || runTimes.stream().mapToLong(time -> time).sum() >= SINGLY_FOR;
   }
 
-  private void checkCost(History.Id id, Run run, boolean spared, int losses, int cost) {
+  private void checkCost(History.Id id, Run run, boolean spared, Losses losses, int cost) {
     if (spared) {
       verdict.expect(
           CRASH_ISOLATION, cost == 0, "a job was charged for a crash that it shared", id);
@@ -134,13 +153,13 @@ record Charges(History history, Verdict verdict, Faults faults) {
   }
 
   /** Two values mean that clients cannot tell whether another lease was open as this one ended. */
-  private Set<Integer> costsOf(Run run, int losses) {
+  private Set<Integer> costsOf(Run run, Losses losses) {
     if (run.said(Action.RELEASE).anyMatch(report -> report.status() != Status.STALE)) {
       return Set.of(0);
     }
     if (run.confirmed(Action.FAIL).findAny().isPresent()
         || run.delivery().via() == Via.SQS
-        || losses >= SHARED_LOSSES_MAX) {
+        || losses.least >= SHARED_LOSSES_MAX) {
       return Set.of(1);
     }
     // A fault may have swallowed the reply to an earlier poll from the same place.

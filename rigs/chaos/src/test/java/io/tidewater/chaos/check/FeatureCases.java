@@ -19,6 +19,7 @@ import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Event.Copy;
 import io.tidewater.chaos.history.Event.DeadLetter;
 import io.tidewater.chaos.history.Event.Delivery;
+import io.tidewater.chaos.history.Event.Fault;
 import io.tidewater.chaos.history.Event.Limit;
 import io.tidewater.chaos.history.Event.Listed;
 import io.tidewater.chaos.history.Event.LookUp;
@@ -76,6 +77,34 @@ final class FeatureCases {
               s.lease(second, 1, 10);
               s.finish(first, 1, 9_000);
               s.finish(second, s.pick(1, 2), 9_100);
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "after a stall, jobs that are lost together are charged",
+            s -> {
+              List<Copy> jobs = lostThroughStall(s, 9_000);
+              jobs.forEach(job -> s.lease(job, 1, 9_000));
+              s.finish(jobs.get(0), 1, 18_000);
+              s.finish(jobs.get(1), s.pick(1, 2), 18_100);
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "a stall too short to hide eight losses excuses a charge",
+            s -> {
+              long time = s.pick(60_000L, 9_000L);
+              List<Copy> jobs = lostThroughStall(s, time);
+              jobs.forEach(job -> s.lease(job, 1, time));
+              s.finish(jobs.get(0), 2, time + 9_000);
+              s.finish(jobs.get(1), 2, time + 9_100);
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "after a stall, a suspect has company",
+            s -> {
+              List<Copy> jobs = lostThroughStall(s, 9_000);
+              List.of(9_000L, 18_000L).forEach(time -> jobs.forEach(job -> s.lease(job, 1, time)));
+              s.finish(jobs.get(0), 1, 27_000);
+              s.finish(jobs.get(1), 1, s.pick(27_100, 27_000));
             }),
         new Case(
             ATTEMPTS,
@@ -481,5 +510,13 @@ final class FeatureCases {
 
   private static Copy garbledIfBroken(Story s, Copy job) {
     return new Copy(job.id(), job.key(), job.send(), s.pick(job.digest(), -1L));
+  }
+
+  /** Two jobs whose first leases meet a stall, which is over and settled by that time. */
+  private static List<Copy> lostThroughStall(Story s, long calmFrom) {
+    List<Copy> jobs = List.of(s.saved("a", 0), s.saved("b", 0));
+    jobs.forEach(job -> s.lease(job, 1, 10));
+    s.fault(Fault.STALL, 100, calmFrom - 2_000);
+    return jobs;
   }
 }
