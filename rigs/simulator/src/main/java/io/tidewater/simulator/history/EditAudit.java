@@ -2,8 +2,10 @@ package io.tidewater.simulator.history;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +17,38 @@ final class EditAudit {
     static Version of(LeaseToken lease) {
       return new Version(lease.key(), lease.version());
     }
+
+    /** Of the same job. Its first payload has no number. */
+    boolean isAfter(Version other) {
+      return number != null && (other.number == null || number > other.number);
+    }
   }
 
   private final Map<Submission, Version> versions = new HashMap<>();
   private final Map<Version, Submission> edits = new HashMap<>();
-  private final Set<Submission> settled = new LinkedHashSet<>();
+  private final Set<Submission> settled = new HashSet<>();
+  private final Map<List<String>, List<Submission>> byId = new HashMap<>();
+
+  void called(Submission edit) {
+    byId.computeIfAbsent(idOf(edit), _ -> new ArrayList<>()).add(edit);
+  }
+
+  List<Submission> withIdOf(Submission edit) {
+    return byId.getOrDefault(idOf(edit), List.of());
+  }
+
+  private static List<String> idOf(Submission edit) {
+    return List.of(edit.job.queue(), edit.job.id());
+  }
+
+  /** A payload must not start once one that was sent after its saving has been confirmed. */
+  void leased(Submission payload, long now) {
+    for (Submission later : withIdOf(payload)) {
+      Check.NEWEST_PAYLOAD_RUNS.require(
+          later.calledAt <= payload.savedAt || later.savedAt >= now,
+          () -> payload + " starts after " + later);
+    }
+  }
 
   void seen(Submission edit, JobKey key, @Nullable Long number) {
     Version version = new Version(key, number);
@@ -52,11 +81,8 @@ final class EditAudit {
   void checkAtEnd(Submission edit) {
     Check.NEWEST_PAYLOAD_RUNS.require(
         edit.savedAt == History.NEVER
-            || settled.stream()
-                .anyMatch(other ->
-                    other.job.id().equals(edit.job.id())
-                        && other.job.queue().equals(edit.job.queue())
-                        && other.savedAt >= edit.calledAt),
+            || withIdOf(edit).stream()
+                .anyMatch(other -> settled.contains(other) && other.savedAt >= edit.calledAt),
         () -> "only older payloads ran: " + edit);
   }
 }

@@ -71,7 +71,7 @@ public final class History {
     // Nodes never look inside a compressed payload, so claiming to be one is enough.
     int plainBytes = serial % 5 == 0 ? 2 * payload.length : 0;
     long expiresInMillis =
-        kind == Kind.PERISHABLE && world.chance(0.5) ? world.random().nextLong(1, 4_000) : 0;
+        kind.expires() && world.chance(0.5) ? world.random().nextLong(1, 4_000) : 0;
     NewJob job =
         new NewJob(
             id,
@@ -85,6 +85,9 @@ public final class History {
             expiresInMillis,
             kind == Kind.EDITED);
     submissions.add(new Submission(serial, job, now()));
+    if (kind == Kind.EDITED) {
+      edits.called(submissions.getLast());
+    }
     unanswered++;
     return submissions.getLast();
   }
@@ -269,14 +272,9 @@ public final class History {
 
   /** Whether another payload may have taken the place of this one by that time. */
   boolean mayBeReplacedBy(Submission edit, long time) {
-    return submissions.stream()
+    return edits.withIdOf(edit).stream()
         .anyMatch(other ->
-            other.kind == Kind.EDITED
-                && !other.equals(edit)
-                && other.job.id().equals(edit.job.id())
-                && other.job.queue().equals(edit.job.queue())
-                && other.calledAt <= time
-                && other.savedAt >= edit.calledAt);
+            !other.equals(edit) && other.calledAt <= time && other.savedAt >= edit.calledAt);
   }
 
   /** When a cancel or purge that could have removed this job was first heard. */

@@ -2,6 +2,7 @@ package io.tidewater.simulator.history;
 
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,13 @@ final class JobStory {
 
     boolean releaseConfirmed;
 
-    /** Whether a node has heard its worker extend it. */
-    boolean renewed;
+    /** The copies of renewals that nodes have heard, and not called stale. */
+    int renewals;
 
-    /** Whether its handler has started. */
-    boolean started;
+    boolean renewalConfirmed;
+
+    /** When its handler started. */
+    long startedAt = History.NEVER;
 
     /** Whether its job was delivered again with no fault, so that it must never start. */
     boolean superseded;
@@ -34,6 +37,15 @@ final class JobStory {
       this.lease = lease;
       this.sentAt = sentAt;
       this.endsAt = endsAt;
+    }
+
+    boolean started() {
+      return startedAt != History.NEVER;
+    }
+
+    /** An extension before the start only has a limited job's lease recorded. */
+    boolean isRenewedBy(Outcome outcome, long heardAt) {
+      return outcome.action() == Outcome.Action.EXTEND && startedAt < heardAt;
     }
 
     @Override

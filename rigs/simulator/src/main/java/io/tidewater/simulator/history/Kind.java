@@ -27,6 +27,8 @@ public enum Kind {
   SHARING_LONG(2_000, 50, 50, 100, 100, 200, 200),
   /** Expires unless it starts soon, by its own expiry or by {@link #EXPIRY_MILLIS}. */
   PERISHABLE(2_000, 50, 50, 100, 100, 200, 200),
+  /** The same under a concurrency limit, so its lease is recorded before it starts. */
+  PERISHABLE_LIMITED(2_000, 50, 50, 100, 100, 200, 200),
   /** Is enqueued again and again under a few IDs, each time to run again with the new payload. */
   EDITED(2_000, 50, 50, 100, 100, 200, 200),
   /** Comes from a schedule. */
@@ -57,15 +59,19 @@ public enum Kind {
         .withRemember(remember)
         .withConcurrency(concurrency())
         .withLimit(sharesLimit() ? SHARED_LIMIT : null)
-        .withExpiry(this == PERISHABLE ? EXPIRY_MILLIS : null);
+        .withExpiry(expires() ? EXPIRY_MILLIS : null);
   }
 
   @Nullable Integer concurrency() {
     return switch (this) {
-      case SCRAP -> 3;
+      case SCRAP, PERISHABLE_LIMITED -> 3;
       case SHARING_LONG -> 2;
       default -> null;
     };
+  }
+
+  boolean expires() {
+    return this == PERISHABLE || this == PERISHABLE_LIMITED;
   }
 
   boolean sharesLimit() {

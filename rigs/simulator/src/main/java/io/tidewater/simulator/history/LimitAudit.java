@@ -24,7 +24,7 @@ public final class LimitAudit {
     JobStory story = Objects.requireNonNull(history.storyOf(lease.key()));
     Run run = Objects.requireNonNull(story.runOf(lease));
     Check.NO_NEEDLESS_RERUN.require(!run.superseded, () -> run + " starts after all: " + story);
-    run.started = true;
+    run.startedAt = Math.min(run.startedAt, history.now());
     Kind kind = story.submission.kind;
     Integer own = kind.concurrency();
     if (own == null && !kind.sharesLimit()) {

@@ -160,8 +160,10 @@ public final class RelayAudit {
       Confirmed confirmed, JobStory story, RelayMessage.Relayed job, String relay) {
     Outcome outcome = confirmed.outcome;
     int attempts = job.attempts();
+    EditAudit.Version ran = EditAudit.Version.of(outcome.lease());
+    var relayed = new EditAudit.Version(job.key(), job.job().version());
     // A newer payload may start from its first attempt, but keeps to leases and waits.
-    boolean isNewer = !Objects.equals(outcome.lease().version(), job.job().version());
+    boolean isNewer = relayed.isAfter(ran);
     Supplier<String> evidence =
         () ->
             "%s relays with %d attempts, after %s of attempt %d was confirmed at %s in %s: %s"
@@ -173,6 +175,7 @@ public final class RelayAudit {
                     History.at(confirmed.at),
                     confirmed.reign,
                     story);
+    Check.NEWEST_PAYLOAD_RUNS.require(!ran.isAfter(relayed), evidence);
     long latest = history.now() + history.clockToleranceNanos();
     switch (outcome.action()) {
       case COMPLETE, FAIL_PERMANENTLY -> Check.COMPLETED_STAYS_COMPLETED.require(isNewer, evidence);

@@ -2,6 +2,7 @@ package io.tidewater.simulator.history;
 
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.simulator.history.JobStory.Run;
 import io.tidewater.world.Describe;
@@ -54,7 +55,9 @@ public final class RunAudit {
     long now = history.now();
     Run run = new Run(delivery.lease(), now, now + delivery.leaseMillis() * History.MILLI);
     world.count("delivery");
-    checkTiming(story, history.edits.of(delivery.lease(), story.submission));
+    Submission payload = history.edits.of(delivery.lease(), story.submission);
+    checkTiming(story, payload);
+    history.edits.leased(payload, now);
     checkNotExpired(story, run, delivery.job());
     checkAttempt(story, run);
     if (!story.runs.isEmpty()) {
@@ -85,7 +88,7 @@ public final class RunAudit {
       }
       case FAIL_PERMANENTLY -> story.mortalAt = Math.min(story.mortalAt, now);
       case FAIL, RELEASE, EXPIRE -> run.givenBackAt = Math.min(run.givenBackAt, now);
-      case EXTEND -> run.renewed = true;
+      case EXTEND -> run.renewals += run.isRenewedBy(outcome, now) ? 1 : 0;
     }
   }
 
@@ -96,9 +99,33 @@ public final class RunAudit {
     switch (outcome.action()) {
       case COMPLETE -> story.finishedBy = Math.min(story.finishedBy, history.now());
       case RELEASE -> run.releaseConfirmed = true;
-      case EXTEND -> run.endsAt = heardAt + outcome.millis() * History.MILLI;
+      case EXTEND -> {
+        run.endsAt = heardAt + outcome.millis() * History.MILLI;
+        run.renewalConfirmed |= run.isRenewedBy(outcome, heardAt);
+      }
       case FAIL, FAIL_PERMANENTLY, EXPIRE -> {}
     }
+  }
+
+  /** A node that heard the outcome at that time has answered {@code STALE}. */
+  void refused(Outcome outcome, long heardAt) {
+    JobStory story = Objects.requireNonNull(history.storyOf(outcome.lease().key()));
+    Run run = Objects.requireNonNull(story.runOf(outcome.lease()));
+    run.renewals -= run.isRenewedBy(outcome, heardAt) ? 1 : 0;
+  }
+
+  /** No job that can expire is snoozed, redriven or replaced, which would start its clock again. */
+  void seenDead(JobStory story, JobView view) {
+    if (view.attempts() > 0) {
+      return;
+    }
+    long lifeMillis = view.atMillis() - view.job().dueAtMillis();
+    Check.EXPIRES_ON_TIME.require(
+        view.lastError().equals("expired") && lifeMillis >= story.submission.expiresInMillis(),
+        () -> "dead after " + lifeMillis + " ms and no attempt: " + story);
+    Check.EXPIRES_ON_TIME.require(
+        story.runs.stream().noneMatch(run -> run.renewalConfirmed),
+        () -> "expired after a confirmed renewal: " + story);
   }
 
   private void checkTiming(JobStory story, Submission submission) {
@@ -118,13 +145,14 @@ public final class RunAudit {
 
   private void checkNotExpired(JobStory story, Run run, Job job) {
     long expiresInMillis = story.submission.expiresInMillis();
+    long lateMillis = Host.EPOCH_MILLIS + world.nowMillis() - job.dueAtMillis() - expiresInMillis;
     if (expiresInMillis > 0
         && run.lease.attempt() == 1
-        && story.runs.stream().noneMatch(earlier -> earlier.renewed)) {
-      long lateMillis = Host.EPOCH_MILLIS + world.nowMillis() - job.dueAtMillis() - expiresInMillis;
+        && lateMillis * History.MILLI > history.clockToleranceNanos()) {
       Check.EXPIRES_ON_TIME.require(
-          lateMillis * History.MILLI <= history.clockToleranceNanos(),
+          story.runs.stream().anyMatch(earlier -> earlier.renewals > 0),
           () -> "starts " + lateMillis + " ms after it expired: " + story);
+      world.count("renewed job delivered after its expiry");
     }
   }
 
@@ -144,12 +172,13 @@ public final class RunAudit {
     if (last.givenBackAt <= now || last.endsAt - history.clockToleranceNanos() <= now) {
       return;
     }
-    if (last.lease.epoch() != null && !last.started) {
+    if (last.lease.epoch() != null && !last.started()) {
       last.superseded = !mayRunAgain(last);
       world.count("limited job delivered again, unstarted");
       return;
     }
-    if (!last.started && lastLossNotices.getOrDefault(last.lease.dispatcher(), -1L) > last.sentAt) {
+    if (!last.started()
+        && lastLossNotices.getOrDefault(last.lease.dispatcher(), -1L) > last.sentAt) {
       last.superseded = !rerunsAllowed;
       world.count("job delivered again, as it never reached its worker");
       return;

@@ -44,7 +44,7 @@ public final class Submission {
 
   /** Zero if it never expires. */
   long expiresInMillis() {
-    return job.expiresInMillis() == 0 && kind == Kind.PERISHABLE
+    return job.expiresInMillis() == 0 && kind.expires()
         ? Kind.EXPIRY_MILLIS
         : job.expiresInMillis();
   }

@@ -163,6 +163,7 @@ public final class Witness {
     for (int i = 0; i < outcomes.size(); i++) {
       Outcome outcome = outcomes.get(i);
       if (results.get(i) == Outcome.Status.STALE) {
+        runs.refused(outcome, heard.at);
         relays.refused(
             outcome, heard.request instanceof ShardRequest.Settle settle && settle.resent());
       }
@@ -188,12 +189,7 @@ public final class Witness {
         JobStory story = history.seen(view.key(), view.job());
         Check.DEAD_LETTERS_EXACT.require(
             story.mortalAt != History.NEVER, () -> "dead before its time: " + story);
-        long lifeMillis = view.atMillis() - view.job().dueAtMillis();
-        Check.EXPIRES_ON_TIME.require(
-            view.attempts() > 0
-                || (view.lastError().equals("expired")
-                    && lifeMillis >= story.submission.expiresInMillis()),
-            () -> "dead after " + lifeMillis + " ms and no attempt: " + story);
+        runs.seenDead(story, view);
         history.edits.settled(new EditAudit.Version(view.key(), view.job().version()));
         story.finishedBy = Math.min(story.finishedBy, history.now());
         continue;

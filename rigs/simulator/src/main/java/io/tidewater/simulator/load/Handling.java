@@ -35,9 +35,13 @@ record Handling(long millis, Action action, long retryMillis) {
       case SHARING -> byPolicy(quickMillis, world.chance(0.1) ? Action.FAIL : Action.COMPLETE);
       case SHARING_LONG ->
           byPolicy(random.nextLong(world.chance(0.2) ? 3_000 : 200), Action.COMPLETE);
+      case PERISHABLE, PERISHABLE_LIMITED ->
+          world.chance(0.2)
+              ? byPolicy(
+                  random.nextLong(2_500), world.chance(0.5) ? Action.RELEASE : Action.COMPLETE)
+              : byPolicy(quickMillis, Action.COMPLETE);
       case BEACON -> byPolicy(0, Action.COMPLETE);
-      case QUICK, BACKLOG, SCRAP, REMEMBERED, TICK, PERISHABLE ->
-          byPolicy(quickMillis, Action.COMPLETE);
+      case QUICK, BACKLOG, SCRAP, REMEMBERED, TICK -> byPolicy(quickMillis, Action.COMPLETE);
     };
   }
 

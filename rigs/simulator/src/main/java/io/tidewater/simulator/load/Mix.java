@@ -62,6 +62,7 @@ final class Mix {
     deal(Kind.POISON, 3);
     deal(Kind.SLOW, 2);
     deal(Kind.PERISHABLE, 8);
+    deal(Kind.PERISHABLE_LIMITED, 4);
     deal(Kind.EDITED, scenario.lopsidedEdits() ? 40 : 8);
     deal(Kind.SHARING, 6);
     deal(Kind.SHARING_LONG, 2);
