@@ -214,6 +214,16 @@ public final class Cluster {
     }
   }
 
+  /** Proposes past any congestion, as a leader does with the jobs of one large request. */
+  public void proposeAtOnce(int node, int group, int entries, int bytes) {
+    host(node)
+        .execute(_ -> {
+          for (int i = 0; i < entries; i++) {
+            machine(node, group).propose(new byte[bytes]);
+          }
+        });
+  }
+
   /** Replaces the present load: an entry of up to this size for some group, at every interval. */
   public void startLoad(long everyMillis, int bytesMax) {
     continueLoad(++loads, everyMillis, bytesMax);

@@ -70,18 +70,21 @@ final class Batcher {
     appendedSinceMove = true;
   }
 
-  /** Copies forward the uncommitted entries before a position, unless that would free nothing. */
-  void vacate(long position) {
+  /**
+   * Copies forward the uncommitted entries before a position, unless that would free little.
+   *
+   * @param starved entries wait for room, and the others may commit only with them
+   */
+  void vacate(long position, boolean starved) {
     long uncommittedBytes = 0;
     for (GroupStore store : stores.values()) {
       uncommittedBytes += store.log().bytesBetween(store.commit(), store.durable());
     }
     long worthBytes = Math.max(ring.pinnedBytes() - ring.segmentBytes() * 3L / 2, 0);
     // Tails that pack badly would otherwise chase each other round an idle ring at full speed.
-    boolean due = appendedSinceMove || time.millis() >= movedAtMillis + IDLE_MOVE_MILLIS;
-    if (due
-        && uncommittedBytes <= worthBytes
-        && any(store -> store.hasUncommittedBefore(position))) {
+    boolean rested = time.millis() >= movedAtMillis + IDLE_MOVE_MILLIS;
+    boolean due = uncommittedBytes <= worthBytes ? appendedSinceMove || rested : starved && rested;
+    if (due && any(store -> store.hasUncommittedBefore(position))) {
       LOG.debug("Uncommitted entries are copied forward");
       moveBefore = position;
       appendedSinceMove = false;

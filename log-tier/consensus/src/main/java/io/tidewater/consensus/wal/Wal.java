@@ -181,7 +181,7 @@ public final class Wal {
 
   /** Sees to it that uncommitted entries do not pin what lies before a position. */
   public void vacate(long position) {
-    batcher.vacate(position);
+    batcher.vacate(position, starved);
     mayHaveWork = true;
   }
 

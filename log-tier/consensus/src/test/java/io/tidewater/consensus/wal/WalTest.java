@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WalTest {
   private static final long WAL_BYTES = 1 << 20;
@@ -243,6 +244,33 @@ class WalTest {
     cluster.world.network().cut(2, 3);
     cluster.host(3).start();
     cluster.await("its tail commits", () -> cluster.history(1).size() == 5, 3_000);
+  }
+
+  /** Where it starts late in a segment, it fits in three only once it is packed anew. */
+  @Seeds
+  void aTailOfAnEarlierTermCommitsThroughAFollowerWhoseLogHasShrunk(long seed) {
+    commitOldTailThroughSmallestLog(seed, 71);
+  }
+
+  @Test
+  @ExpectedToFail(value = "tail-outgrows-shrunken-log", withExceptions = AssertionError.class)
+  void soDoesOneThatIsLargerThanThatLog() {
+    commitOldTailThroughSmallestLog(1, 100);
+  }
+
+  private static void commitOldTailThroughSmallestLog(long seed, int entries) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.consensus(2).limitWal(cluster.consensus(2).walBytesMin());
+    cluster.host(3).crash();
+    cluster.proposeAtOnce(1, 1, 1, 20_000);
+    cluster.world.runFor(250);
+    int committed = cluster.history(1).size();
+    cluster.world.network().cut(1, 2);
+    cluster.proposeAtOnce(1, 1, entries, 5_000);
+    cluster.world.runFor(5_000);
+    cluster.world.network().heal();
+
+    cluster.await("it commits", () -> cluster.history(1).size() == committed + entries, 10_000);
   }
 
   @Seeds
