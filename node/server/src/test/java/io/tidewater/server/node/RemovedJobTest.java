@@ -3,6 +3,8 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RemovedJobTest {
   enum Removal {
     CANCEL,
+    PURGE,
     LATE_COMPLETION,
     REPLACEMENT
   }
@@ -48,6 +51,8 @@ class RemovedJobTest {
   @CsvSource({
     "CANCEL,false",
     "CANCEL,true",
+    "PURGE,false",
+    "PURGE,true",
     "LATE_COMPLETION,false",
     "LATE_COMPLETION,true",
     "REPLACEMENT,false",
@@ -57,12 +62,28 @@ class RemovedJobTest {
     String id = idLedByDispatcher(leads);
     Request request = bufferAndPrepare(removal, id);
     List<Integer> others = cutOffDispatcher();
-    for (int tries = 0; cluster.ask(others.get(tries % 2), request) instanceof Refusal; tries++) {
-      assertThat(tries).isLessThan(100);
+    Message reply = cluster.ask(others.getFirst(), request);
+    for (int tries = 1; reply instanceof Refusal; tries++) {
+      assertThat(tries).isLessThanOrEqualTo(100);
       cluster.world.runFor(20);
+      reply = cluster.ask(others.get(tries % 2), request);
     }
 
+    assertTookEffect(reply);
     assertNoJobAt(dispatcher);
+  }
+
+  /** The control: a cut alone does not empty a poll, until the dispatcher gives up on the shard. */
+  @ParameterizedTest(name = "with the shard's leader cut off too: {0}")
+  @ValueSource(booleans = {false, true})
+  void itDoesStartOneThatNobodyHasRemoved(boolean leads) {
+    String id = idLedByDispatcher(leads);
+    cluster.enqueue(id);
+    releaseIntoBuffer(id);
+    cutOffDispatcher();
+    cluster.world.runFor(100);
+
+    assertThat(poll(dispatcher)).extracting(got -> got.job().id()).containsExactly(id);
   }
 
   @ParameterizedTest
@@ -75,8 +96,7 @@ class RemovedJobTest {
     cluster.host(leader).connect(_ -> {}).send(request);
     cluster.world.runFor(20);
 
-    assertThat(cluster.ask(leader, request))
-        .isInstanceOfAny(WorkerReply.Settled.class, ShardReply.Enqueued.class);
+    assertTookEffect(cluster.ask(leader, request));
     assertNoJobAt(dispatcher);
   }
 
@@ -126,8 +146,7 @@ class RemovedJobTest {
     releaseIntoBuffer(id);
     cutOffDispatcher();
 
-    assertThat(cluster.ask(shardOf(id).preferredLeader(), completionOf(id, lease)))
-        .isInstanceOf(WorkerReply.Settled.class);
+    assertTookEffect(cluster.ask(shardOf(id).preferredLeader(), completionOf(id, lease)));
     assertNoJobAt(dispatcher);
   }
 
@@ -198,7 +217,7 @@ class RemovedJobTest {
     Request request = bufferAndPrepare(removal, id);
     long askedMillis = cluster.world.nowMillis();
 
-    assertThat(cluster.ask(shardOf(id).preferredLeader(), request)).isNotInstanceOf(Refusal.class);
+    assertTookEffect(cluster.ask(shardOf(id).preferredLeader(), request));
     assertThat(cluster.world.nowMillis() - askedMillis).isLessThan(100);
   }
 
@@ -210,10 +229,26 @@ class RemovedJobTest {
     return others;
   }
 
+  private static void assertTookEffect(Message reply) {
+    switch (reply) {
+      case WorkerReply.Settled settled ->
+          assertThat(settled.results()).containsExactly(Outcome.Status.OK);
+      case ShardReply.Enqueued enqueued ->
+          assertThat(enqueued.results())
+              .containsExactly(EnqueueResult.duplicateOf(SmallCluster.QUEUE, "a"));
+      case ShardReply.Page page -> assertThat(page.count()).isOne();
+      default -> throw new AssertionError("no success: " + reply);
+    }
+  }
+
   private void assertNoJobAt(int node) {
+    assertThat(poll(node)).isEmpty();
+  }
+
+  private List<Delivery> poll(int node) {
     Message reply =
         cluster.ask(node, new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 0, 0));
-    assertThat(reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of()).isEmpty();
+    return reply instanceof WorkerReply.Deliveries got ? got.jobs() : List.of();
   }
 
   private Request bufferAndPrepare(Removal removal, String id) {
@@ -221,6 +256,7 @@ class RemovedJobTest {
     LeaseToken lease = releaseIntoBuffer(id);
     return switch (removal) {
       case CANCEL -> new ShardRequest.Cancel(1, shardOf(id).id(), SmallCluster.QUEUE, id);
+      case PURGE -> SmallCluster.purgeOf(shardOf(id).id(), shardOf(id).lastHash());
       case LATE_COMPLETION -> completionOf(id, lease);
       case REPLACEMENT -> delayedReplacementOf(id);
     };

@@ -112,12 +112,12 @@ final class SmallCluster {
   void purgeShardOf(String id) {
     long hash = JobKey.hashOf(id);
     long last = Objects.requireNonNull(anyNode().topology().shardOf(hash)).lastHash();
+    askShard(hash, shard -> purgeOf(shard, last), ShardReply.Page.class);
+  }
+
+  static ShardRequest.Sweep purgeOf(int shard, long lastHash) {
     var all = new Selection(QUEUE, "", 0, Long.MAX_VALUE, List.of());
-    askShard(
-        hash,
-        shard ->
-            new ShardRequest.Sweep(1, shard, Operation.PURGE, all, false, 10, new byte[0], last),
-        ShardReply.Page.class);
+    return new ShardRequest.Sweep(1, shard, Operation.PURGE, all, false, 10, new byte[0], lastHash);
   }
 
   /** Dead letters too. */
