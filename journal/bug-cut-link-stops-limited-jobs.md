@@ -26,6 +26,6 @@ The limits' code is unchanged: it already had to bear repeated and reordered mes
 - It needs cluster format 4, so `PageDetours` stays for splits before that.
 - Where only one direction is cut, the sender may learn of it only when its connection times out, after 5 s.
 - Both ends fail `/readyz` if one has a replica that the other leads. That replica is not caught up, and a rolling restart must wait for it.
-- Above six nodes, statistics leave out a node that is marked down. In the simulator a shard that it led was missing from one reading in nine, taken 10 s apart, before its lead had moved.
+- Above six nodes, statistics [leave out a node that is marked down](bug-stats-omit-node-marked-down.md). In the simulator a shard that it led was missing from one reading in nine, taken 10 s apart, before its lead had moved.
 
 **Test.** `CutLinkTest`. Without the detour, 20 of its first 29 cases failed.

@@ -12,4 +12,4 @@ From cluster format 4 the shard also keeps another part of the hash, so it knows
 
 **Cost.** Such IDs cannot avoid a slow or lost shard, and a batch is spread over the shards. Each checkpoint writes up to 0.6 MB more.
 
-**Tests.** `SqsRetryTest` and `RecentCallsTest`.
+**Tests.** `SqsRetryTest` and `RecentCallsTest`. What is left is shown by `RecentCallsTest.aRetryOfAFinishedJobIsKnownAfterMoreCallsThanTheRingHolds`, which is expected to fail.

@@ -198,6 +198,64 @@ class LostDisksTest {
   }
 
   @Test
+  @ExpectedToFail(value = "second-disk-reruns-salvaged-jobs", withExceptions = AssertionError.class)
+  void theSecondDiskRerunsNothingThoughTheFirstHadADamagedLog() throws IOException {
+    checkSecondDiskAfterDamage(/* inLog= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "second-disk-reruns-salvaged-jobs", withExceptions = AssertionError.class)
+  void theSecondDiskRerunsNothingThoughTheFirstHadADamagedIndex() throws IOException {
+    checkSecondDiskAfterDamage(/* inLog= */ false);
+  }
+
+  private void checkSecondDiskAfterDamage(boolean inLog) throws IOException {
+    cluster.host(3).crash();
+    List<String> ids = save("a", 20);
+    rollTheLog();
+    save("b", 20);
+    save("c", 20);
+    cluster.hosts.forEach(Host::crash);
+    if (inLog) {
+      Disasters.garbleIn("wal", cluster.host(1), "|b7|b7|");
+    }
+    List<Drive.Snapshot> disks = takeOutDisksOneAndTwo();
+    acceptLoss();
+    cluster.host(1).crash();
+    cluster.host(1).drive().rollBackTo(disks.get(0));
+    if (!inLog) {
+      cluster.host(1).drive().index().damage();
+    }
+    cluster.host(1).start();
+    awaitSalvage();
+    ids.forEach(cluster::complete);
+
+    putBack(2, disks.get(1));
+
+    checkGone(ids);
+  }
+
+  @Test
+  @ExpectedToFail(value = "second-disk-reruns-salvaged-jobs", withExceptions = AssertionError.class)
+  void aSalvageThatIsRestartedRerunsNothing() {
+    cluster.host(3).crash();
+    String first = save("a-job-of-two-kilobytes-", 1_000).getFirst();
+    List<Drive.Snapshot> disks = takeOutDisksOneAndTwo();
+    acceptLoss();
+    startOn(1, disks.get(0));
+    for (int tries = 0; tries < 2_000 && cluster.lookUp(first).isEmpty(); tries++) {
+      cluster.world.runFor(5);
+    }
+    cluster.host(1).crash();
+    cluster.complete(first);
+
+    cluster.host(1).start();
+    awaitSalvage();
+
+    checkGone(List.of(first));
+  }
+
+  @Test
   void aDeposedLeadersNumbersHideNoJobOfItsSuccessor() {
     save("a", 20);
     cluster.world.runFor(1_000);

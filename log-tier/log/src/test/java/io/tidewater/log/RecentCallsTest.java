@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard knows the retries of producers that have no serials, as SQS SDKs are. */
 class RecentCallsTest {
@@ -36,20 +38,40 @@ class RecentCallsTest {
         .containsExactly(20);
   }
 
+  @Test
+  @ExpectedToFail(value = "sqs-retry-makes-second-message", withExceptions = AssertionError.class)
+  void aRetryOfAFinishedJobIsKnownAfterMoreCallsThanTheRingHolds() {
+    LogCluster cluster = new LogCluster(1, 64_000_000);
+    cluster.setFormat(4);
+    send(cluster, 0);
+    cluster.complete("job0");
+    // Nodes as small as these keep 4,096.
+    IntStream.range(0, 50).forEach(batch -> send(cluster, 1 + 100 * batch, 100));
+
+    send(cluster, 0);
+
+    assertThat(cluster.lookUp("job0")).as("a second message").isEmpty();
+  }
+
   private void send(LogCluster cluster, int call) {
+    send(cluster, call, 1);
+  }
+
+  /** All go to the shard of the first. */
+  private void send(LogCluster cluster, int firstCall, int count) {
     long gateway = ++gateways;
-    String id = "job" + call;
+    List<Integer> calls = IntStream.range(firstCall, firstCall + count).boxed().toList();
     cluster.ask(
-        id,
+        "job" + firstCall,
         shard ->
             new ShardRequest.Enqueue(
                 1,
                 shard,
                 gateway,
                 1,
-                new long[] {1},
-                List.of(ShardUser.job(id, "x", 0)),
-                List.of(Origin.ofCall(2L * call))));
+                LongStream.rangeClosed(1, count).toArray(),
+                calls.stream().map(call -> ShardUser.job("job" + call, "x", 0)).toList(),
+                calls.stream().map(call -> Origin.ofCall(2L * call)).toList()));
   }
 
   @Test

@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class BackupTest {
@@ -119,6 +121,39 @@ class BackupTest {
       fresh.client().admin().backups().restore(file, false, _ -> {});
 
       assertThat(fresh.client().admin().lookUp("dead").map(JobView::attempts)).hasValue(0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "backup-doubles-redriven-job", withExceptions = AssertionError.class)
+  void aJobThatDiesAndIsRedrivenDuringTheBackupComesBackOnce() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      Tidewater client = old.client();
+      client.enqueue(JobRequest.of("t", "").queue("a").id("job"));
+      enqueue(client, 10_000, _ -> JobRequest.of("t", "").queue("behind"));
+      // The backup follows this one to its new number, and so meets the first again.
+      client.enqueue(JobRequest.of("t", "").queue("b").id("unread"));
+      report(client, "b", Outcome.Action.FAIL_PERMANENTLY, 0);
+
+      var out = new ByteArrayOutputStream();
+      var redriven = new AtomicBoolean();
+      client
+          .admin()
+          .backups()
+          .write(
+              out,
+              _ -> {
+                if (!redriven.getAndSet(true)) {
+                  report(client, "a", Outcome.Action.FAIL_PERMANENTLY, 0);
+                  client.admin().redrive(Selections.all()).run();
+                }
+              });
+      restore(fresh, out.toByteArray(), false);
+
+      assertThat(fresh.client().admin().listDead(Selections.all(), 10, null).jobs())
+          .extracting(JobView::lastError)
+          .isEmpty();
     }
   }
 

@@ -2,17 +2,24 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.control.Pacing;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link between two nodes is cut, so every shard keeps its leader and a majority. */
 class CutLinkTest {
@@ -61,9 +68,7 @@ class CutLinkTest {
 
   @Test
   void statisticsAreWholeWhicheverLinkOfALargerClusterIsCut() {
-    SmallCluster cluster = new SmallCluster(1);
-    IntStream.rangeClosed(4, 8).forEach(cluster::start);
-    cluster.world.runFor(90_000);
+    SmallCluster cluster = eightNodes();
     for (int other = 1; other < 8; other++) {
       cut(cluster, 8, other, true);
       cluster.world.runFor(3_000);
@@ -72,6 +77,43 @@ class CutLinkTest {
       cluster.world.network().heal();
       cluster.world.runFor(3_000);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "stats-omit-node-marked-down", withExceptions = AssertionError.class)
+  void statisticsOfALargerClusterHaveANodeThatIsCutFromTheControlLeader() {
+    SmallCluster cluster = eightNodes();
+    cut(cluster, 8, controlLeader(cluster), true);
+    cluster.world.runFor(Pacing.DEFAULT.downMillis() + 5_000);
+    assertWholeStatistics(cluster, 7);
+  }
+
+  @Test
+  @ExpectedToFail(value = "pause-late-in-link-cut", withExceptions = AssertionError.class)
+  void aPauseAppliesWithinASecondAtADispatcherThatWasJustCutFromTheControlLeader() {
+    SmallCluster cluster = settledCluster();
+    int leader = controlLeader(cluster);
+    Topology topology = cluster.node(leader).topology();
+    String queue =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "q" + i)
+            .filter(name -> topology.dispatchersOf(name, 1).getFirst() != leader)
+            .findFirst()
+            .orElseThrow();
+    int dispatcher = topology.dispatchersOf(queue, 1).getFirst();
+    IntStream.range(0, 100)
+        .forEach(
+            i -> cluster.enqueue(new NewJob("job" + i, queue, "t", 0, 0, Map.of(), new byte[1])));
+    var poll = new WorkerRequest.Poll(1, queue, List.of(), 1, 500, 30_000);
+    cluster.ask(dispatcher, poll);
+
+    cut(cluster, leader, dispatcher, true);
+    cluster.world.runFor(50);
+    var pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
+    cluster.ask(leader, new ControlRequest.ChangePolicy(1, new TypeName(queue, "*"), pause));
+    cluster.world.runFor(1_001);
+
+    assertThat(((WorkerReply.Deliveries) cluster.ask(dispatcher, poll)).jobs()).isEmpty();
   }
 
   @Test
@@ -121,6 +163,21 @@ class CutLinkTest {
     cluster.world.runFor(10_000);
     assertWholeStatistics(cluster, 1);
     return cluster;
+  }
+
+  private static SmallCluster eightNodes() {
+    SmallCluster cluster = new SmallCluster(1);
+    IntStream.rangeClosed(4, 8).forEach(cluster::start);
+    cluster.world.runFor(90_000);
+    return cluster;
+  }
+
+  private static int controlLeader(SmallCluster cluster) {
+    return cluster.node(1).stats(false).replicas().stream()
+        .filter(replica -> replica.shard() == 0)
+        .findFirst()
+        .orElseThrow()
+        .leader();
   }
 
   private static void cut(SmallCluster cluster, int from, int to, boolean bothWays) {
