@@ -285,12 +285,17 @@ public final class Proposals {
       Fence earlier = each.next();
       if (earlier.queue().equals(fence.queue())) {
         each.remove();
-        proposal.statusBytes -= earlier.bytesMax();
+        proposal.statusBytes -= shareOf(earlier);
       }
     }
     proposal.fences.add(fence);
-    proposal.statusBytes += fence.bytesMax();
+    proposal.statusBytes += shareOf(fence);
     sealIfFull();
+  }
+
+  /** A fence that filled an entry by itself would be logged whole for each change to it. */
+  private int shareOf(Fence fence) {
+    return Math.min(fence.bytesMax(), entryBytes / 4);
   }
 
   void setHolders(Changes.Holders holders) {
