@@ -101,7 +101,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/tidewater}
             - {name: secrets, mountPath: /etc/tidewater, readOnly: true}
+            - {name: tmp, mountPath: /tmp} # Large and slow HTTP bodies wait here.
       volumes:
+        - name: tmp
+          emptyDir: {}
         - name: secrets
           secret: {secretName: tidewater, defaultMode: 288} # 0440
   volumeClaimTemplates:

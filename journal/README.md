@@ -157,6 +157,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
 
+- [A job that is redriven during a backup can be restored with a false dead letter](bug-backup-doubles-redriven-job.md)
 - [A backup missed messages that moved to their dead-letter queue](bug-backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
 - [Most mistakes in a node's settings exited 1, which systemd retries for ever](bug-bad-settings-restart-for-ever.md)
@@ -168,6 +169,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A good job was charged for a crash by a cancelled job that had outlasted its lease](bug-cancelled-culprit-outlasts-its-lease.md)
 - [A job that was cancelled while it ran freed its slot at once](bug-cancelled-job-frees-its-slot.md)
 - [A cancelled payload started after a later request had been answered](bug-cancelled-payload-starts-after-next-answer.md)
+- [A cancelled payload can start after a plain enqueue has taken its ID](bug-cancelled-payload-starts-after-plain-enqueue.md)
 - [A returning node ran out of heap as it caught up](bug-catch-up-out-of-memory.md)
 - [A returning node fetched every status when a few had changed](bug-catch-up-with-retries.md)
 - [`certs` used only the first authority in `ca.pem`](bug-certs-drops-second-authority.md)
@@ -250,6 +252,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A late copy of a resume undid a later, confirmed pause](bug-late-resume-undoes-pause.md)
 - [The launcher changed variables of the commands that `work` ran](bug-launcher-changes-variables.md)
 - [Thousands of leases under a concurrency stop other queues](bug-limited-leases-fill-dispatcher.md)
+- [Limited jobs stop while half of the hashes have no majority](bug-limits-need-most-shards.md)
 - [Listings that ran at the same time ran the node out of heap](bug-listings-kill-node.md)
 - [Listings each waited 15 s, one after another](bug-listings-wait-in-turn.md)
 - [Damage in the only log undid every later completion](bug-log-damage-undoes-completions.md)
@@ -257,8 +260,11 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [An open receive moved messages by a `RedrivePolicy` that had been removed](bug-long-poll-keeps-old-redrive-policy.md)
 - [A look-up missed a job that was being redriven](bug-lookup-during-redrive.md)
 - [An only copy that lost its index in a move stayed down](bug-lost-index-in-a-move.md)
+- [A Java worker began jobs that it knew it had lost](bug-lost-job-starts-when-thread-frees.md)
 - [The slots of many removed jobs stayed taken after their workers had reported](bug-many-cancels-hold-slots.md)
+- [Huge batches can still run the smallest node out of heap](bug-many-large-batches-kill-node.md)
 - [Many jobs that expired together ran a small node out of heap](bug-mass-expiry-fills-memory.md)
+- [A purge of 10,000 running limited jobs ran a node out of heap](bug-mass-purge-of-limited-jobs.md)
 - [A merge or a salvage dropped the earlier of two jobs with one ID](bug-merge-drops-earlier-job.md)
 - [A merge lifted a queue's pause for one of its types](bug-merge-lifts-queue-pause.md)
 - [A merge stopped halfway through its policies](bug-merge-refused-halfway.md)
@@ -275,6 +281,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A job that was confirmed as cancelled started at a dispatcher that the last leader had written off](bug-new-leader-forgets-write-off.md)
 - [A file system with no inodes left stopped enqueues and completions](bug-no-inodes-stops-draining.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](bug-node-batch-starves-renewals.md)
+- [A Node.js handler that blocks from its start can expire half done](bug-node-blocking-handler-expires.md)
 - [Node.js handlers that blocked for a quarter of the lease still lost leases](bug-node-blocking-still-loses-leases.md)
 - [A Node.js enqueue was `NotDone`, and saved](bug-node-not-done-yet-saved.md)
 - [A Node.js job with `id: null` was made anew by each try](bug-node-null-id.md)
@@ -285,6 +292,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [One slow signed SQS sender got a burst of fast ones refused](bug-one-slow-sqs-sender-refuses-others.md)
 - [In a lasting overload, workers dialled their witnesses again and again](bug-overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](bug-overload-saves-given-up-jobs.md)
+- [A pause applies late if a link was just cut](bug-pause-late-in-link-cut.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](bug-paused-client-resends-too-late.md)
 - [Policies within their limit ran small nodes out of heap](bug-policies-fill-the-heap.md)
 - [A poller's job was charged for a crash that another dispatcher's job caused](bug-poller-of-two-dispatchers.md)
@@ -357,6 +365,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [The second lost disk salvaged the same jobs again, though they had finished since](bug-second-disk-reruns-salvaged-jobs.md)
 - [The locale changed the IDs and payloads that `enqueue` saved](bug-shell-changes-non-ascii.md)
 - [Short-lived Node.js or Python clients ran the nodes out of heap](bug-short-lived-clients-kill-nodes.md)
+- [A log that had shrunk for a full disk waited for ever for a commit](bug-shrunken-log-keeps-its-tail.md)
 - [A good job was charged when its worker died with its connection open](bug-silent-crash-kills-good-job.md)
 - [A slot was lost if its job ended while the subscription was connecting](bug-slot-leaks-while-connecting.md)
 - [A slow answer set a right clock back, and a retry ran early](bug-slow-answer-sets-clock-back.md)
@@ -387,10 +396,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A token's first SQS call used queue attributes of any age](bug-sqs-stale-queue-delay.md)
 - [SQS messages that timed out halved their queue's limit on messages in flight](bug-sqs-timeouts-cap-in-flight.md)
 - [After an outage, a schedule's stale ticks ran though they had an expiry](bug-stale-ticks-run.md)
+- [Small signed requests kept a stalled line of SQS bodies alive](bug-stalled-line-kept-alive.md)
 - [Expiry: late starts of limited jobs, and a begun job that expired](bug-started-job-expires.md)
 - [A node that woke from a pause counted its shards' jobs twice](bug-stats-count-a-shard-twice.md)
 - [After a split, statistics count the child's jobs twice for a while](bug-stats-count-strays.md)
 - [After a restart, running jobs counted as waiting](bug-stats-forget-running-jobs.md)
+- [Above six nodes, statistics leave out a live node that is marked down](bug-stats-omit-node-marked-down.md)
 - [`status` gave a full count, and said that it left out every shard](bug-status-misnames-what-it-lacks.md)
 - [`status` exited 0 while hashes had no owner](bug-status-misses-unowned-hashes.md)
 - [On a disk that another program had filled, many failures stopped all calls](bug-statuses-need-free-room.md)
@@ -399,6 +410,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A schedule with `SUN-THU` crashed every node of the last release](bug-sunday-cron-kills-old-nodes.md)
 - [A crash suspect stopped its worker's other queues](bug-suspect-stops-other-queues.md)
 - [A dispatcher that held only crash suspects called for no worker](bug-suspects-call-no-worker.md)
+- [A follower's shrunken log can be too small for what a new leader must commit](bug-tail-outgrows-shrunken-log.md)
 - [After a salvage, every past tick made its job again](bug-ticks-after-salvage.md)
 - [Thousands of ticks a second fall ever further behind](bug-ticks-fall-behind.md)
 - [The simulator wanted a schedule's ticks while dead letters filled the disks](bug-ticks-wait-for-room.md)
@@ -417,6 +429,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Wide damage to the index could be "mended" as one flipped bit](bug-wide-damage-mended-as-one-bit.md)
 - [`work` could not kill a command's children while its payload was unread](bug-work-cannot-kill-large-payload.md)
 - [`work --json` failed good jobs once it could not write its report](bug-work-json-fails-good-jobs.md)
+- [`work` exited on `wrong_cluster` and left its commands running](bug-work-leaves-commands-running.md)
 - [A worker that fails only one of its types keeps getting that type](bug-worker-fails-one-type.md)
 - [Workers that do not fit in dispatch memory take turns of seconds](bug-workers-beyond-memory-take-turns.md)
 - [Workers stayed with a cut-off node](bug-workers-stay-at-cut-off-node.md)

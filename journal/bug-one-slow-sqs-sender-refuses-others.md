@@ -6,4 +6,6 @@
 
 **Fix.** The line is turned away only if no body in it has shown a valid signature for two seconds. Junk that arrives whole does not count, so a caller with no token cannot keep a stalled line alive.
 
+At first [any signed request counted](bug-stalled-line-kept-alive.md).
+
 **Test.** `HttpServerTest.norForOneThatStallsWhileTheLineMoves`.

@@ -3,6 +3,7 @@ package io.tidewater.client;
 import io.tidewater.client.core.Lease;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
@@ -19,6 +20,7 @@ final class Run {
   static final String OVERRAN = "the job ran longer than max_run_ms";
 
   final LeasedJob job;
+  final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final Lease lease;
   private final long madeAtNanos = System.nanoTime();
   private @Nullable Thread thread;

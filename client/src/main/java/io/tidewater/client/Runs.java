@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
@@ -75,6 +76,13 @@ final class Runs implements Subscription.Listener {
   /** Tells every handler to stop, at no cost to its job. */
   void cutShort() {
     runs.values().forEach(run -> run.cut(Run.Cut.SHUTDOWN));
+  }
+
+  /** Completes once the handlers that run now have ended. */
+  CompletableFuture<Boolean> handlersEnded() {
+    return CompletableFuture.allOf(
+            runs.values().stream().map(run -> run.ended).toArray(CompletableFuture<?>[]::new))
+        .thenApply(all -> true);
   }
 
   /** Gives back the jobs of the handlers that took no notice of {@link #cutShort}. */
@@ -168,6 +176,7 @@ final class Runs implements Subscription.Listener {
       run.cut(Run.Cut.SHUTDOWN);
     }
     JobFailure failure = thrown == null ? run.failureOfReturn() : run.failureOf(thrown);
+    run.ended.complete(true);
     engine.run(() -> {
       if (runs.remove(lease) == null) {
         stuck.remove(run);

@@ -139,6 +139,13 @@ public final class Worker implements AutoCloseable {
         .completeOnTimeout(false, TimeUnit.MILLISECONDS.convert(limit), TimeUnit.MILLISECONDS);
   }
 
+  /** A worker that is turned away has lost its leases, and its process may exit once it stops. */
+  private CompletableFuture<Boolean> endHandlers() {
+    runs.cutShort();
+    return runs.handlersEnded()
+        .completeOnTimeout(false, LAST_CHANCE.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
   private void start(Demand demand, Set<Worker> registry) {
     stopped.whenComplete((value, thrown) -> {
       registry.remove(this);
@@ -150,7 +157,11 @@ public final class Worker implements AutoCloseable {
     engine.run(() -> {
       Subscription subscription = runs.subscribe(demand);
       Engine.forward(subscription.ready(), ready);
-      Engine.forward(subscription.stopped(), stopped);
+      subscription
+          .stopped()
+          .handle((value, thrown) -> endHandlers())
+          .thenCompose(ended -> ended)
+          .thenRun(() -> Engine.forward(subscription.stopped(), stopped));
     });
     registry.add(this);
   }

@@ -117,6 +117,18 @@ final class HandlersTest {
   }
 
   @Test
+  void aJobThatIsLostWhileItWaitsForAThreadNeverBegins() throws Exception {
+    String id = enqueue("t");
+    var waiting = new CompletableFuture<Runnable>();
+    worker().lease(Duration.ofMillis(300)).executor(waiting::complete).onAny(ran::add).start();
+    Runnable task = waiting.get();
+    client.admin().cancel(id);
+    Thread.sleep(3_000); // Ten leases, so the worker knows.
+    task.run();
+    assertThat(ran).isEmpty();
+  }
+
+  @Test
   void aWaitForAThreadIsNoPartOfARun() throws Exception {
     Duration limit = Duration.ofSeconds(4);
     client.admin().changePolicy(queue, "late", new PolicyEdit().maxRun(limit));

@@ -119,13 +119,14 @@ public final class Lease {
     awaitsThread = true;
   }
 
-  /** False if it has waited too long, and must not run. Safe on any thread. */
+  /** False if it has waited too long or is lost, and must not run. Safe on any thread. */
   public synchronized boolean begin(long afterMillis) {
-    if (!overran) {
-      awaitsThread = false;
-      waitedMillis = afterMillis;
+    if (overran || lost) {
+      return false;
     }
-    return !overran;
+    awaitsThread = false;
+    waitedMillis = afterMillis;
+    return true;
   }
 
   synchronized boolean awaitsThread() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -265,6 +267,29 @@ class ConformanceTest {
         Api.eventually(() ->
             assertThat(reports)
                 .anyMatch(body -> body.contains("\"b\"") && body.contains("release")));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "node-blocking-handler-expires", withExceptions = AssertionError.class)
+  void aNodeHandlerThatBlocksAtOnceHasToldOfItsStart() throws Exception {
+    String queue = UUID.randomUUID().toString();
+    String job = "{'queue':%s,'type':'t','payload':'block 600000','expires_in_ms':3600000}";
+    api.post("/v1/jobs", "{'jobs':[" + job + "]}", queue).ok();
+    var renewed = new CountDownLatch(1);
+    try (var node = new FaultyProxy(cluster.nodes().getFirst().http())) {
+      node.always(post -> {
+        if (post.body().contains("extend")) {
+          renewed.countDown();
+        }
+        return post.deliver();
+      });
+      try (Program worker = startAt(node.address(), Client.NODE, "work", queue, 1, 600_000, 0)) {
+        Api.eventually(() -> assertThat(worker.said("start")).isNotEmpty());
+        boolean told = renewed.await(2, TimeUnit.SECONDS);
+        worker.process().destroyForcibly();
+        assertThat(told).as("the renewal has left").isTrue();
       }
     }
   }

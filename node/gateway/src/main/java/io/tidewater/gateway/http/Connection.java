@@ -42,7 +42,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final ArrayDeque<Exchange> running = new ArrayDeque<>();
   private @Nullable Exchange reading;
-  private volatile @Nullable Future<?> strangersTimer;
+  private @Nullable Future<?> strangersTimer;
+
+  /** Whether its latest request's body needed the memory that strangers wait for. */
+  private volatile boolean stoodInLine;
+
   private boolean watchingPace;
   private boolean ending;
   private boolean inputEnded;
@@ -181,7 +185,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (stranger) {
       stranger = false;
       server.traffic.strangers.remove(channel);
-      if (strangersTimer != null) {
+      if (stoodInLine) {
         server.traffic.strangers.noteProof();
       }
     }
@@ -281,6 +285,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void run(Exchange exchange) {
     running.add(exchange);
+    stoodInLine = exchange.usedStrangersMemory();
     if (inputEnded) {
       exchange.request.abandon();
     }

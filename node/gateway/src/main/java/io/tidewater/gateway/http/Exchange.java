@@ -225,6 +225,10 @@ final class Exchange {
     return arrivesInPieces && !whole && bodies.hasWaiters();
   }
 
+  boolean usedStrangersMemory() {
+    return arrivesInPieces && bodies.equals(server.traffic.strangersBodies);
+  }
+
   /** Whether its unfinished body could leave memory. A stranger gets no disk space. */
   boolean mayBeSpooled() {
     return arrivesInPieces

@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // Each test starts the server with its own patience.
@@ -143,6 +144,22 @@ class HttpServerTest {
   }
 
   @Test
+  @ExpectedToFail(value = "many-large-batches-kill-node", withExceptions = AssertionError.class)
+  void soDoesItOnceTheTemporaryFilesAreFull() throws Exception {
+    start();
+    for (long bytes : List.of(HttpLimits.SPOOL_BYTES, 1L)) {
+      server.traffic.spooled.new Claim().growTo(bytes, () -> {});
+    }
+    connect().send(post("/enqueue", "{}".repeat(20_000)));
+    calls.take();
+    var _ = threads.submit(() -> connect().send(post("/echo", "x".repeat(12 << 20))));
+    for (int i = 0; i < 2_000; i++) {
+      assertThat(server.traffic.bodiesOf(Route.Kind.OTHER).usedBytes()).isLessThan(9 << 20);
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
   void aHugeBodyWaitsForItsTurnOutsideMemory() throws Exception {
     start();
     connect().send(post("/enqueue", "{}".repeat(20_000)));
@@ -232,6 +249,16 @@ class HttpServerTest {
     for (Future<RawHttp.Reply> reply : replies) {
       assertThat(reply.get().status()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void aSmallSignedRequestDoesNotShowThatTheLineMoves() throws Exception {
+    needsTokens = true;
+    start();
+    String small = post("/echo", "x").replace("Host:", "Signed: valid\r\nHost:");
+    assertThat(connect().send(small).reply().status()).isEqualTo(200);
+    server.traffic.strangers.noteStall();
+    assertThat(server.traffic.strangers.haveStalled()).isTrue();
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
@@ -114,6 +115,25 @@ class RemovedJobTest {
 
     assertThat(cluster.ask(leader, enqueues ? delayedReplacementOf(id) : lookUp))
         .isNotInstanceOf(Refusal.class);
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cancelled-payload-starts-after-plain-enqueue",
+      withExceptions = AssertionError.class)
+  void norOnceAPlainEnqueueHasTakenItsId() {
+    String id = idLedByDispatcher(false);
+    Request cancel = bufferAndPrepare(Removal.CANCEL, id);
+    int leader = shardOf(id).preferredLeader();
+    cutOffDispatcher();
+    cluster.host(leader).connect(_ -> {}).send(cancel);
+    cluster.world.runFor(20);
+    NewJob job = new NewJob(id, SmallCluster.QUEUE, "a", 3_600_000, 0, Map.of(), new byte[1]);
+    var enqueue =
+        new ShardRequest.Enqueue(1, shardOf(id).id(), 78, 1, new long[] {1}, List.of(job));
+
+    assertThat(cluster.ask(leader, enqueue)).isNotInstanceOf(Refusal.class);
     assertNoJobAt(dispatcher);
   }
 
