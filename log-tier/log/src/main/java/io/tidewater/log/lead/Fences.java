@@ -58,6 +58,9 @@ final class Fences {
   /** The latest end that a lease has been allowed since its queue's last review began. */
   private final Map<String, Long> latestEnds = new HashMap<>();
 
+  /** By queue, the last end of the leases that came under a concurrency without a horizon. */
+  private final Map<String, Long> uncoveredEnds = new LinkedHashMap<>();
+
   private long tidiedAtMillis;
 
   Fences(ShardLeader leader, Network network) {
@@ -89,6 +92,11 @@ final class Fences {
       latestEnds.merge(queue, endMillis, Math::max);
     }
     return endMillis <= allowedMillis;
+  }
+
+  /** Has the horizon raised past a lease that is open already, and so cannot wait for that. */
+  void cover(String queue, long endMillis) {
+    uncoveredEnds.merge(queue, endMillis, Math::max);
   }
 
   /**
@@ -138,6 +146,10 @@ final class Fences {
   }
 
   void tick() {
+    uncoveredEnds
+        .entrySet()
+        .removeIf(end ->
+            end.getValue() <= leader.clock.wallMillis() || allows(end.getKey(), end.getValue()));
     if (!wishes.isEmpty()) {
       wishes
           .values()

@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.KeptLeases;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.platform.Network;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Horizon;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,11 @@ final class LeaseCounts {
 
   /** The one that has been idle longest comes first. */
   private final LinkedHashMap<String, Watch> watches = new LinkedHashMap<>();
+
+  /** Which policies had a concurrency, in the map with this version. */
+  private Map<TypeName, Boolean> coveredPolicies = Map.of();
+
+  private long coveredMapVersion = -1;
 
   LeaseCounts(ShardLeader leader, Network network) {
     this.leader = leader;
@@ -120,7 +127,7 @@ final class LeaseCounts {
         watch,
         () ->
             list(
-                queue,
+                name -> name.queue().equals(queue) && isLimited(name),
                 job -> watch.open.put(job.sequence(), job.statusOrInitial().leaseId()),
                 () -> count(issuer, queue, watch)));
   }
@@ -158,14 +165,18 @@ final class LeaseCounts {
     }
   }
 
+  /** Of any type, since a concurrency that was lifted may be set again. */
   private void findLastEnd(String queue, LongConsumer done) {
     long[] last = {0};
     Runnable listed =
         () ->
             done.accept(
                 kept.of(queue).mapToLong(KeptLeases::lastEndMillis).reduce(last[0], Math::max));
-    leader.afterCommit(
-        () -> list(queue, job -> last[0] = Math.max(last[0], job.atMillis()), listed));
+    leader.afterCommit(() ->
+        list(
+            name -> name.queue().equals(queue),
+            job -> last[0] = Math.max(last[0], job.atMillis()),
+            listed));
   }
 
   private Fence fenceOf(String queue, Epoch epoch) {
@@ -183,7 +194,30 @@ final class LeaseCounts {
     });
   }
 
+  boolean isLimited(TypeName name) {
+    return leader.topology().hasConcurrencyLimit(name.queue(), name.type());
+  }
+
+  /**
+   * A new concurrency counts leases that no horizon covers. An earlier leader may have left some.
+   */
+  private void coverNewlyLimited() {
+    ClusterMap map = leader.topology().map();
+    if (map.version() == coveredMapVersion) {
+      return;
+    }
+    coveredMapVersion = map.version();
+    Map<TypeName, Boolean> before = coveredPolicies;
+    coveredPolicies =
+        map.policies().keySet().stream().collect(Collectors.toMap(name -> name, this::isLimited));
+    if (coveredPolicies.containsValue(true) && !coveredPolicies.equals(before)) {
+      Consumer<JobRef> cover = job -> leader.fences.cover(job.name().queue(), job.atMillis());
+      leader.afterCommit(() -> list(this::isLimited, cover, () -> {}));
+    }
+  }
+
   void tick() {
+    coverNewlyLimited();
     while (!watches.isEmpty()
         && leader.clock.monotonicMillis() - watches.firstEntry().getValue().usedAtMillis
             > IDLE_MILLIS) {
@@ -201,14 +235,10 @@ final class LeaseCounts {
     return true;
   }
 
-  /** Visits the queue's jobs that are leased under a concurrency. */
-  private void list(String queue, Consumer<JobRef> visitor, Runnable done) {
-    Map<TypeName, Boolean> limited = new HashMap<>();
-    Predicate<TypeName> counts =
-        name ->
-            name.queue().equals(queue)
-                && limited.computeIfAbsent(
-                    name, _ -> leader.topology().hasConcurrencyLimit(queue, name.type()));
+  /** Visits the leased jobs of some types. */
+  private void list(Predicate<TypeName> types, Consumer<JobRef> visitor, Runnable done) {
+    Map<TypeName, Boolean> tested = new HashMap<>();
+    Predicate<TypeName> counts = name -> tested.computeIfAbsent(name, types::test);
     Consumer<JobRef> note =
         job -> {
           if (job.state() == Status.State.LEASED && counts.test(job.name())) {

@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Status.State;
 import io.tidewater.log.store.resend.RecentOutcomes;
+import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -270,10 +271,14 @@ public final class Settlement {
   private boolean awaitsHorizon(JobRef job, Waiting next) {
     Outcome outcome = next.outcome();
     LeaseToken lease = outcome.lease();
-    if (outcome.action() != Outcome.Action.EXTEND || lease.epoch() == null) {
+    if (outcome.action() != Outcome.Action.EXTEND) {
       return false;
     }
     Status status = job.statusOrInitial();
+    Epoch epoch = lease.epoch();
+    if (epoch == null && !leader.leaseCounts.isLimited(job.name())) {
+      return false;
+    }
     String queue = job.name().queue();
     boolean held = next.source().holds().test(job.sequence());
     boolean worthIt =
@@ -281,7 +286,8 @@ public final class Settlement {
             && (status.state() == State.LEASED
                 ? held || status.atMillis() > leader.clock.wallMillis()
                 : held
-                    && leader.leaseCounts.admits(queue, lease.epoch())
+                    && epoch != null
+                    && leader.leaseCounts.admits(queue, epoch)
                     && leader.clock.monotonicMillis() - next.sinceMillis() < START_WAIT_MILLIS);
     if (!worthIt || leader.fences.allows(queue, endOf(job, outcome))) {
       return false;
@@ -414,6 +420,9 @@ public final class Settlement {
                 && leader.fences.allows(queue, endsAt)
                 && !leader.expiry().isOverdue(job))) {
           return false;
+        }
+        if (lease.epoch() == null && leader.leaseCounts.isLimited(job.name())) {
+          leader.fences.cover(queue, endsAt);
         }
         Status leased =
             Versions.beforeRecording(lease, job)

@@ -3,6 +3,7 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits on seven nodes, while some shard has no majority. */
 final class SilentShardLimitTest {
@@ -163,9 +165,12 @@ final class SilentShardLimitTest {
     return traffic.startMillis.size() - before;
   }
 
-  @Test
-  void aShardThatIsCutOffKeepsItsSlotUntilItsLeaseEndsAndCannotRenewIt() {
-    limit(SmallCluster.QUEUE, "a", 1);
+  @ParameterizedTest(name = "limited from the start: {0}")
+  @ValueSource(booleans = {true, false})
+  void aShardThatIsCutOffKeepsItsSlotUntilItsLeaseEndsAndCannotRenewIt(boolean fromTheStart) {
+    if (fromTheStart) {
+      limit(SmallCluster.QUEUE, "a", 1);
+    }
     int dispatcher = topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
     String id =
         ids().stream()
@@ -177,6 +182,9 @@ final class SilentShardLimitTest {
     LeaseToken lease = cluster.lease(0).getFirst();
     long endMillis = cluster.world.nowMillis() + 100_000;
     assertThat(cluster.tellDispatcher(extension(lease, 100_000))).isEqualTo(Outcome.Status.OK);
+    if (!fromTheStart) {
+      limit(SmallCluster.QUEUE, "a", 1);
+    }
     ids().forEach(cluster::enqueue);
 
     List<Integer> side = shard.replicas().subList(0, 2);
@@ -226,13 +234,103 @@ final class SilentShardLimitTest {
     }
     cluster.world.runFor(40_000);
     ids().forEach(cluster::enqueue);
-    // The issuer and the dispatcher forget the lease too.
+    forgetAndSilence("long");
+
+    assertNextStartFollows(endMillis);
+  }
+
+  @Test
+  void soDoesOneWhoseLimitWasLiftedForAWhile() {
+    limit(SmallCluster.QUEUE, "a", 1);
+    String id = idAwayFromControl();
+    cluster.enqueue(id);
+    long endMillis = extendFar(cluster.lease(0).getFirst());
+    var lift = new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.CONCURRENCY));
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(SmallCluster.QUEUE, "a"), lift));
+    cluster.world.runFor(40_000);
+    assertThat(topology().hasConcurrencyLimit(SmallCluster.QUEUE, "a")).isFalse();
+    ids().forEach(cluster::enqueue);
+    forgetAndSilence(id);
+    limit(SmallCluster.QUEUE, "a", 1);
+
+    assertNextStartFollows(endMillis);
+  }
+
+  @ParameterizedTest(name = "extended under the limit: {0}")
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatBeganBeforeItsLimit(boolean extendedLater) {
+    String id = idAwayFromControl();
+    cluster.enqueue(id);
+    LeaseToken lease = cluster.lease(0).getFirst();
+    long endMillis = extendedLater ? 0 : extendFar(lease);
+    limit(SmallCluster.QUEUE, "a", 1);
+    endMillis = extendedLater ? extendFar(lease) : endMillis;
+    cluster.world.runFor(2_000);
+    // No job has waited for the limit, so no dispatcher has asked for a count.
+    loseShardOf(id);
+    enqueueWhereShardsAreUp();
+
+    assertNextStartFollows(endMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "limit-set-while-a-shard-is-silent",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseShardWasSilentBeforeItsLimit() {
+    String id = idAwayFromControl();
+    cluster.enqueue(id);
+    long endMillis = extendFar(cluster.lease(0).getFirst());
+    ids().forEach(cluster::enqueue);
+    forgetAndSilence(id);
+    limit(SmallCluster.QUEUE, "a", 1);
+
+    assertNextStartFollows(endMillis);
+  }
+
+  /** Policies can still be set once its shard is lost. */
+  private String idAwayFromControl() {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "long" + i)
+        .filter(id -> {
+          List<Integer> lost = shardOf(id).replicas().subList(0, 2);
+          return !lost.contains(1) && !topology().map().controlNodes().containsAll(lost);
+        })
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the lease's new end. */
+  private long extendFar(LeaseToken lease) {
+    long endMillis = cluster.world.nowMillis() + 200_000;
+    assertThat(cluster.tellDispatcher(extension(lease, 200_000))).isEqualTo(Outcome.Status.OK);
+    return endMillis;
+  }
+
+  /** The issuer and the dispatcher forget the lease too. */
+  private void forgetAndSilence(String id) {
     cluster.hosts.forEach(Host::crash);
     cluster.hosts.forEach(Host::start);
     cluster.world.runFor(5_000);
-    shardOf("long").replicas().subList(0, 2).forEach(node -> cluster.host(node).powerLoss());
-    cluster.world.runFor(10_000);
+    loseShardOf(id);
+  }
 
+  private void loseShardOf(String id) {
+    shardOf(id).replicas().subList(0, 2).forEach(node -> cluster.host(node).powerLoss());
+    cluster.world.runFor(10_000);
+  }
+
+  private void enqueueWhereShardsAreUp() {
+    assertThat(ids().stream().filter(this::hasMajority).map(cluster::enqueue))
+        .isNotEmpty()
+        .containsOnly(EnqueueResult.Status.SAVED);
+  }
+
+  private boolean hasMajority(String id) {
+    return shardOf(id).replicas().stream().filter(node -> cluster.host(node).isUp()).count() > 1;
+  }
+
+  private void assertNextStartFollows(long endMillis) {
     while (cluster.lease(0).isEmpty()) {
       assertThat(cluster.world.nowMillis()).isLessThan(endMillis + 30_000);
     }

@@ -1,0 +1,15 @@
+# A concurrency that is set while a shard is silent does not count that shard's leases
+
+**Open.** It is what remains of [silent-shard-forgets-late-limited-lease](bug-silent-shard-forgets-late-limited-lease.md), and was found while fixing that.
+
+**How it shows.** A job is leased with no concurrency, its shard loses its majority, and a concurrency of 1 is set. A second job starts while the first lease is open.
+By the code, the same holds if the shard falls silent just after the limit is set, before most shards have logged a horizon for the lease.
+
+**Cause.** No other shard knows of the lease, so no horizon covers it, and the silent shard counts as empty.
+
+**What was tried.** A shard now asks for a horizon as soon as it learns of the limit, which a silent one cannot do. Two ways to close the rest were considered, and neither was built:
+
+- Keep a horizon for every lease. Then unlimited jobs would depend on other shards.
+- Give out no slot until every shard has been counted once since the limit was set. That needs a stored record of that count, and a new limit would stop its jobs for as long as any shard is silent.
+
+**Test.** `SilentShardLimitTest.soDoesOneWhoseShardWasSilentBeforeItsLimit`, expected to fail.
