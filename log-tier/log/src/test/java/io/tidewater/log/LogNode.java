@@ -11,6 +11,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A node with only consensus and the log tier, whose relay takes nothing. */
+/** A node with only consensus and the log tier. Its relay takes nothing, and it has no issuer. */
 final class LogNode implements Program {
   static final long MEMORY_BYTES = 200_000;
 
@@ -53,7 +54,7 @@ final class LogNode implements Program {
   public void receive(int from, Message message) {
     if (message instanceof LogMessage logMessage) {
       log.receive(from, logMessage);
-    } else {
+    } else if (!(message instanceof LimitMessage.HorizonWanted)) {
       consensus.receive(from, (ConsensusMessage) message);
     }
   }
