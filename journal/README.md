@@ -251,6 +251,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A late purge removed jobs that were saved after it had returned](bug-late-purge-deletes-new-jobs.md)
 - [A late copy of a resume undid a later, confirmed pause](bug-late-resume-undoes-pause.md)
 - [The launcher changed variables of the commands that `work` ran](bug-launcher-changes-variables.md)
+- [A concurrency that is set while a shard is silent does not count that shard's leases](bug-limit-set-while-a-shard-is-silent.md)
 - [Thousands of leases under a concurrency stop other queues](bug-limited-leases-fill-dispatcher.md)
 - [Limited jobs stop while half of the hashes have no majority](bug-limits-need-most-shards.md)
 - [Listings that ran at the same time ran the node out of heap](bug-listings-kill-node.md)
@@ -367,6 +368,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Short-lived Node.js or Python clients ran the nodes out of heap](bug-short-lived-clients-kill-nodes.md)
 - [A log that had shrunk for a full disk waited for ever for a commit](bug-shrunken-log-keeps-its-tail.md)
 - [A good job was charged when its worker died with its connection open](bug-silent-crash-kills-good-job.md)
+- [A lease that began before its concurrency was not counted once its shard was silent](bug-silent-shard-forgets-late-limited-lease.md)
 - [A slot was lost if its job ended while the subscription was connecting](bug-slot-leaks-while-connecting.md)
 - [A slow answer set a right clock back, and a retry ran early](bug-slow-answer-sets-clock-back.md)
 - [One slow HTTP producer stopped every other enqueue at its node](bug-slow-producer-stops-http.md)
