@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
+import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Platform;
 import io.tidewater.platform.SetAside;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -47,6 +51,43 @@ class BallastTest {
 
     assertThat(disk.list("damaged/1/wal")).isEqualTo(disk.list("wal"));
     assertThat(host.drive().peakBytes()).isLessThanOrEqualTo(4_000_000);
+  }
+
+  @Test
+  void itPaysForTheFolderThatADamagedLogIsMovedTo() throws IOException {
+    Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
+    Drive drive = host.drive();
+    Platform node = host.program().ballast.platform();
+    Platform bare =
+        new Platform(
+            node.self(),
+            node.clock(),
+            node.random(),
+            node.network(),
+            node.background(),
+            needingABlockToMoveAFolder(drive),
+            node.index());
+    Disk disk = new Ballast(bare, 4_000_000).platform().disk();
+    drive.open("copying/log-only").close();
+    drive.setCapacityBytes(drive.usedBytes());
+
+    disk.moveFolder("copying", "damaged/1");
+
+    assertThat(disk.list("damaged/1")).containsExactly("log-only");
+    assertThat(drive.usableBytes()).isZero();
+  }
+
+  /** As on ext4. A simulated folder takes no room. */
+  private static Disk needingABlockToMoveAFolder(Drive drive) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("moveFolder") && drive.usableBytes() < DiskFile.BLOCK_BYTES) {
+            throw new DiskFullException("no room for a folder");
+          }
+          return method.invoke(drive, arguments);
+        };
+    return (Disk)
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
   }
 
   @ParameterizedTest(name = "{0} bytes, with a hole of {1}")

@@ -65,7 +65,8 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
 
   @Override
   public void moveFolder(String from, String to) throws IOException {
-    disk.moveFolder(from, to);
+    // The folder that it moves into may be new.
+    ballast.back(0, () -> disk.moveFolder(from, to));
   }
 
   @Override

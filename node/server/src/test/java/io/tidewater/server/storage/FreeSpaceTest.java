@@ -12,6 +12,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FreeSpaceTest {
   private static final long OTHER_TYPE = 0x9123683EL;
@@ -22,6 +23,15 @@ class FreeSpaceTest {
         .isEqualTo(1_000 * 4_096);
     assertThat(FreeSpace.usableBytes(fullButForReserve(FreeSpace.EXT_TYPE), false)).isZero();
     assertThat(FreeSpace.usableBytes(fullButForReserve(OTHER_TYPE), true)).isZero();
+  }
+
+  /** The figures are those of a real ext4 of 500 MB, which root had filled. */
+  @Test
+  @ExpectedToFail(value = "small-ext4-seems-to-have-room", withExceptions = AssertionError.class)
+  void aSmallExtThatIsFullHasNoRoomForRoot() {
+    var system =
+        new Libc.FileSystem(FreeSpace.EXT_TYPE, 4_096, 115_704, 2_560, 0, 128_000, 127_986);
+    assertThat(FreeSpace.usableBytes(system, true)).isZero();
   }
 
   private static Libc.FileSystem fullButForReserve(long type) {
