@@ -161,6 +161,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A backup missed messages that moved to their dead-letter queue](bug-backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
 - [Most mistakes in a node's settings exited 1, which systemd retries for ever](bug-bad-settings-restart-for-ever.md)
+- [On an ext4 with no free block, a node with a damaged log did not start](bug-ballast-pays-for-no-folder.md)
 - [One sender's enqueues of an ID swapped at a split](bug-batch-out-of-order-after-split.md)
 - [A good job waits behind the held jobs of a failing type](bug-breaker-holds-good-jobs.md)
 - [After `accept-risk`, a parent could call off a child that had taken over](bug-call-off-drops-serving-child.md)
@@ -345,6 +346,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A restored rerun started an hour early](bug-restore-runs-rerun-early.md)
 - [After a restore, a begun job's newer payload did not expire](bug-restored-begun-job-never-expires.md)
 - [A purge that started from a dry run's cursor left no audit line](bug-resumed-purge-not-audited.md)
+- [Retries stop all calls on a file system that only the node's own jobs have filled](bug-retries-fill-small-file-system.md)
 - [A dry run of `retry-now` counted too many](bug-retry-now-dry-run-counts-too-many.md)
 - [`retry-now` ended the snooze of a job that had once failed](bug-retry-now-ends-snooze.md)
 - [`retry-now` misjudged a job whose payload had been replaced](bug-retry-now-misjudges-replaced-job.md)
@@ -375,6 +377,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A slow rate charges a start that no job used](bug-slow-rate-counts-unused-start.md)
 - [Slow types delay healthy ones where they outnumber the slots](bug-slow-types-outnumber-slots.md)
 - [A valid 1 MiB job stopped a node whose file system was small](bug-small-disk-large-job.md)
+- [As root on a small, full ext4, a node that has lost its index does not start](bug-small-ext4-seems-to-have-room.md)
 - [A node crashed at every start after its memory was lowered](bug-smaller-memory-crash-loop.md)
 - [A node over a lowered quota gave up its ballast, and a full disk then stopped the drain](bug-smaller-quota-drops-ballast.md)
 - [After the quota was lowered, enqueues never resumed](bug-smaller-quota-never-resumes.md)

@@ -2,7 +2,7 @@
 
 **Open. Found by** an independent, model-run attempt to break the fixes for full disks. One node with a quota of 400 MB on an ext4 of 200 MB took jobs of 20 bytes until it refused one. Each was to fail three times. After about two failures a job, no outcome was confirmed, and a restart did not always help. 5226a23d drains, so this is a regression.
 
-**Cause.** Probably cf8f79bb, which holds the room for statuses as ballast, where RocksDB cannot compact in it. One run each, on 7bfa306c:
+**Cause.** The index runs out of room to compact in. Which commit brought that is not known. One run each, on 7bfa306c:
 
 | Change | Jobs | Free at the refusal | Result |
 |---|---|---|---|
@@ -10,8 +10,7 @@
 | aab31000 reverted | 285,000 | 23 MB | Stops; a restart cures it |
 | 9d6e8451 reverted | 349,000 | 22 MB | Stops; a restart does not cure it |
 
-The finder's one run of 9d6e8451 itself stalled too, which is not explained.
-
-**Not fixed.** Passing 0 as the need to `StatusRoom.follow`, as in the first row, brings back [an older bug](bug-statuses-need-free-room.md). Lending the ballast to a compaction was [tried before](bug-full-index-keeps-old-rows.md).
+**Wrong guess.** That cf8f79bb, which holds the room for statuses as ballast, was the cause. With it reverted, one run stopped all the same, with an index of 107 MB. So did the finder's one run of 9d6e8451, which precedes it.
+The revert was dropped, as it brings back [an older bug](bug-statuses-need-free-room.md). Lending the ballast to a compaction was [tried before](bug-full-index-keeps-old-rows.md).
 
 **Test.** None of its own, as the simulated index does not compact. `RocksIndexTest.rowsThatChangeAgainAndAgainOnAFullDiskTakeBoundedRoom` shows the growth.

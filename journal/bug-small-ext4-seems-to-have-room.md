@@ -6,4 +6,4 @@
 
 **Not tried,** for lack of time: freeing more of the ballast after a write has really failed, which would not depend on the estimate.
 
-**Test.** None yet. With those figures and 2,560 free blocks, `FreeSpace.usableBytes` should be zero for root.
+**Test.** `FreeSpaceTest.aSmallExtThatIsFullHasNoRoomForRoot`, expected to fail.
