@@ -385,6 +385,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A few snoozes backed a healthy type off](bug-snoozes-back-off-type.md)
 - [Two new nodes that died during a split could not be removed](bug-split-child-lost-blocks-removal.md)
 - [After `accept-risk` and a split, a node that returned brought back finished jobs](bug-split-defeats-survival.md)
+- [Jobs saved after `accept-risk` are lost if their shard was splitting](bug-split-misses-jobs-after-loss.md)
 - [A split never ended while a few delayed jobs failed](bug-split-with-retries.md)
 - [A split that ended without a control majority stopped its range](bug-split-without-control.md)
 - [A burst of signed SQS sends was refused on a healthy cluster](bug-sqs-burst-refused-for-memory.md)
