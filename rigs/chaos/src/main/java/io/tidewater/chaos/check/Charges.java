@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -69,7 +70,8 @@ record Charges(History history, Verdict verdict, Faults faults) {
           suspects.put(run, new Suspect(run, job, losses));
         }
         boolean spared =
-            losses.most < SHARED_LOSSES_MAX && (wasLostInCompany(run) || wasLostBesideOlder(run));
+            losses.most < SHARED_LOSSES_MAX
+                && (wasLostInCompany(run) || wasLostBesideOlder(job, run));
         if (!isLast) {
           int cost = job.runs.get(i + 1).delivery().attempt() - run.delivery().attempt();
           checkCost(id, run, spared, losses, cost);
@@ -208,17 +210,39 @@ record Charges(History history, Verdict verdict, Faults faults) {
                     && faults.isCalm(other.delivery().start(), other.delivery().end()));
   }
 
-  /** Whether another lease at its address had surely been out for long when this one expired. */
-  private boolean wasLostBesideOlder(Run run) {
-    return expired(run)
-        && run.delivery().via() != Via.SQS
-        && history.company.near(run).stream()
-            .anyMatch(other ->
-                isUnreportedAtEndOf(other, run)
-                    && other.delivery().dispatcher() == run.delivery().dispatcher()
-                    && other.delivery().end() + silenceFor(run) < faults.deadline(run, false)
-                    && faults.deadline(other, false) > run.endsBy() + NOTICED_WITHIN
-                    && faults.isCalm(other.delivery().start(), other.delivery().end()));
+  /** Each lease at its address that stays open spares a job once. Is one surely left? */
+  private boolean wasLostBesideOlder(Job job, Run run) {
+    if (!expired(run) || run.delivery().via() == Via.SQS) {
+      return false;
+    }
+    List<Long> starts =
+        history.company.near(run).stream()
+            .filter(other -> wasSurelyOutAtEndOf(other, run))
+            .map(other -> other.delivery().start())
+            .toList();
+    return starts.stream()
+        .anyMatch(since ->
+            faults.isCalm(since, run.delivery().end())
+                && starts.stream().filter(start -> start >= since).count()
+                    > earlierLossesThere(job, run, since));
+  }
+
+  private boolean wasSurelyOutAtEndOf(Run other, Run run) {
+    return isUnreportedAtEndOf(other, run)
+        && other.delivery().dispatcher() == run.delivery().dispatcher()
+        && other.delivery().end() + silenceFor(run) < faults.deadline(run, false)
+        && faults.deadline(other, false) > run.endsBy() + NOTICED_WITHIN
+        && faults.isCalm(other.delivery().start(), other.delivery().end());
+  }
+
+  /** The job's losses at this run's address that may have been judged since that time. */
+  private long earlierLossesThere(Job job, Run run, long since) {
+    List<Run> near = history.company.near(run);
+    return IntStream.range(0, job.runs.indexOf(run))
+        .filter(i -> job.runs.get(i + 1).delivery().end() >= since)
+        .mapToObj(job.runs::get)
+        .filter(earlier -> expired(earlier) && near.contains(earlier))
+        .count();
   }
 
   /** At an address, only a lease that has been out for this long is company. */

@@ -244,6 +244,18 @@ final class FeatureCases {
               s.finish(job, 1, 9_000);
             }),
         new Case(
+            CRASH_ISOLATION,
+            "a long lease at the same address does not spare a job even once",
+            s -> hangBesideLongLeases(s, s.pick(1, 0), List.of(20L))),
+        new Case(
+            CRASH_ISOLATION,
+            "two long leases spare a job only once",
+            s -> hangBesideLongLeases(s, 1, s.pick(List.of(20L), List.of(20L, 30L)))),
+        new Case(
+            CRASH_ISOLATION,
+            "a long lease that began after a job's loss does not spare its next",
+            s -> hangBesideLongLeases(s, 1, s.pick(List.of(20L), List.of(20L, 9_500L)))),
+        new Case(
             ATTEMPTS,
             "a hand-back through SQS kills a job",
             s -> {
@@ -510,6 +522,21 @@ final class FeatureCases {
 
   private static Copy garbledIfBroken(Story s, Copy job) {
     return new Copy(job.id(), job.key(), job.send(), s.pick(job.digest(), -1L));
+  }
+
+  /** A job is lost twice beside leases from those times on, and spared so often. */
+  private static void hangBesideLongLeases(Story s, int timesSpared, List<Long> starts) {
+    for (long start : starts) {
+      long other = s.lease(s.saved("long" + start, 0), 1, start);
+      for (long time = start + 4_000; time < 18_000; time += 4_000) {
+        s.report(other, Action.EXTEND, time, Status.OK);
+      }
+      s.report(other, Action.COMPLETE, 18_500, Status.OK);
+    }
+    Copy job = s.saved("a", 0);
+    s.lease(job, 1, 500);
+    s.lease(job, 2 - timesSpared, 9_000);
+    s.finish(job, 2, 18_000);
   }
 
   /** Two jobs whose first leases meet a stall, which is over and settled by that time. */
