@@ -66,7 +66,8 @@ final class Compression {
         plain,
         0,
         job.expiresInMillis(),
-        job.version());
+        job.version(),
+        job.redrivenFromMillis());
   }
 
   /** A payload that does not expand is shown as it is stored, so that its job can be looked at. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresInMillis it dies if it has not started so long after it fell due; null leaves that
  *     to the policy
  * @param version null, or this took the place of the job's first payload, and has this number
+ * @param redrivenFromMillis when its payload was first enqueued, if it has been redriven since
  */
 public record Job(
     String id,
@@ -23,7 +24,8 @@ public record Job(
     byte[] payload,
     int plainBytes,
     @Extension(86) @Nullable Long expiresInMillis,
-    @Extension(87) @Nullable Long version) {
+    @Extension(87) @Nullable Long version,
+    @Extension(value = 315, advisory = true) @Nullable Long redrivenFromMillis) {
   /** A job with no options. */
   public Job(
       String id,
@@ -34,7 +36,18 @@ public record Job(
       Map<String, String> headers,
       byte[] payload,
       int plainBytes) {
-    this(id, queue, type, enqueuedAtMillis, dueAtMillis, headers, payload, plainBytes, null, null);
+    this(
+        id,
+        queue,
+        type,
+        enqueuedAtMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        null,
+        null,
+        null);
   }
 
   /** A job whose payload is not compressed. */
@@ -61,6 +74,7 @@ public record Job(
         job.payload(),
         job.plainBytes(),
         job.expiresInMillis() == 0 ? null : job.expiresInMillis(),
+        null,
         null);
   }
 
@@ -75,13 +89,44 @@ public record Job(
         payload,
         plainBytes,
         expiresInMillis,
-        number);
+        number,
+        redrivenFromMillis);
+  }
+
+  public Job redrivenFrom(@Nullable Long millis) {
+    return new Job(
+        id,
+        queue,
+        type,
+        enqueuedAtMillis,
+        dueAtMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        version,
+        millis);
+  }
+
+  /** With the ID, this tells a payload from all others, however often it is redriven. */
+  public long originMillis() {
+    return redrivenFromMillis != null ? redrivenFromMillis : enqueuedAtMillis;
   }
 
   /** The same job, enqueued again and due at once. */
   public Job enqueuedAt(long nowMillis) {
     return new Job(
-        id, queue, type, nowMillis, nowMillis, headers, payload, plainBytes, expiresInMillis, null);
+        id,
+        queue,
+        type,
+        nowMillis,
+        nowMillis,
+        headers,
+        payload,
+        plainBytes,
+        expiresInMillis,
+        null,
+        null);
   }
 
   /** What the job counts for against credit and memory bounds, bookkeeping included. */

@@ -10,6 +10,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.message.Refusal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,45 @@ class MergeTest {
     assertThat(target.contents()).containsExactlyInAnyOrder("earlier DEAD", "later WAITING");
     assertThat(target.sweep(Operation.LIST_DEAD, ALL).getFirst().lastError())
         .contains("a later job with this ID");
+  }
+
+  private static void killAndRedrive(ShardUser user) {
+    user.run("doc", Action.FAIL_PERMANENTLY);
+    user.sweep(Operation.REDRIVE, ALL);
+  }
+
+  @ParameterizedTest(name = "salvaged: {0}, the later comes first: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aJobIsOneJobHoweverOftenItIsRedriven(boolean salvaged, boolean laterFirst) {
+    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
+    List<JobView> stages = new ArrayList<>();
+    source.enqueue("doc", "only");
+    stages.addAll(List.of(backUp()));
+    killAndRedrive(source);
+    source.run("doc", Action.FAIL_PERMANENTLY);
+    stages.addAll(List.of(backUp()));
+    source.sweep(Operation.REDRIVE, ALL);
+    killAndRedrive(source);
+    stages.addAll(List.of(backUp()));
+
+    bring(salvaged, (laterFirst ? stages.reversed() : stages).toArray(JobView[]::new));
+
+    assertThat(target.contents()).containsExactly("only WAITING");
+  }
+
+  @Test
+  void aRedrivenJobTakesThePlaceOfNoOtherPayload() {
+    List.of(source, target).forEach(user -> user.cluster.setFormat(4));
+    source.enqueue("doc", "first");
+    bring(false, backUp());
+    waitASecond(target);
+    target.edit("doc", "edited", 0);
+    source.cluster.world.runFor(10_000);
+    killAndRedrive(source);
+
+    bring(false, backUp());
+
+    assertThat(target.contents()).containsExactlyInAnyOrder("edited DEAD", "first WAITING");
   }
 
   @ParameterizedTest(name = "replaced: {0}")

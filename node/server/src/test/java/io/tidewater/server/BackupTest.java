@@ -43,7 +43,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class BackupTest {
@@ -125,7 +124,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail(value = "backup-doubles-redriven-job", withExceptions = AssertionError.class)
   void aJobThatDiesAndIsRedrivenDuringTheBackupComesBackOnce() throws Exception {
     try (DatedNode old = start("old");
         DatedNode fresh = start("fresh")) {

@@ -5,14 +5,16 @@ import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.entry.Status.State;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fits a restored job in among the records with its ID. A job is known by when it was enqueued. It
  * is left out only if it is here already, and of two that would both run, the earlier becomes a
- * dead letter.
+ * dead letter. A redriven job takes the place of what it was before.
  */
 final class Merger {
   private final ShardLeader leader;
@@ -27,8 +29,44 @@ final class Merger {
     proposals = leader.proposals;
   }
 
-  void take(JobView view, List<JobRef> sameId) {
+  /**
+   * @param origins by number, the {@link Job#originMillis} of the records that may be redriven
+   */
+  void take(JobView view, List<JobRef> sameId, Map<Long, Long> origins) {
     Job job = view.job();
+    if (view.state() == JobView.State.REMEMBERED) {
+      fitIn(view, sameId);
+      return;
+    }
+    List<JobRef> others = new ArrayList<>();
+    List<JobRef> former = new ArrayList<>();
+    for (JobRef record : sameId) {
+      if (record.enqueuedAtMillis() > job.enqueuedAtMillis()
+          && hasPayloadOf(job, record, origins)) {
+        return;
+      }
+      JobRef newest = CurrentJob.among(proposals, record, sameId).newest();
+      boolean isFormer =
+          !record.statusOrInitial().isPayload()
+              && newest != null
+              && newest.enqueuedAtMillis() < job.enqueuedAtMillis()
+              && hasPayloadOf(job, newest, origins);
+      (isFormer ? former : others).add(record);
+    }
+    fitIn(view, others);
+    for (JobRef record : former) {
+      leader.leaseCounts.kept.keep(record);
+      proposals.finish(record);
+    }
+  }
+
+  private static boolean hasPayloadOf(Job job, JobRef record, Map<Long, Long> origins) {
+    return !record.isStandIn()
+        && origins.getOrDefault(record.sequence(), record.enqueuedAtMillis()) == job.originMillis();
+  }
+
+  private void fitIn(JobView view, List<JobRef> sameId) {
+    Job job = leader.topology().map().hasFormat(4) ? view.job() : view.job().redrivenFrom(null);
     Status status = statusOf(view);
     long time = job.enqueuedAtMillis();
     List<CurrentJob> here =

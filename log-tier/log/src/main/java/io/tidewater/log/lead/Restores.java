@@ -6,6 +6,7 @@ import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.entry.Status;
@@ -19,7 +20,9 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest.Restore;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,10 +31,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes requests with jobs from a backup or from salvaged files. */
 final class Restores {
+  /** An ID may have any number of dead letters, and each that is read takes memory. */
+  private static final int REDRIVEN_READS_MAX = 4;
+
+  /** More than two records of one payload differ in length. */
+  private static final int REDRIVEN_BYTES_MAX = 64;
+
   private final ShardLeader leader;
   private final Proposals proposals;
   private final Merger merger;
   private final LogMessage.@Nullable History history;
+  private final Map<Long, Long> origins = new HashMap<>();
 
   Restores(ShardLeader leader, @Nullable SalvagerLink salvager) {
     merger = new Merger(leader, salvager != null);
@@ -64,21 +74,38 @@ final class Restores {
             decide.accept(matches);
           } else {
             // Only a read shows damage, and the job that is left out may be the last whole copy.
-            leader.reads.loadRecords(twins, _ -> leader.reads.findIds(ids, decide));
+            leader.reads.load(
+                twins,
+                loaded -> {
+                  loaded.forEach((sequence, job) -> origins.put(sequence, job.originMillis()));
+                  leader.reads.findIds(ids, decide);
+                });
           }
         });
   }
 
-  /** The records here that the request's jobs may be left out for. */
+  /** The records here that the request's jobs may be left out for, or take the place of. */
   private static Set<JobRef> twinsOf(Restore request, List<ScopedId> ids, IdMatches matches) {
     Set<JobRef> twins = new TreeSet<>(Comparator.comparingLong(JobRef::sequence));
     for (int i = 0; i < ids.size(); i++) {
-      long time = request.jobs().get(i).job().enqueuedAtMillis();
-      matches.of(ids.get(i)).stream()
-          .filter(record -> record.enqueuedAtMillis() == time)
+      Job job = request.jobs().get(i).job();
+      List<JobRef> sameId = matches.of(ids.get(i));
+      sameId.stream()
+          .filter(record -> record.enqueuedAtMillis() == job.enqueuedAtMillis())
+          .forEach(twins::add);
+      sameId.stream()
+          .filter(record -> mayBeRedriven(job, record))
+          .sorted(Comparator.comparingLong(JobRef::enqueuedAtMillis).reversed())
+          .limit(REDRIVEN_READS_MAX)
           .forEach(twins::add);
     }
     return twins;
+  }
+
+  private static boolean mayBeRedriven(Job job, JobRef record) {
+    return record.enqueuedAtMillis() > job.originMillis()
+        && !record.isStandIn()
+        && Math.abs(record.length() - JobRecords.lengthOf(job)) <= REDRIVEN_BYTES_MAX;
   }
 
   private @Nullable String problemOf(JobView view) {
@@ -191,14 +218,14 @@ final class Restores {
     }
     List<JobRef> sameId = new ArrayList<>(proposals.withId(id, matches.of(id)));
     if (ruin == null) {
-      merger.take(view, sameId);
+      merger.take(view, sameId, origins);
     } else if (ruin.statusOrInitial().isPayload()) {
       sameId.addAll(proposals.withId(id, damaged));
       mendPayload(view.job(), ruin, sameId);
     } else {
       proposals.finish(ruin);
       sameId.removeIf(record -> record.sequence() == ruin.sequence());
-      merger.take(view, sameId);
+      merger.take(view, sameId, origins);
     }
     proposals.mark(
         new Changes.Mark(request.sender(), Math.max(0, request.floor()), 0, new long[] {serial}));

@@ -416,7 +416,9 @@ final class Sweeps {
                     Stream.concat(jobsWithId.of(id).stream(), jobsWithId.damagedWith(id).stream())
                         .toList());
             if (canRedrive(chosen.get(i), sameId) && redriven.add(id) && !request.dryRun()) {
-              proposals.replace(chosen.get(i), job.enqueuedAt(leader.clock.wallMillis()));
+              Long origin = leader.topology().map().hasFormat(4) ? job.originMillis() : null;
+              proposals.replace(
+                  chosen.get(i), job.enqueuedAt(leader.clock.wallMillis()).redrivenFrom(origin));
               leader.idHolders.forgetStandIns(sameId);
               resends.count(request.attempt(), 1);
             }
