@@ -63,6 +63,15 @@ class MoveTest {
   }
 
   @Test
+  void anotherClustersLeaseMovesNoJobThatHasItsKey() {
+    user.enqueue("doc", "x");
+    var foreign = new LeaseToken(user.show("doc").key(), 1, 1, 1, 0, null, null, 12_345);
+
+    assertThat(((ShardReply.Page) move("doc", foreign)).count()).isZero();
+    assertThat(queues()).containsExactly("q");
+  }
+
+  @Test
   void twoMovesAtOnceMakeOneCopy() {
     user.enqueue("doc", "x");
 

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class BackupTest {
@@ -295,9 +296,20 @@ class BackupTest {
   @ValueSource(strings = {"a", "b"})
   void aMessageThatMovesRoundALoopOfQueuesDuringTheBackupIsNotMissed(String first)
       throws Exception {
-    try (DatedNode old = start("old");
+    checkBackupOfALoop(start("old"), first);
+  }
+
+  @Test
+  @ExpectedToFail(value = "reruns-below-format-4", withExceptions = AssertionError.class)
+  void norIsOneThatMovesInTwoSteps() throws Exception {
+    checkBackupOfALoop(startSample(), "b");
+  }
+
+  private static void checkBackupOfALoop(DatedNode old, String first) throws Exception {
+    try (old;
         HttpClient http = HttpClient.newHttpClient()) {
       Tidewater client = old.client();
+      long earlier = client.admin().backups().write(new ByteArrayOutputStream(), _ -> {}).jobs();
       redrive(client, "a", "b");
       redrive(client, "b", "a");
       enqueue(client, 5_000, _ -> JobRequest.of("t", "").queue("ahead"));
@@ -309,7 +321,7 @@ class BackupTest {
               .backups()
               .write(new ByteArrayOutputStream(), _ -> receiveUntilItMoves(old, http));
 
-      assertThat(summary.jobs()).isEqualTo(5_001);
+      assertThat(summary.jobs()).isEqualTo(earlier + 5_001);
     }
   }
 
@@ -454,6 +466,46 @@ class BackupTest {
       restore(fresh, whole, true);
 
       assertThat(after.stats(false).unfinished()).isEqualTo(14_000);
+    }
+  }
+
+  /** Gives the whole backup, whose jobs are of the queue "late". */
+  private byte[] restorePartlyInto(DatedNode node) throws Exception {
+    try (DatedNode old = start("old")) {
+      enqueue(old.client(), 14_000, i -> JobRequest.of("t", "").queue("late").id("j" + i));
+      byte[] whole = backUp(old);
+      assertThatThrownBy(() -> restore(node, Arrays.copyOf(whole, whole.length * 3 / 4), true))
+          .hasMessageContaining("cut short");
+      return whole;
+    }
+  }
+
+  @Test
+  void andThoseThatWerePurgedBeforeTheFormatWasRaised() throws Exception {
+    try (DatedNode upgraded = startSample()) {
+      Admin admin = upgraded.client().admin();
+      admin.raiseFormat(3);
+      byte[] whole = restorePartlyInto(upgraded);
+      assertThat(admin.purge(Selections.queue("late")).run()).isPositive();
+      admin.raiseFormat(4);
+
+      restore(upgraded, whole, true);
+
+      assertThat(admin.purge(Selections.queue("late")).run()).isEqualTo(14_000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "reruns-below-format-4", withExceptions = AssertionError.class)
+  void belowFormat4AMergeRunsNoFinishedJobAgain() throws Exception {
+    try (DatedNode upgraded = startSample()) {
+      Tidewater client = upgraded.client();
+      byte[] whole = restorePartlyInto(upgraded);
+      report(client, "late", Outcome.Action.COMPLETE, 0);
+
+      restore(upgraded, whole, true);
+
+      assertThat(client.admin().purge(Selections.queue("late")).run()).isEqualTo(13_999);
     }
   }
 

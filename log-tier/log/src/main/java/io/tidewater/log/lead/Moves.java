@@ -74,12 +74,16 @@ final class Moves {
         batch.stream().mapToLong(next -> next.request.lease().key().sequence()).toArray(), done);
   }
 
-  /** Null if it is gone, or has a newer payload than the one that was leased. */
+  /**
+   * Null if it is gone, was leased by another cluster, or has a newer payload than the one that was
+   * leased.
+   */
   private @Nullable CurrentJob leasedBy(Waiting next, Map<Long, JobRef> found) {
     LeaseToken lease = next.request.lease();
     JobRef job = proposals.current(found.get(lease.key().sequence()));
     return job == null
             || !job.key().equals(lease.key())
+            || lease.isForeignTo(leader.topology().map())
             || job.state() == Status.State.REMEMBERED
             || Versions.isOutdated(lease, job)
         ? null
