@@ -16,7 +16,7 @@ The limits' code is unchanged: it already had to bear repeated and reordered mes
 | Raft | Direct. The leader has a majority, or is replaced |
 | Relay | Direct. The shard feeds the next dispatcher |
 | Clients' requests that a node passes on | Direct. The client turns to another node |
-| Heartbeats | Direct. A node that does not reach the control group's leader is marked down after 30 s, and its replicas move |
+| Heartbeats, the map, requests for the control group's leader | Go round, since [a later fix](bug-pause-late-in-link-cut.md) |
 | Pings, clock readings | Direct. They measure the link |
 
 **Cost.** No bytes are added while answers come. A node that stays silent for 100 ms is pinged. Beside a dead node, statistics take 300 ms, up from 150, and messages for it are also sent to a carrier.
@@ -26,6 +26,5 @@ The limits' code is unchanged: it already had to bear repeated and reordered mes
 - It needs cluster format 4, so `PageDetours` stays for splits before that.
 - Where only one direction is cut, the sender may learn of it only when its connection times out, after 5 s.
 - Both ends fail `/readyz` if one has a replica that the other leads. That replica is not caught up, and a rolling restart must wait for it.
-- Above six nodes, statistics [leave out a node that is marked down](bug-stats-omit-node-marked-down.md). In the simulator a shard that it led was missing from one reading in nine, taken 10 s apart, before its lead had moved.
 
 **Test.** `CutLinkTest`. Without the detour, 20 of its first 29 cases failed.

@@ -1,12 +1,17 @@
-# A pause applies late if a link was just cut
+# A pause applied late if a link was cut
 
-**Found by** an independent, model-run test of pauses under cut links. Open.
+**Found by** an independent, model-run test of pauses under cut links.
 
 **How it showed.** In one run of 36 pauses on three nodes of a busy machine, three that were sent 50 ms into a cut were followed by a job for a poll made 1.14 to 1.22 s after the confirmation. With no cut, none was.
-A policy should apply within a second. In the simulator the dispatcher had the pause after about 2 s.
+A policy should apply within a second. In the simulator a pause was late 8 s into a cut too.
 
-**Cause.** A pause is confirmed at its commit, and waits for no dispatcher. One that was just cut from the control group's leader goes on by its old map. What ends that wait was not traced.
+**Cause.** The control group's leader sent the map only straight to each node. One that did not get it went on by its old map until its heartbeats had failed three times and it asked another node.
 
-**No fix was tried.** A pause could be confirmed only once the queue's dispatchers have it or have lapsed, as a cancel is.
+**Fix.** The map, heartbeats and requests for that leader now [go round a cut link](bug-cut-link-stops-limited-jobs.md). News of the map that has to be repeated, after 200 ms, goes round at once.
+That covers a link that is cut in one direction, where the leader still hears the node and has no other reason for doubt.
 
-**Test.** `CutLinkTest.aPauseAppliesWithinASecondAtADispatcherThatWasJustCutFromTheControlLeader` is expected to fail. It passes without the cut.
+**Rejected.** Confirming a pause only once every dispatcher has it. A dead one would then delay each confirmation.
+
+**Cost.** Reminders and heartbeats for a dead node are also sent to a carrier. It needs cluster format 4.
+
+**Test.** `CutLinkTest.aPauseAppliesWithinASecondAtADispatcherThatIsCutFromTheControlLeader`, of whose four cases three failed before, and `aNodeThatIsCutFromTheControlLeaderTakesAPolicy`, which failed too.

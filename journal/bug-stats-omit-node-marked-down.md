@@ -1,11 +1,13 @@
-# Above six nodes, statistics leave out a live node that is marked down
+# Above six nodes, statistics left out a live node that was marked down
 
-**Found by** the simulator, during the fix of [another effect of a cut link](bug-cut-link-stops-limited-jobs.md). Open.
+**Found by** the simulator, during the fix of [another effect of a cut link](bug-cut-link-stops-limited-jobs.md).
 
-**How it shows.** One of eight nodes is cut from the control group's leader, and from no other. After 30 s, statistics list it as silent, even at a node that reaches it. A shard that it leads is missing until the lead has moved.
+**How it showed.** One of eight nodes was cut from the control group's leader, and from no other. After 30 s, statistics listed it as silent, even at a node that reached it. A shard that it led was missing until the lead had moved.
 
-**Cause.** Heartbeats do not go round a cut link, so the node is marked down. Above six nodes, `Inquiries` asks no node with that mark.
+**Cause.** Heartbeats did not go round a cut link, so the node was marked down. Above six nodes, `Inquiries` asks no node with that mark.
 
-**No fix was tried.** Heartbeats could take the detour too, or statistics could ask such a node without waiting long for it.
+**Fix.** Heartbeats and their answers go round, as for [a late pause](bug-pause-late-in-link-cut.md), so the node stays up.
 
-**Test.** `CutLinkTest.statisticsOfALargerClusterHaveANodeThatIsCutFromTheControlLeader` is expected to fail. It passes without the cut.
+**Cost.** Its replicas no longer move after 30 s. One that the control group's leader leads stays behind until the link is back, as beside any other cut link.
+
+**Test.** `CutLinkTest.statisticsOfALargerClusterHaveANodeThatIsCutFromTheControlLeader` failed before.

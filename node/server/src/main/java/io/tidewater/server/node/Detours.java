@@ -15,6 +15,7 @@ import io.tidewater.protocol.wire.MalformedException;
 import io.tidewater.server.node.RouteMessage.Detour;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -56,6 +57,10 @@ final class Detours implements Network {
   private final SplittableRandom random;
   private final Map<Integer, Silence> silences = new ConcurrentHashMap<>();
   private final Map<Integer, Long> unheardUntilMillis = new ConcurrentHashMap<>();
+
+  /** By member, the last version of the map that it was asked to acknowledge. */
+  private final Map<Integer, Long> announced = new ConcurrentHashMap<>();
+
   private volatile ClusterMap map = ClusterMap.NONE;
 
   Detours(Platform platform, AddressBook book) {
@@ -68,13 +73,17 @@ final class Detours implements Network {
   }
 
   /**
-   * The rest stay direct. Raft, the relay, heartbeats and passed-on requests turn to another node
+   * The rest stay direct. Raft, the relay and passed-on requests for shards turn to another node
    * when one is silent, and pings and clock readings measure the link itself.
    */
   private static boolean mayGoRound(Message message) {
     return message instanceof LimitMessage
         || message instanceof DispatchMessage
         || message instanceof LogMessage
+        || message instanceof ControlMessage.Beat
+        || message instanceof ControlMessage.Via
+        || message instanceof ControlMessage.Forward
+        || message instanceof ControlMessage.Answer
         || message instanceof ControlMessage.Gather
         || message instanceof ControlMessage.Gathering
         || message instanceof ControlMessage.Gathered
@@ -88,7 +97,8 @@ final class Detours implements Network {
   @Override
   public void send(int node, Message message) {
     direct.send(node, message);
-    if (node != self && mayGoRound(message) && map.hasFormat(4)) {
+    // A negative number is an address, and means nothing to a carrier.
+    if (node > 0 && node != self && mayGoRound(message) && map.hasFormat(4)) {
       copyIfInDoubt(node, message);
     }
   }
@@ -137,7 +147,8 @@ final class Detours implements Network {
   private void copyIfInDoubt(int node, Message message) {
     long now = clock.monotonicMillis();
     boolean unheard = isSilent(node, now) || direct.isBroken(node);
-    if (!unheard && now >= unheardUntilMillis.getOrDefault(node, Long.MIN_VALUE)) {
+    boolean repeats = repeatsNews(node, message);
+    if (!unheard && !repeats && now >= unheardUntilMillis.getOrDefault(node, Long.MIN_VALUE)) {
       return;
     }
     List<Integer> carriers = carriersTo(node);
@@ -153,6 +164,16 @@ final class Detours implements Network {
               message.traffic(),
               Node.codec().encode(message)));
     }
+  }
+
+  /** A pause cannot wait for a node that is heard to find out that it does not hear. */
+  private boolean repeatsNews(int node, Message message) {
+    if (message instanceof ControlMessage.Via via) {
+      return repeatsNews(via.destination(), via.beat());
+    }
+    return message instanceof ControlMessage.Update update
+        && update.wantsHeartbeat()
+        && Objects.equals(announced.put(node, update.version()), update.version());
   }
 
   /** Not every message has an answer, so only a ping's silence counts. */

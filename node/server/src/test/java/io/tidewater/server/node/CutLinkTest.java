@@ -3,6 +3,7 @@ package io.tidewater.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Pacing;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
@@ -19,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link between two nodes is cut, so every shard keeps its leader and a majority. */
 class CutLinkTest {
@@ -80,17 +80,18 @@ class CutLinkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "stats-omit-node-marked-down", withExceptions = AssertionError.class)
   void statisticsOfALargerClusterHaveANodeThatIsCutFromTheControlLeader() {
     SmallCluster cluster = eightNodes();
     cut(cluster, 8, controlLeader(cluster), true);
     cluster.world.runFor(Pacing.DEFAULT.downMillis() + 5_000);
     assertWholeStatistics(cluster, 7);
+    assertThat(cluster.node(7).topology().map().members()).noneMatch(ClusterMap.Member::down);
   }
 
-  @Test
-  @ExpectedToFail(value = "pause-late-in-link-cut", withExceptions = AssertionError.class)
-  void aPauseAppliesWithinASecondAtADispatcherThatWasJustCutFromTheControlLeader() {
+  @ParameterizedTest(name = "from the leader: {0}, both ways: {1}, {2} ms before")
+  @CsvSource({"true, true, 50", "true, false, 50", "false, false, 50", "true, true, 8000"})
+  void aPauseAppliesWithinASecondAtADispatcherThatIsCutFromTheControlLeader(
+      boolean fromLeader, boolean bothWays, long cutMillis) {
     SmallCluster cluster = settledCluster();
     int leader = controlLeader(cluster);
     Topology topology = cluster.node(leader).topology();
@@ -107,13 +108,26 @@ class CutLinkTest {
     var poll = new WorkerRequest.Poll(1, queue, List.of(), 1, 500, 30_000);
     cluster.ask(dispatcher, poll);
 
-    cut(cluster, leader, dispatcher, true);
-    cluster.world.runFor(50);
+    cut(cluster, fromLeader ? leader : dispatcher, fromLeader ? dispatcher : leader, bothWays);
+    cluster.world.runFor(cutMillis);
     var pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
     cluster.ask(leader, new ControlRequest.ChangePolicy(1, new TypeName(queue, "*"), pause));
     cluster.world.runFor(1_001);
 
     assertThat(((WorkerReply.Deliveries) cluster.ask(dispatcher, poll)).jobs()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsCutFromTheControlLeaderTakesAPolicy() {
+    SmallCluster cluster = settledCluster();
+    int leader = controlLeader(cluster);
+    int other = leader % 3 + 1;
+    cut(cluster, leader, other, true);
+    var pause = new PolicyChange(Policy.EMPTY.withPaused(true), List.of());
+
+    assertThat(
+            cluster.ask(other, new ControlRequest.ChangePolicy(1, new TypeName("q", "*"), pause)))
+        .isInstanceOf(ControlReply.class);
   }
 
   @Test
