@@ -6,7 +6,7 @@ import { mayPass, type Nodes, pauseMs, type Result } from './nodes.js';
 const BATCH_ITEMS_MAX = 1000;
 
 /** A link that can carry the largest job in time can then carry a batch. */
-const BATCH_CHARS_MAX = 1 << 20;
+const BATCH_BYTES_MAX = 1 << 20;
 
 /** Jobs go one batch at a time, which keeps them in order. */
 const BATCHES_MAX = { jobs: 1, outcomes: 4 };
@@ -101,10 +101,10 @@ export class Batcher {
 
   /** Adds waiting items as far as they fit, and returns whether the batch has any. */
   #fill(batch: Item[]): boolean {
-    let chars = batch.reduce((sum, { json }) => sum + json.length, 0);
+    let bytes = batch.reduce((sum, { json }) => sum + Buffer.byteLength(json), 0);
     for (const item of this.#waiting.slice(this.#taken, this.#taken + BATCH_ITEMS_MAX - batch.length)) {
-      chars += item.json.length;
-      if (batch.length > 0 && chars > BATCH_CHARS_MAX) break;
+      bytes += Buffer.byteLength(item.json);
+      if (batch.length > 0 && bytes > BATCH_BYTES_MAX) break;
       batch.push(item);
       this.#taken++;
     }

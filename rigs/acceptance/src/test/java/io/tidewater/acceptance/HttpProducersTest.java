@@ -297,6 +297,24 @@ class HttpProducersTest {
   }
 
   @Test
+  void aNodeBatchIsBoundedInBytesAndNotInCharacters() throws Exception {
+    AtomicInteger longest = new AtomicInteger();
+    CountDownLatch sent = new CountDownLatch(1);
+    proxy.always(post -> {
+      sent.await(); // Lets the rest pile up.
+      longest.accumulateAndGet(post.body().getBytes(UTF_8).length, Math::max);
+      return post.deliver();
+    });
+    Program producer = start(Client.NODE);
+    for (int i = 0; i < 30; i++) {
+      send(producer, "j" + i + " " + "€".repeat(100_000));
+    }
+    sent.countDown();
+    assertThat(results(producer, 30)).allMatch(result -> result.startsWith("saved"));
+    assertThat(longest.get()).isBetween(300_000, 1_100_000);
+  }
+
+  @Test
   void aPythonJobThatFitsInNoRequestIsRefusedUnsent() throws Exception {
     proxy.always(_ -> null);
     Program producer = start(Client.PYTHON, proxy.address(), 3_000, "explain");
