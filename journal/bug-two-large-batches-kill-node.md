@@ -10,6 +10,6 @@
 
 **Cost.** On a small node, a huge batch of outcomes can wait behind a huge enqueue. Small ones do not.
 
-**It is [not enough](bug-many-large-batches-kill-node.md).**
+**It was [not enough](bug-many-large-batches-kill-node.md).**
 
 **Tests.** `HttpServerTest.hugeBatchesOfDifferentKindsTakeTurnsWhileSmallOnesPass` and `aHugeBodyWaitsForItsTurnOutsideMemory`.

@@ -2,6 +2,7 @@ package io.tidewater.gateway;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.gateway.api.Endpoint;
+import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Clusters;
 import io.tidewater.gateway.http.HttpServer;
 import io.tidewater.gateway.http.OriginGuard;
@@ -9,7 +10,6 @@ import io.tidewater.gateway.metrics.Metrics;
 import io.tidewater.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -18,9 +18,6 @@ import java.util.concurrent.TimeUnit;
 
 /** A node's HTTP port. It starts without a cluster, and connects when first asked to. */
 public final class Gateway implements AutoCloseable {
-  /** Long enough for any failover; short enough that callers hear "unknown" before they give up. */
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
-
   private static final long CHECK_MILLIS = 100;
 
   private final Transport transport;
@@ -38,7 +35,7 @@ public final class Gateway implements AutoCloseable {
         new Clusters(
             settings.tokens(),
             transport,
-            () -> settings.clients().get().timeout(CALL_TIMEOUT),
+            () -> settings.clients().get().timeout(Cluster.CALL_TIMEOUT),
             settings.cutOff(),
             settings.clock());
     server = new HttpServer(settings.limits(), heavyWork, settings.clock());

@@ -20,19 +20,21 @@ final class BatchForms {
 
   /** Reads the whole body before any item is applied, so a malformed request changes nothing. */
   static <T> List<T> read(Request request, String field, Function<JsonInput, T> item) {
-    return request.json(in -> {
-      List<T> items = null;
-      for (String name = in.firstField(); name != null; name = in.nextField()) {
-        if (!name.equals(field)) {
-          throw in.unknownField();
-        }
-        items = in.list(ITEMS_MAX, item);
+    return request.json(in -> read(in, field, item));
+  }
+
+  static <T> List<T> read(JsonInput in, String field, Function<JsonInput, T> item) {
+    List<T> items = null;
+    for (String name = in.firstField(); name != null; name = in.nextField()) {
+      if (!name.equals(field)) {
+        throw in.unknownField();
       }
-      if (items == null) {
-        throw HttpError.invalid(field + " is required");
-      }
-      return items;
-    });
+      items = in.list(ITEMS_MAX, item);
+    }
+    if (items == null) {
+      throw HttpError.invalid(field + " is required");
+    }
+    return items;
   }
 
   /** 200 if any item was done; else the status and {@code error} say why none was. */

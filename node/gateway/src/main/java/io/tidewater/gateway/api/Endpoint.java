@@ -33,7 +33,7 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
   public static List<Endpoint> all(Executor heavyWork) {
     BackupApi backups = new BackupApi();
     return List.of(
-        new Endpoint("POST", "/v1/jobs", JobsApi::enqueue),
+        new Endpoint("POST", "/v1/jobs", call -> JobsApi.enqueue(call, heavyWork)),
         new Endpoint("POST", "/v1/leases", LeasesApi::lease),
         new Endpoint("POST", "/v1/outcomes", OutcomesApi::report),
         new Endpoint("GET", "/v1/jobs/{id}", Set.of("queue"), JobsApi::get),

@@ -1,7 +1,7 @@
 package io.tidewater.gateway.api;
 
 import io.tidewater.client.Receipt;
-import io.tidewater.gateway.cluster.Batches;
+import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Failures;
 import io.tidewater.gateway.cluster.Tracing;
 import io.tidewater.gateway.http.HttpError;
@@ -11,10 +11,8 @@ import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Limits;
-import io.tidewater.protocol.Origin;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Enqueues, looks up and cancels jobs. */
@@ -23,30 +21,30 @@ final class JobsApi {
 
   private JobsApi() {}
 
-  static CompletableFuture<Response> enqueue(Call call) {
+  static CompletableFuture<Response> enqueue(Call call, Executor heavyWork) {
     CompletableFuture<Response> reply =
         Origins.isTooOld(call.request(), System.currentTimeMillis())
             ? CompletableFuture.completedFuture(new HttpError(408, "too_old", TOO_OLD).toResponse())
-            : save(call);
+            : save(call, heavyWork);
     return call.request().header(Origins.TIME) == null
         ? reply
         : reply.thenApply(it -> it.with(Origins.TIME, Long.toString(System.currentTimeMillis())));
   }
 
-  private static CompletableFuture<Response> save(Call call) {
+  private static CompletableFuture<Response> save(Call call, Executor heavyWork) {
     JobReader reader =
         new JobReader(JobReader.DEFAULT_QUEUE, null, Tracing.headersOf(call.request()));
-    List<JobReader.Item> items = BatchForms.read(call.request(), "jobs", reader::read);
-    List<Origin> origins = Origins.of(call.request(), items.size());
-    return Batches.<Integer, Receipt>apply(
-            IntStream.range(0, items.size()).boxed().toList(),
-            i -> refusalOf(items.get(i), origins.get(i)),
-            valid ->
-                call.cluster()
-                    .client()
-                    .passOn(
-                        Batches.map(valid, i -> items.get(i).job()),
-                        Batches.map(valid, origins::get)))
+    // Pipelined requests keep their order only if each is sent before the next is read.
+    long tokensEach = call.request().mayBeOvertaken() ? Integer.MAX_VALUE : Slices.TOKENS;
+    var slices =
+        new Slices<JobReader.Item>(call.request().body(), "jobs", reader::read, tokensEach);
+    long endNanos = System.nanoTime() + Cluster.CALL_TIMEOUT.toNanos();
+    return new JobBatch(
+            slices,
+            Origins.of(call.request(), slices.size()),
+            call.cluster().client()::passOn,
+            () -> System.nanoTime() - endNanos > 0)
+        .save(heavyWork)
         .thenApply(results -> BatchForms.reply("jobs", results, JobsApi::formOf, Failures::of));
   }
 
@@ -78,17 +76,6 @@ final class JobsApi {
         .thenApply(
             found -> found.orElseThrow(() -> HttpError.notFound("no unfinished job has this ID")))
         .thenApply(view -> Response.json(JobForms.ofCancelled(view)));
-  }
-
-  private static @Nullable Receipt refusalOf(JobReader.Item item, Origin origin) {
-    String problem = item.problem();
-    if (problem == null && item.job().id().isEmpty() && !origin.equals(Origin.NONE)) {
-      // Each try would get an ID of its own, and so perhaps another shard.
-      problem = "id is required for a job that has a sender and a serial";
-    }
-    return problem == null
-        ? null
-        : new Receipt(item.job().id(), Receipt.Status.NOT_SAVED, "", "", "invalid", problem);
   }
 
   /** Null for any queue. */

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Cluster(
     Tidewater client, @Nullable Token token, TypeLists typeLists, Semaphore moveBytes) {
+  /** Long enough for any failover; short enough that callers hear "unknown" before they give up. */
+  public static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
   /** An election takes about a second, so statistics wait this long for a missing shard. */
   private static final Duration STATS_WAIT = Duration.ofMillis(2_500);
 

@@ -256,17 +256,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void take(Exchange exchange, HttpContent content) {
     boolean hadBytes = content.content().isReadable();
-    boolean fits;
+    Exchange.Appended appended;
     try {
-      fits = exchange.append(content.content());
+      appended = exchange.append(content.content());
+      if (appended == Exchange.Appended.NOT_YET) {
+        held.addFirst(content.retain());
+        return;
+      }
     } catch (IOException e) {
-      LOG.warn("Could not keep a slow sender's body in a temporary file: {}", e.toString());
+      LOG.warn("Could not read a body back from its temporary file: {}", e.toString());
       end(new HttpError(503, "busy", "this node could not keep the body; send it again"));
       return;
     } finally {
       content.release();
     }
-    if (!fits) {
+    if (appended == Exchange.Appended.TOO_MUCH) {
       end(tooLarge());
     } else if (content instanceof LastHttpContent && hadBytes) {
       // Only now is it known how much room the request needs to run.

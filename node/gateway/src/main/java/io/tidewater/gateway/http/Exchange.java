@@ -24,12 +24,23 @@ final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   /** Reading more JSON than this takes about a millisecond. */
-  private static final int LIGHT_BYTES_MAX = 256 << 10;
+  static final int LIGHT_BYTES_MAX = 256 << 10;
 
   /** What a page gathers, one more shard's reply, and their JSON. */
   private static final int LISTING_BYTES = 12 << 20;
 
   private static final int OVERDRAFT_BYTES_MAX = 3 << 20;
+
+  /** Past any budget, so only one claim at a time gets it. */
+  private static final long WHOLE_TURN = Long.MAX_VALUE / 2;
+
+  /** What became of a piece of the body. */
+  enum Appended {
+    TAKEN,
+    /** It must be offered again, once there is room for it. */
+    NOT_YET,
+    TOO_MUCH
+  }
 
   final Request request;
   final long declaredBytes;
@@ -47,7 +58,7 @@ final class Exchange {
   private final BodyBudget.Claim bodyClaim;
   private final BodyBudget.Claim workClaim;
   private final BodyBudget.Claim hugeClaim;
-  private BodyBudget.@Nullable Claim spoolClaim;
+  private final BodyBudget.Claim spoolClaim;
   private boolean spoolFailed;
   private boolean arrivesInPieces;
   private boolean whole;
@@ -89,6 +100,7 @@ final class Exchange {
     bodyClaim = bodies.new Claim();
     workClaim = server.traffic.workOf(kind()).new Claim();
     hugeClaim = server.traffic.hugeWork.new Claim();
+    spoolClaim = server.traffic.spooled.new Claim();
     upload = kind() == Route.Kind.UPLOAD ? request.startUpload() : null;
     // Its route may answer before the body has ended.
     keepAlive &= upload == null;
@@ -109,6 +121,7 @@ final class Exchange {
     bodyClaim = bodies.new Claim();
     workClaim = bodies.new Claim();
     hugeClaim = bodies.new Claim();
+    spoolClaim = bodies.new Claim();
     route = null;
     upload = null;
     response = farewell;
@@ -174,27 +187,40 @@ final class Exchange {
     if (!keepsBody()) {
       return true;
     }
+    int capacity = request.capacityWith(bytes, lengthMax());
     // A large overdraft would lie in memory for as long as the request waits for its turn to run.
-    if (request.length() > OVERDRAFT_BYTES_MAX
-        && mayBeSpooled()
-        && bodies.isSmallerThan(request.capacityWith(bytes, lengthMax()))) {
+    boolean tooLargeToWait =
+        request.length() > OVERDRAFT_BYTES_MAX && bodies.isSmallerThan(capacity) && !isStrangers();
+    if (tooLargeToWait && mayBeSpooled()) {
       spool();
     }
-    if (request.isSpooled()) {
-      return requireNonNull(spoolClaim).growTo((long) request.length() + bytes, askAgain);
+    if (goesToSpool()) {
+      return spoolClaim.growTo((long) request.length() + bytes, askAgain);
     }
-    int capacity = request.capacityWith(bytes, lengthMax());
     // Each connection may hold one read, so a small request never waits for a slow sender.
     arrivesInPieces = capacity > HttpLimits.READ_BYTES_MIN && !(last && request.length() == 0);
     sendersNanos = sendersNanos();
     askedAtNanos = System.nanoTime();
-    waitsForRoom = arrivesInPieces && !bodyClaim.growTo(capacity, askAgain);
+    // With no file to wait in, it takes its turn to run before the rest is read.
+    waitsForRoom =
+        tooLargeToWait
+            ? !hugeClaim.growTo(WHOLE_TURN, askAgain)
+            : arrivesInPieces && !bodyClaim.growTo(capacity, askAgain);
     return !waitsForRoom;
   }
 
+  /** All claim in one order, which is body, turn and work, so that no two wait for each other. */
   private boolean hasRoomToRun(Runnable askAgain) {
     long bytes = workBytes();
-    return workClaim.growTo(bytes, askAgain) && (!isHuge() || hugeClaim.growTo(bytes, askAgain));
+    return (!isHuge() || hugeClaim.growTo(bytes, askAgain)) && workClaim.growTo(bytes, askAgain);
+  }
+
+  private boolean goesToSpool() {
+    return request.isSpooled() && !spoolFailed;
+  }
+
+  private boolean isStrangers() {
+    return bodies.equals(server.traffic.strangersBodies);
   }
 
   private boolean isHuge() {
@@ -226,15 +252,12 @@ final class Exchange {
   }
 
   boolean usedStrangersMemory() {
-    return arrivesInPieces && bodies.equals(server.traffic.strangersBodies);
+    return arrivesInPieces && isStrangers();
   }
 
   /** Whether its unfinished body could leave memory. A stranger gets no disk space. */
   boolean mayBeSpooled() {
-    return arrivesInPieces
-        && !whole
-        && !spoolFailed
-        && !bodies.equals(server.traffic.strangersBodies);
+    return arrivesInPieces && !whole && !spoolFailed && !isStrangers();
   }
 
   /**
@@ -250,27 +273,30 @@ final class Exchange {
   }
 
   private void spool() {
-    if (spoolClaim == null) {
-      spoolClaim = server.traffic.spooled.new Claim();
-    }
-    if (!spoolClaim.growTo(request.length(), () -> {})) {
-      return;
-    }
     try {
-      request.moveToSpool();
-      arrivesInPieces = false;
-      bodyClaim.shrinkTo(0);
+      if (spoolClaim.growTo(request.length(), () -> {})) {
+        request.moveToSpool(server.spoolFile);
+        arrivesInPieces = false;
+        keepOnly(0);
+        return;
+      }
     } catch (IOException e) {
-      LOG.warn(
-          "A large or slow body delays others, as it cannot go to a temporary file: {}",
-          e.toString());
-      spoolFailed = true;
+      giveUpSpool(e);
     }
+    spoolClaim.shrinkTo(0);
+  }
+
+  private void giveUpSpool(IOException cause) {
+    LOG.warn(
+        "A large or slow body delays others, as it cannot go to a temporary file: {}",
+        cause.toString());
+    spoolFailed = true;
   }
 
   void dropBody() {
+    boolean wasSpooled = request.isSpooled();
     request.dropBody();
-    if (spoolClaim != null) {
+    if (wasSpooled) {
       spoolClaim.shrinkTo(0);
     }
   }
@@ -289,20 +315,35 @@ final class Exchange {
     }
   }
 
-  /** Returns false if the body has grown too large. */
-  boolean append(ByteBuf bytes) throws IOException {
+  /** Throws if the body so far cannot be read back from the temporary file. */
+  Appended append(ByteBuf bytes) throws IOException {
     if (!keepsBody() || !bytes.isReadable()) {
-      return true;
+      return Appended.TAKEN;
     }
     if (upload != null) {
       upload.add(bytes);
-      return true;
+    } else if (request.length() + bytes.readableBytes() > HttpLimits.BODY_BYTES_MAX) {
+      return Appended.TOO_MUCH;
+    } else if (goesToSpool()) {
+      return appendToSpool(bytes);
+    } else {
+      boolean wasSpooled = request.isSpooled();
+      request.append(bytes, lengthMax());
+      if (wasSpooled) {
+        spoolClaim.shrinkTo(0);
+      }
     }
-    if (request.length() + bytes.readableBytes() > HttpLimits.BODY_BYTES_MAX) {
-      return false;
+    return Appended.TAKEN;
+  }
+
+  private Appended appendToSpool(ByteBuf bytes) {
+    try {
+      request.appendToSpool(bytes);
+      return Appended.TAKEN;
+    } catch (IOException e) {
+      giveUpSpool(e);
+      return Appended.NOT_YET;
     }
-    request.append(bytes, lengthMax());
-    return true;
   }
 
   /** The future never fails. */

@@ -28,6 +28,7 @@ public final class HttpServer implements AutoCloseable {
 
   final Executor heavyWork;
   final HttpTraffic traffic;
+  final SpoolFile spoolFile;
 
   /** For the Date header, by which SQS clients correct the time that they sign. */
   final LongSupplier clock;
@@ -36,6 +37,11 @@ public final class HttpServer implements AutoCloseable {
 
   /** {@code heavyWork} takes requests so large that reading them would hold up an event loop. */
   public HttpServer(HttpLimits limits, Executor heavyWork, LongSupplier clock) {
+    this(limits, heavyWork, clock, new SpoolFile());
+  }
+
+  HttpServer(HttpLimits limits, Executor heavyWork, LongSupplier clock, SpoolFile spoolFile) {
+    this.spoolFile = spoolFile;
     this.clock = clock;
     this.limits = limits;
     this.heavyWork = heavyWork;

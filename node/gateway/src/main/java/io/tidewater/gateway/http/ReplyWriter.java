@@ -140,12 +140,18 @@ final class ReplyWriter {
       send(exchange, Response.of(response.contentType(), new byte[0]));
       return;
     }
+    if (!head.protocolVersion().isKeepAliveDefault()) {
+      undo(response);
+      String why = "this needs HTTP/1.1, as in HTTP/1.0 a reply that is cut short would look whole";
+      send(exchange, new HttpError(505, "old_http", why).toResponse());
+      return;
+    }
     exchange.makeLast();
     exchange.keepOnly(0);
     var start =
         new DefaultHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
-    HttpUtil.setTransferEncodingChunked(start, head.protocolVersion().isKeepAliveDefault());
+    HttpUtil.setTransferEncodingChunked(start, true);
     describe(exchange, response, start.headers());
     var _ = channel.write(start);
     Thread.ofVirtual()

@@ -76,7 +76,15 @@ public final class Request {
         + head.headers().get(HttpHeaderNames.HOST, "localhost");
   }
 
-  /** Valid only until {@link Route#answer} returns, like {@link #json}. */
+  /** Whether the next request of its connection may start before this one is answered. */
+  public boolean mayBeOvertaken() {
+    return length <= Exchange.LIGHT_BYTES_MAX;
+  }
+
+  /**
+   * Must be called before {@link Route#answer} returns, like {@link #json}. The bytes count against
+   * the request's memory for as long as its {@link Route.Kind} says.
+   */
   public ByteBuffer body() {
     return ByteBuffer.wrap(wholeBody(), 0, length);
   }
@@ -128,8 +136,8 @@ public final class Request {
   }
 
   /** Keeps the body in a file until it is read. If that fails, nothing has changed. */
-  void moveToSpool() throws IOException {
-    Spool opened = new Spool();
+  void moveToSpool(SpoolFile file) throws IOException {
+    Spool opened = new Spool(file);
     try {
       opened.append(body, length);
     } catch (IOException e) {
@@ -151,16 +159,22 @@ public final class Request {
     return body;
   }
 
+  /** If that fails, the body is as it was. */
+  void appendToSpool(ByteBuf bytes) throws IOException {
+    byte[] piece = ByteBufUtil.getBytes(bytes);
+    Objects.requireNonNull(spool).append(piece, piece.length);
+    length += piece.length;
+    overheadBytes += JsonInput.overheadOf(piece, 0, piece.length);
+  }
+
+  /** A body that is in the file comes back to memory for this. */
   void append(ByteBuf bytes, long lengthMax) throws IOException {
-    if (spool != null) {
-      byte[] piece = ByteBufUtil.getBytes(bytes);
-      spool.append(piece, piece.length);
-      length += piece.length;
-      overheadBytes += JsonInput.overheadOf(piece, 0, piece.length);
-      return;
-    }
     int from = length;
     int capacity = capacityWith(bytes.readableBytes(), lengthMax);
+    if (spool != null) {
+      body = spool.read(capacity);
+      leaveSpool();
+    }
     length += bytes.readableBytes();
     if (capacity > body.length) {
       body = Arrays.copyOf(body, capacity);
@@ -169,11 +183,15 @@ public final class Request {
     overheadBytes += JsonInput.overheadOf(body, from, length);
   }
 
-  void dropBody() {
+  private void leaveSpool() {
     if (spool != null) {
       spool.close();
       spool = null;
     }
+  }
+
+  void dropBody() {
+    leaveSpool();
     body = NO_BODY;
     length = 0;
   }

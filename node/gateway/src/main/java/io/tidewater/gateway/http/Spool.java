@@ -1,64 +1,52 @@
 package io.tidewater.gateway.http;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static io.tidewater.gateway.http.SpoolFile.BLOCK_BYTES;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.ArrayList;
+import java.util.List;
 
-/**
- * A body in a private temporary file. That loses its name as it is opened, so a crash leaves none.
- */
+/** One body in the temporary file. */
 final class Spool implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+  private final SpoolFile file;
+  private final List<Integer> blocks = new ArrayList<>();
+  private int length;
 
-  /** A channel copies through direct memory as large as each call, which its thread then keeps. */
-  private static final int CALL_BYTES_MAX = 64 << 10;
-
-  private final FileChannel file;
-
-  Spool() throws IOException {
-    Path path = Files.createTempFile("tidewater-body-", ".tmp");
-    try {
-      file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
-    } catch (IOException e) {
-      Files.deleteIfExists(path);
-      throw e;
-    }
+  Spool(SpoolFile file) {
+    this.file = file;
   }
 
-  void append(byte[] bytes, int length) throws IOException {
-    for (int done = 0; done < length; ) {
-      done += file.write(ByteBuffer.wrap(bytes, done, Math.min(CALL_BYTES_MAX, length - done)));
-    }
-  }
-
-  byte[] read(int length) throws IOException {
-    byte[] bytes = new byte[length];
-    for (int done = 0; done < length; ) {
-      int count =
-          file.read(ByteBuffer.wrap(bytes, done, Math.min(CALL_BYTES_MAX, length - done)), done);
-      if (count < 0) {
-        throw new EOFException("a body's temporary file ends early");
+  /** If that fails, it holds the bytes that it did before. */
+  void append(byte[] bytes, int count) throws IOException {
+    for (int done = 0; done < count; ) {
+      int at = length + done;
+      if (at / BLOCK_BYTES == blocks.size()) {
+        blocks.add(file.take());
       }
-      done += count;
+      int step = Math.min(count - done, BLOCK_BYTES - at % BLOCK_BYTES);
+      file.write(ByteBuffer.wrap(bytes, done, step), positionOf(at));
+      done += step;
+    }
+    length += count;
+  }
+
+  /** Its bytes, at the start of an array of this size. */
+  byte[] read(int capacity) throws IOException {
+    byte[] bytes = new byte[capacity];
+    for (int at = 0; at < length; at += BLOCK_BYTES) {
+      file.read(ByteBuffer.wrap(bytes, at, Math.min(BLOCK_BYTES, length - at)), positionOf(at));
     }
     return bytes;
   }
 
+  private long positionOf(int offset) {
+    return (long) blocks.get(offset / BLOCK_BYTES) * BLOCK_BYTES + offset % BLOCK_BYTES;
+  }
+
   @Override
   public void close() {
-    try {
-      file.close();
-    } catch (IOException e) {
-      LOG.warn("Could not close a body's temporary file: {}", e.toString());
-    }
+    file.free(blocks);
+    blocks.clear();
   }
 }

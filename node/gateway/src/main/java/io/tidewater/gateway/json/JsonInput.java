@@ -246,6 +246,11 @@ public final class JsonInput {
     return parser.getBooleanValue();
   }
 
+  /** The names, values and brackets so far. */
+  public long tokensRead() {
+    return parser.currentTokenCount();
+  }
+
   public void skip() {
     parser.skipChildren();
   }

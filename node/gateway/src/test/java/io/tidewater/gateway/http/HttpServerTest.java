@@ -10,9 +10,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +28,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // Each test starts the server with its own patience.
@@ -47,6 +53,7 @@ class HttpServerTest {
   private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   private final List<RawHttp> clients = new CopyOnWriteArrayList<>();
   private boolean needsTokens;
+  private volatile long temporaryBytes = Long.MAX_VALUE;
   private HttpServer server;
   private InetSocketAddress address;
 
@@ -55,7 +62,16 @@ class HttpServerTest {
         new HttpServer(
             new HttpLimits(CONNECTIONS, BUFFER_BYTES, patience, Duration.ofMinutes(1)),
             threads,
-            System::currentTimeMillis);
+            System::currentTimeMillis,
+            new SpoolFile() {
+              @Override
+              void write(ByteBuffer bytes, long position) throws IOException {
+                if (position + bytes.remaining() > temporaryBytes) {
+                  throw new IOException("No space left on device");
+                }
+                super.write(bytes, position);
+              }
+            });
     address =
         server.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -144,22 +160,6 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "many-large-batches-kill-node", withExceptions = AssertionError.class)
-  void soDoesItOnceTheTemporaryFilesAreFull() throws Exception {
-    start();
-    for (long bytes : List.of(HttpLimits.SPOOL_BYTES, 1L)) {
-      server.traffic.spooled.new Claim().growTo(bytes, () -> {});
-    }
-    connect().send(post("/enqueue", "{}".repeat(20_000)));
-    calls.take();
-    var _ = threads.submit(() -> connect().send(post("/echo", "x".repeat(12 << 20))));
-    for (int i = 0; i < 2_000; i++) {
-      assertThat(server.traffic.bodiesOf(Route.Kind.OTHER).usedBytes()).isLessThan(9 << 20);
-      Thread.sleep(10);
-    }
-  }
-
-  @Test
   void aHugeBodyWaitsForItsTurnOutsideMemory() throws Exception {
     start();
     connect().send(post("/enqueue", "{}".repeat(20_000)));
@@ -174,6 +174,86 @@ class HttpServerTest {
 
     first.answer("saved");
     assertThat(reply.get().body().equals(body)).isTrue();
+  }
+
+  @Test
+  void soDoesItOnceTheTemporaryFileIsFull() throws Exception {
+    start();
+    for (long bytes : List.of(HttpLimits.SPOOL_BYTES, 1L)) {
+      server.traffic.spooled.new Claim().growTo(bytes, () -> {});
+    }
+    connect().send(post("/enqueue", "{}".repeat(20_000)));
+    Call first = calls.take();
+    String body = digits(12 << 20);
+    var reply = threads.submit(() -> connect().send(post("/echo", body)).reply());
+    while (!server.traffic.hugeWork.hasWaiters() && !reply.isDone()) {
+      Thread.sleep(10);
+    }
+    assertThat(reply).isNotDone();
+    assertThat(server.traffic.bufferedBytes() - workBytes()).isLessThan(9 << 20);
+
+    first.answer("saved");
+    assertThat(reply.get().body().equals(body)).isTrue();
+  }
+
+  @ParameterizedTest(name = "with room for {0} bytes")
+  @ValueSource(longs = {0, 1 << 20, 8 << 20, (12 << 20) - 1, 20 << 20})
+  void hugeBodiesArriveWholeHoweverSmallTheTemporaryFolderIs(long room) throws Exception {
+    temporaryBytes = room;
+    start();
+    List<Future<Boolean>> echoed = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      String body = digits((12 << 20) + i);
+      echoed.add(
+          threads.submit(() -> connect().send(post("/echo", body)).reply().body().equals(body)));
+    }
+    for (Future<Boolean> whole : echoed) {
+      assertThat(whole.get()).isTrue();
+    }
+    assertThat(server.traffic.spooled.usedBytes()).isZero();
+  }
+
+  private long workBytes() {
+    return server.traffic.workOf(Route.Kind.ENQUEUE).usedBytes();
+  }
+
+  private static String digits(int count) {
+    StringBuilder text = new StringBuilder(count);
+    new Random(count).ints(count, 0, 10).forEach(text::append);
+    return text.toString();
+  }
+
+  @Test
+  void slowSendersShareOneDescriptorForTheirBodies() throws Exception {
+    start();
+    stall("/echo", "", 8);
+    while (server.traffic.spooled.usedBytes() < 8L * BUFFER_BYTES) {
+      Thread.sleep(10);
+    }
+    try (Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
+      assertThat(open.filter(HttpServerTest::holdsBodies)).hasSize(1);
+    }
+  }
+
+  private static boolean holdsBodies(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).toString().contains("tidewater-body");
+    } catch (IOException e) {
+      return false; // Closed since it was listed.
+    }
+  }
+
+  @Test
+  void aLongReplyIsRefusedToACallerThatCouldNotTellIfItWereCutShort() throws Exception {
+    start();
+    RawHttp client = connect().send("GET /held HTTP/1.0\r\n\r\n");
+    CountDownLatch undone = new CountDownLatch(1);
+    Response.LongBody body = out -> out.write(1);
+    calls.take().reply().complete(new Response(200, "a/b", Map.of(), body, undone::countDown));
+    RawHttp.Reply reply = client.reply();
+    assertThat(reply.status()).isEqualTo(505);
+    assertThat(reply.body()).contains("HTTP/1.1");
+    assertThat(undone.getCount()).isZero();
   }
 
   @Test

@@ -1,0 +1,96 @@
+package io.tidewater.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.Receipt;
+import io.tidewater.client.Receipt.Status;
+import io.tidewater.gateway.json.JobReader;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Jobs of six tokens, in slices of three jobs. */
+class JobBatchTest {
+  private final List<List<String>> sent = new ArrayList<>();
+  private String unanswered = "";
+  private boolean outOfTime;
+
+  @Test
+  void slicesKeepTheOrderTheSerialsAndThePlacesOfInvalidJobs() {
+    List<Receipt> receipts = save(8, job("4", "t"), job("4", ""));
+
+    assertThat(sent).containsExactly(List.of("0", "1", "2"), List.of("3", "5"), List.of("6", "7"));
+    assertThat(receipts).map(Receipt::id).containsExactly("0", "1", "2", "3", "4", "5", "6", "7");
+    assertThat(receipts).filteredOn(each -> !each.isSaved()).map(Receipt::id).containsExactly("4");
+  }
+
+  @Test
+  void anUnknownFieldInTheLastSliceRefusesAll() {
+    assertThatThrownBy(() -> save(8, job("7", "t"), "{\"size\":1}"))
+        .hasMessage("unknown field jobs[7].size");
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void noSliceGoesAheadOfAJobThatHadNoAnswer() {
+    unanswered = "4";
+    List<Receipt> receipts = save(8, "", "");
+
+    assertThat(sent).hasSize(2);
+    assertThat(receipts)
+        .filteredOn(each -> each.status() == Status.UNKNOWN)
+        .map(Receipt::id)
+        .containsExactly("4", "6", "7");
+  }
+
+  @Test
+  void noneStartsOnceTheRequestsTimeIsOver() {
+    outOfTime = true;
+    assertThat(save(8, "", "")).hasSize(8).filteredOn(Receipt::isSaved).hasSize(3);
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void anEmptyBatchHasNoResults() {
+    assertThat(save(0, "", "")).isEmpty();
+  }
+
+  private static String job(String id, String type) {
+    return "{\"id\":\"" + id + "\",\"type\":\"" + type + "\"}";
+  }
+
+  private List<Receipt> save(int jobs, String replaced, String replacement) {
+    String json =
+        IntStream.range(0, jobs)
+            .mapToObj(i -> job(Integer.toString(i), "t"))
+            .collect(Collectors.joining(",", "{\"jobs\":[", "]}"))
+            .replace(replaced, replacement);
+    var reader = new JobReader(JobReader.DEFAULT_QUEUE, null, Map.of());
+    var slices =
+        new Slices<JobReader.Item>(ByteBuffer.wrap(json.getBytes(UTF_8)), "jobs", reader::read, 18);
+    List<Origin> origins =
+        IntStream.range(0, jobs).mapToObj(i -> new Origin(1, 0, i, Origin.Doubt.NOTHING)).toList();
+    return new JobBatch(slices, origins, this::answer, () -> outOfTime).save(Runnable::run).join();
+  }
+
+  private CompletableFuture<List<Receipt>> answer(List<NewJob> jobs, List<Origin> origins) {
+    List<String> ids = jobs.stream().map(NewJob::id).toList();
+    assertThat(origins).map(origin -> Long.toString(origin.serial())).isEqualTo(ids);
+    sent.add(ids);
+    return completedFuture(ids.stream().map(this::receiptOf).toList());
+  }
+
+  private Receipt receiptOf(String id) {
+    return new Receipt(id, id.equals(unanswered) ? Status.UNKNOWN : Status.SAVED, "", "", "", "");
+  }
+}
