@@ -1,11 +1,15 @@
-# Thousands of ticks a second fall ever further behind
+# Thousands of ticks a second fell ever further behind
 
-**Open. Found by** following a lead from a model's reading, on a real node.
+**Found by** following a lead from a model's reading, on a real node.
 
-**How it shows.** 2,000 schedules of 100 ms are accepted. On one node with four shared cores they made 4,253 jobs a second, of 20,000 ticks. Another producer's enqueue took 0.17 s. The ticks wait in order, as after an outage.
+**How it showed.** The most schedules, 2,000, at the shortest interval, 100 ms, made 4,253 jobs a second, of 20,000 ticks.
 
-**Cause.** A shard looks at 64 ticks in 10 ms, and counts those of other shards too. So no cluster makes more than 6,400 a second, whatever its size.
+**Cause.** A shard looked at 64 ticks in 10 ms, and counted those of other shards too. Each tick also copied the shard's notes on all schedules.
 
-**Considered, not built.** A larger step alone. Each tick copies the shard's notes on all schedules, so the step would hold up the shard's other work. The notes would first have to be logged as changes.
+**Fix.** A step looks at 512 ticks, or 1 MiB of payloads, and copies the notes once. In one run on three shared cores, that node then made 19,994 a second, and another producer's enqueue took 0.08 s.
 
-**Test.** `LateTicksTest.manyQuickSchedulesKeepUpOnIdleNodes`, which is expected to fail. It gets 12,799 jobs of 16,000.
+**Wrong guess.** That the notes would have to be logged as changes first.
+
+**Cost.** After an outage, a step holds up the shard's other work for longer. That was not measured.
+
+**Test.** `LateTicksTest.manyQuickSchedulesKeepUpOnIdleNodes`, which got 12,799 jobs of 16,000 before.

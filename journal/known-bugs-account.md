@@ -127,7 +127,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | With no dispatcher a poll had no answer, and `status` exited 0 | No bug | On a real node the poll got 503 `no dispatcher answers`, after the 5 s that it allows for a failover. `status` promises exit 1 only for a shard with no leader, or for refusals |
 | | Crash suspects called no worker; a slot leaked | Fixed | [suspects-call-no-worker](bug-suspects-call-no-worker.md), [slot-leaks-while-connecting](bug-slot-leaks-while-connecting.md) |
 | | Offers and limited types lagged up to 4 s after every node restarted | Unsettled | Not reproduced in four restarts of three nearly empty nodes. Just after `/readyz`, plain jobs waited up to 0.8 s, and limited ones 1.05 s |
-| | 2,000 schedules that tick every 100 ms fall behind | Open | [ticks-fall-behind](bug-ticks-fall-behind.md) |
+| | 2,000 schedules that tick every 100 ms fall behind | Fixed | [ticks-fall-behind](bug-ticks-fall-behind.md) |
 | | A late tick's expiry counted from when its job was made | Fixed | [stale-ticks-run](bug-stale-ticks-run.md) |
 | | Jobs of 1 MiB in 4 MiB of dispatch memory, beside many long leases | Fixed | [sqs-in-flight-stops-other-queues](bug-sqs-in-flight-stops-other-queues.md). Beside 20,000 leases, 20 such jobs ran in 1.5 s |
 | | The same, if those leases are under a concurrency | Open | [limited-leases-fill-dispatcher](bug-limited-leases-fill-dispatcher.md) |

@@ -26,8 +26,14 @@ import org.jspecify.annotations.Nullable;
  * job and notes the tick in one log entry, so it happens once whoever leads, and however late.
  */
 final class Schedules {
-  /** Bounds what one step costs the thread, where many are due at once or after an outage. */
-  private static final int TICKS_PER_STEP = 64;
+  /**
+   * Bounds what one step costs the thread, where many are due at once or after an outage. The most
+   * schedules at the shortest interval have 200 in a step's time.
+   */
+  private static final int TICKS_PER_STEP = 512;
+
+  /** Room for jobs is checked only between steps. */
+  private static final int PAYLOAD_BYTES_PER_STEP = 1 << 20;
 
   /** A tick that has not been looked at. */
   private record Next(String name, Scheduled scheduled, Ticks ticks, long atMillis) {
@@ -63,12 +69,18 @@ final class Schedules {
     if (upcoming.isEmpty() || upcoming.element().atMillis() > now || !mayMakeJobs()) {
       return;
     }
-    List<Next> due = new ArrayList<>();
-    while (due.size() < TICKS_PER_STEP && upcoming.element().atMillis() <= now) {
-      due.add(upcoming.remove());
-      upcoming.add(due.getLast().following());
+    List<Next> own = new ArrayList<>();
+    long bytes = 0;
+    for (int left = TICKS_PER_STEP;
+        left > 0 && bytes < PAYLOAD_BYTES_PER_STEP && upcoming.element().atMillis() <= now;
+        left--) {
+      Next due = upcoming.remove();
+      upcoming.add(due.following());
+      if (proposals.owns(due.jobId().hash())) {
+        own.add(due);
+        bytes += due.scheduled().schedule().job().payload().length;
+      }
     }
-    List<Next> own = due.stream().filter(tick -> proposals.owns(tick.jobId().hash())).toList();
     if (!own.isEmpty()) {
       reading = true;
       leader.reads.findIds(own.stream().map(Next::jobId).toList(), withId -> make(own, withId));
@@ -91,6 +103,9 @@ final class Schedules {
       map = ClusterMap.NONE;
       return;
     }
+    // One copy serves the step, since an entry is encoded before the next one gets a tick.
+    Map<String, Long> last = new TreeMap<>(lastTicks());
+    last.keySet().retainAll(map.defined().schedules().keySet());
     for (Next tick : ticks) {
       ScopedId id = tick.jobId();
       if (proposals.owns(id.hash())) {
@@ -100,8 +115,6 @@ final class Schedules {
         if (proposals.nextSequence() > sequence && canExpire(job)) {
           proposals.countExpiryFrom(id, tick.atMillis() + job.delayMillis());
         }
-        Map<String, Long> last = new TreeMap<>(lastTicks());
-        last.keySet().retainAll(map.defined().schedules().keySet());
         last.put(tick.name(), tick.atMillis());
         proposals.setRange(range().with(new Ticked(map.version(), last)));
       }

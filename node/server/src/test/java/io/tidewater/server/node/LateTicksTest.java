@@ -13,7 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ticks whose jobs are made after their time. */
 class LateTicksTest {
@@ -52,7 +51,6 @@ class LateTicksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "ticks-fall-behind", withExceptions = AssertionError.class)
   void manyQuickSchedulesKeepUpOnIdleNodes() {
     int schedules = 800;
     var job = new NewJob("", SmallCluster.QUEUE, "a", 0, 0, Map.of(), new byte[1]);
