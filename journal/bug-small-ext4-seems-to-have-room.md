@@ -1,9 +1,12 @@
-# As root on a small, full ext4, a node that has lost its index does not start
+# As root on a small, full ext4, a node that had lost its index did not start
 
-**Open. Found by** an independent, model-run attempt to break the fixes for full disks. On an ext4 of 500 MB with no free block, a node whose index was deleted stopped at every start with "no room to write", though its ballast was whole. No job is lost, and freeing 6 MB cures it. On 2 GB it starts.
+**Found by** an independent, model-run attempt to break the fixes for full disks. On an ext4 of 500 MB with no free block, a node whose index was deleted stopped at every start with "no room to write", though its ballast was whole. No job was lost, and freeing 6 MB cured it. On 2 GB it started.
 
-**Cause.** `FreeSpace` takes ext4's own reserve to be 2% of the blocks that `statfs` reports, but it is 2% of all blocks, those for metadata too. That file system reports 115,704 of its 128,000, and keeps 2,560. So the node sees 246 free blocks where there are none, and `IndexRoom.use` frees nothing. By calculation this matters from about 250 to 900 MB.
+**Cause.** `FreeSpace` took ext4's own reserve to be 2% of the blocks that `statfs` reports, but it is 2% of all blocks, those for metadata too. That file system reports 115,704 of its 128,000, and keeps 2,560. So the node saw 246 free blocks where there were none, and `IndexRoom.use` freed nothing.
+Writes to the index on such a disk also passed its check for room, failed, and made it open anew.
 
-**Not tried,** for lack of time: freeing more of the ballast after a write has really failed, which would not depend on the estimate.
+**Fix.** The node reads the reserve from `/sys/fs/ext4`, and guesses only where that is hidden. `IndexRoom.use` frees room until a write really succeeds.
 
-**Test.** `FreeSpaceTest.aSmallExtThatIsFullHasNoRoomForRoot`, expected to fail.
+**Considered.** A guess that is too high. The ballast could then not take back all that it frees, and another program would get the rest at each write.
+
+**Tests.** `FreeSpaceTest.aSmallExtThatIsFullHasNoRoomForRoot` and `IndexRoomTest.soDoesOneThatReportsRoomWhichItWillNotGive`.

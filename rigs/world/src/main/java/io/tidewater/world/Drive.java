@@ -79,6 +79,7 @@ public final class Drive implements Disk {
   private final TreeMap<String, Inode> syncedNames = new TreeMap<>();
   private final List<NameChange> unsyncedNames = new ArrayList<>();
   private long capacityBytes = 1L << 40;
+  private long overstatedBytes;
   private long latencyNanos = 300_000;
   long readQueueNanos;
   long maintenanceQueueNanos;
@@ -148,6 +149,11 @@ public final class Drive implements Disk {
   /** A write that would take {@link #usedBytes} past this fails. Overwriting always works. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** From now on {@link #usableBytes} includes so many that no write gets. */
+  public void overstateRoomBy(long bytes) {
+    overstatedBytes = bytes;
   }
 
   /** As if the pool for ordinary reads had this much work ahead of each. */
@@ -410,7 +416,7 @@ public final class Drive implements Disk {
 
   @Override
   public long usableBytes() {
-    return Math.max(0, capacityBytes - usedBytes());
+    return Math.max(0, capacityBytes - usedBytes()) + overstatedBytes;
   }
 
   long latencyNanos() {

@@ -3,12 +3,18 @@ package io.tidewater.server.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** How much this process can still write to a folder's file system. */
-record FreeSpace(Path folder) {
+/**
+ * How much this process can still write to a folder's file system.
+ *
+ * @param ownBlocks what ext4 keeps even from root, if the kernel says
+ */
+record FreeSpace(Path folder, @Nullable Long ownBlocks) {
   static final long EXT_TYPE = 0xEF53;
 
-  /** What ext4 keeps even from root: 2% of its blocks, up to this many. */
+  /** By default ext4 keeps 2% of its blocks for itself, up to this many. */
   private static final long EXT_OWN_BLOCKS_MAX = 4_096;
 
   private static final long FEW_INODES = 1_024;
@@ -21,16 +27,39 @@ record FreeSpace(Path folder) {
 
   private static final boolean IS_ROOT = Libc.isRoot() && ownsEveryUser();
 
-  long usableBytes() {
-    Libc.FileSystem system = Libc.statfs(folder);
-    return system == null ? folder.toFile().getUsableSpace() : usableBytes(system, IS_ROOT);
+  FreeSpace(Path folder) {
+    this(folder, ownBlocksAt(folder, Path.of("/sys")));
   }
 
-  static long usableBytes(Libc.FileSystem system, boolean root) {
+  /** They cannot be worked out, as statfs leaves out the blocks for metadata, which count too. */
+  static @Nullable Long ownBlocksAt(Path folder, Path sys) {
+    try {
+      Path device = sys.resolve("dev/block").resolve(deviceOf(folder)).toRealPath().getFileName();
+      return Long.valueOf(
+          Files.readString(sys.resolve("fs/ext4/" + device + "/reserved_clusters")).strip());
+    } catch (IOException | UnsupportedOperationException | NumberFormatException _) {
+      return null;
+    }
+  }
+
+  /** Its major and minor numbers, as Linux packs them. */
+  static String deviceOf(Path folder) throws IOException {
+    long device = (Long) Files.getAttribute(folder, "unix:dev");
+    return ((device >> 8) & 0xFFF) + ":" + ((device & 0xFF) | ((device >> 12) & 0xFFF00));
+  }
+
+  long usableBytes() {
+    Libc.FileSystem system = Libc.statfs(folder);
+    return system == null
+        ? folder.toFile().getUsableSpace()
+        : usableBytes(system, IS_ROOT, ownBlocks);
+  }
+
+  static long usableBytes(Libc.FileSystem system, boolean root, @Nullable Long ownBlocks) {
     long blocks = system.availableBlocks();
     if (root && system.type() == EXT_TYPE) {
-      long ownBlocks = Math.min(system.blocks() / 50, EXT_OWN_BLOCKS_MAX);
-      blocks = Math.max(blocks, system.freeBlocks() - ownBlocks);
+      long guess = Math.min(system.blocks() / 50, EXT_OWN_BLOCKS_MAX);
+      blocks = Math.max(blocks, system.freeBlocks() - Objects.requireNonNullElse(ownBlocks, guess));
     }
     long bytes = blocks * system.blockBytes();
     // A file system with no limit on its inodes says that it has none, or -1.

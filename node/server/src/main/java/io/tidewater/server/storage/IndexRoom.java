@@ -12,6 +12,7 @@ import java.io.IOException;
  */
 public record IndexRoom(Disk disk) {
   private static final String NAME = "index-room";
+  private static final String TRIAL = "index-room-trial";
   private static final int BYTES = 1 << 20;
 
   /** Makes the file, if it is missing and the disk has room to spare. */
@@ -28,11 +29,27 @@ public record IndexRoom(Disk disk) {
 
   /** Frees that much if the disk lacks it, from the ballast if there is one. */
   public void use() throws IOException {
-    while (disk.usableBytes() < BYTES / 2) {
+    while (!hasRoom()) {
       if (!Ballast.deletePiece(disk)) {
         disk.deleteDurably(NAME);
         return;
       }
+    }
+  }
+
+  /** Only a write tells for sure, as the free space that a file system reports may be its own. */
+  private boolean hasRoom() throws IOException {
+    if (disk.usableBytes() < BYTES / 2) {
+      return false;
+    }
+    try (DiskFile file = disk.open(TRIAL)) {
+      file.write(0, Ballast.noise(BYTES / 2, -2));
+      file.sync();
+      return true;
+    } catch (DiskFullException _) {
+      return false;
+    } finally {
+      disk.deleteDurably(TRIAL);
     }
   }
 }

@@ -12,26 +12,29 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FreeSpaceTest {
   private static final long OTHER_TYPE = 0x9123683EL;
 
   @Test
   void onlyRootOnExtHasTheBlocksThatAreKeptForIt() {
-    assertThat(FreeSpace.usableBytes(fullButForReserve(FreeSpace.EXT_TYPE), true))
+    assertThat(FreeSpace.usableBytes(fullButForReserve(FreeSpace.EXT_TYPE), true, null))
         .isEqualTo(1_000 * 4_096);
-    assertThat(FreeSpace.usableBytes(fullButForReserve(FreeSpace.EXT_TYPE), false)).isZero();
-    assertThat(FreeSpace.usableBytes(fullButForReserve(OTHER_TYPE), true)).isZero();
+    assertThat(FreeSpace.usableBytes(fullButForReserve(FreeSpace.EXT_TYPE), false, null)).isZero();
+    assertThat(FreeSpace.usableBytes(fullButForReserve(OTHER_TYPE), true, null)).isZero();
   }
 
   /** The figures are those of a real ext4 of 500 MB, which root had filled. */
   @Test
-  @ExpectedToFail(value = "small-ext4-seems-to-have-room", withExceptions = AssertionError.class)
-  void aSmallExtThatIsFullHasNoRoomForRoot() {
+  void aSmallExtThatIsFullHasNoRoomForRoot(@TempDir Path sys) throws IOException {
+    assertThat(FreeSpace.ownBlocksAt(sys, sys)).isNull();
+    Path device = Files.createDirectories(sys.resolve("fs/ext4/loop7"));
+    Files.writeString(device.resolve("reserved_clusters"), "2560\n");
+    Path numbers = Files.createDirectories(sys.resolve("dev/block"));
+    Files.createSymbolicLink(numbers.resolve(FreeSpace.deviceOf(sys)), device);
     var system =
         new Libc.FileSystem(FreeSpace.EXT_TYPE, 4_096, 115_704, 2_560, 0, 128_000, 127_986);
-    assertThat(FreeSpace.usableBytes(system, true)).isZero();
+    assertThat(FreeSpace.usableBytes(system, true, FreeSpace.ownBlocksAt(sys, sys))).isZero();
   }
 
   private static Libc.FileSystem fullButForReserve(long type) {
@@ -43,7 +46,7 @@ class FreeSpaceTest {
   void bytesCountOnlyAsFarAsThereAreInodesForThem(long inodes, long freeInodes, long mebibytes) {
     var system =
         new Libc.FileSystem(OTHER_TYPE, 4_096, 1 << 21, 1 << 20, 1 << 20, inodes, freeInodes);
-    assertThat(FreeSpace.usableBytes(system, false)).isEqualTo(mebibytes << 20);
+    assertThat(FreeSpace.usableBytes(system, false, null)).isEqualTo(mebibytes << 20);
   }
 
   @Test

@@ -36,4 +36,13 @@ class IndexRoomTest {
       assertThat(drive.usableBytes()).isEqualTo(MEBIBYTE);
     }
   }
+
+  @Test
+  void soDoesOneThatReportsRoomWhichItWillNotGive() throws IOException {
+    room.keep();
+    drive.setCapacityBytes(drive.usedBytes());
+    drive.overstateRoomBy(MEBIBYTE);
+    room.use();
+    assertThat(drive.usedBytes()).isZero();
+  }
 }
