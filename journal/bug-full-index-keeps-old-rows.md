@@ -1,14 +1,18 @@
-# On a disk that another program has filled, jobs that fail again and again stop all calls
+# On a disk that another program had filled, jobs that failed again and again stopped all calls
 
-**Open. Found by** a run of one real node on a full ext4, with a quota of 300 MB. Each of its 400,000 jobs could be snoozed once. Calls stopped partway through the second round.
+**Found by** a run of one real node on a full ext4, with a quota of 300 MB. Each of its 400,000 jobs could be snoozed once. Calls stopped partway through the second round.
 
-**Cause.** With no free room RocksDB does not compact, so each change of a status adds rows, and the ballast runs out.
-It runs out sooner if the other program keeps trying: the room for a write of the index lies free while that lasts. One that tried each second had it all after 255,892 snoozes.
+**Cause.** With no free room RocksDB did not compact, so each change of a status added rows, and the ballast ran out.
 
-**Tried.** Lending the ballast's room for statuses to a compaction within a write. It was not kept, for three reasons:
+**Fix.** Before a write, the ballast lends the index the room in which to *shed* them. That is due when the fresh tables come to a 32nd of all, or to one write buffer.
+RocksDB's usual compaction merges fresh tables with a whole level. Here they go to an empty level first, are cut to fit the tables below, and are merged a few tables at a time. An index of 22 MB whose rows changed all over needed 2.3 MB for that.
+A loan that proves too small is doubled. After one that another program has taken, there is none until that room is back.
+Real nodes on a full ext4 then drained 400,000 jobs under a quota of 300 MB, and 238,000 under 128 MB, after three failures each. The second was down to 8 MB of ballast.
 
-- The tables' counts of deletions stayed near zero, so they do not tell when it is due.
-- Checkpoints grew to 18 MB each on the full disk, and their logs and flushes took the room that it needed. Outcomes would have to wait for them.
-- The room lies free for as long as a compaction takes, so the other program can have it.
+**Tried before.** Lending room to the usual compaction. The tables' counts of deletions did not tell when it was due, and [large checkpoints](bug-retries-fill-small-file-system.md) took the room that it needed.
 
-**Test.** `RocksIndexTest.rowsThatChangeAgainAndAgainOnAFullDiskTakeBoundedRoom`, expected to fail.
+**Cost.** On a full disk, checkpoints wait while the index sheds, which at worst rewrites all of it.
+
+**What it leaves.** [A program that keeps taking room](bug-index-room-is-taken.md).
+
+**Tests.** `RocksIndexTest.rowsThatChangeAgainAndAgainOnAFullDiskTakeBoundedRoom` and `aLargeIndexWhoseRowsChangeAllOverShedsInLittleRoom`; `BallastTest.aProgramThatTakesWhatTheIndexIsLentGetsOnlyOneLoan`.

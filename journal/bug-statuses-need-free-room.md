@@ -11,6 +11,6 @@ That also took [a fix to the index](bug-index-works-in-borrowed-room.md).
 **Cost.** A backlog of over 43,000 jobs, or fewer under a small quota, writes 192 more bytes a job, and its directory is that much larger. The quota had counted them already.
 On a file system that the jobs fill, RocksDB has that much less free room in which to compact.
 
-**What it leaves.** [Jobs that fail again and again, or a program that keeps taking room](bug-full-index-keeps-old-rows.md).
+**What it leaves.** [A program that keeps taking room](bug-index-room-is-taken.md). [Jobs that fail again and again](bug-full-index-keeps-old-rows.md) were seen to later.
 
 **Test.** `DiskSpaceTest.everyJobCanFailThoughAnotherProgramHasTakenTheLastByte`.

@@ -57,6 +57,17 @@ public interface Index {
   /** Frees the room of a range's deleted rows now, however long that takes. */
   default void compact(byte[] from, byte[] to) throws IOException {}
 
+  /**
+   * The free room that {@link #shed} needs, or 0 if it is not due. It is due only where room is too
+   * short for the index to drop old rows in its own time.
+   */
+  default long bytesToShed() throws IOException {
+    return 0;
+  }
+
+  /** Frees the room of the rows that recent writes have replaced or deleted. */
+  default void shed() throws IOException {}
+
   /** Frees the table in which format 1 kept IDs, if there is one. */
   default void dropFormatOneIds() throws IOException {}
 

@@ -346,6 +346,11 @@ final class Quota implements Space, SpaceAdmission {
   }
 
   @Override
+  public long indexWriteBytesMax() {
+    return Math.max(sizes.indexRoomBytes(), measured.usableBytes() / 4);
+  }
+
+  @Override
   public boolean isShort() {
     return freeBytes < sizes.reserveBytes() / 2;
   }

@@ -116,7 +116,7 @@ final class Replica implements StateMachine {
    */
   @Override
   public boolean waitsForMemory() {
-    if (overrunsMemory()) {
+    if (overrunsMemory() || checkpointer.isBehindOnStatuses()) {
       return true;
     }
     if (leadsOpenShard() || checkpointer.isFailing()) {

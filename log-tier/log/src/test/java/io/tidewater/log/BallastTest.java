@@ -1,24 +1,30 @@
 package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFile;
 import io.tidewater.platform.DiskFullException;
+import io.tidewater.platform.Index;
 import io.tidewater.platform.Platform;
 import io.tidewater.platform.SetAside;
 import io.tidewater.world.Drive;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BallastTest {
   @ParameterizedTest(name = "seed {0}")
@@ -57,17 +63,8 @@ class BallastTest {
   void itPaysForTheFolderThatADamagedLogIsMovedTo() throws IOException {
     Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
     Drive drive = host.drive();
-    Platform node = host.program().ballast.platform();
-    Platform bare =
-        new Platform(
-            node.self(),
-            node.clock(),
-            node.random(),
-            node.network(),
-            node.background(),
-            needingABlockToMoveAFolder(drive),
-            node.index());
-    Disk disk = new Ballast(bare, 4_000_000).platform().disk();
+    Disk disk =
+        ballastOver(host, needingABlockToMoveAFolder(drive), drive.index()).platform().disk();
     drive.open("copying/log-only").close();
     drive.setCapacityBytes(drive.usedBytes());
 
@@ -75,6 +72,74 @@ class BallastTest {
 
     assertThat(disk.list("damaged/1")).containsExactly("log-only");
     assertThat(drive.usableBytes()).isZero();
+  }
+
+  @Test
+  void aProgramThatTakesWhatTheIndexIsLentGetsOnlyOneLoan() throws IOException {
+    Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
+    Drive drive = host.drive();
+    Ballast ballast = ballastOver(host, drive, robbedDuring("shed", drive));
+    Index index = ballast.platform().index();
+    long heldBytes = ballast.heldBytes();
+    drive.index().keepOldRows(20_000);
+    for (int bytes : new int[] {20_000, 0}) {
+      index.write(List.of(new Index.Put(new byte[1], new byte[bytes])));
+    }
+    drive.setCapacityBytes(drive.usedBytes());
+
+    for (int i = 0; i < 20; i++) {
+      index.write(List.of());
+    }
+
+    assertThat(heldBytes - ballast.heldBytes()).isBetween(20_000L, 21_000L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "index-room-is-taken", withExceptions = AssertionError.class)
+  void theIndexIsWrittenThoughAnotherProgramTakesAllThatLiesFreeMeanwhile() {
+    Host<LogNode> host = new LogCluster(1, 4_000_000).host(1);
+    Drive drive = host.drive();
+    assertThatCode(() ->
+            ballastOver(host, drive, robbedDuring("write", drive))
+                .platform()
+                .index()
+                .write(List.of(new Index.Put(new byte[1], new byte[1]))))
+        .doesNotThrowAnyException();
+  }
+
+  /** Another program takes all the free room as each such call begins. */
+  private static Index robbedDuring(String call, Drive drive) {
+    return proxyOf(
+        Index.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals(call)) {
+            drive.setCapacityBytes(drive.usedBytes());
+          }
+          try {
+            return method.invoke(drive.index(), arguments);
+          } catch (InvocationTargetException e) {
+            throw Objects.requireNonNull(e.getCause());
+          }
+        });
+  }
+
+  private static Ballast ballastOver(Host<LogNode> host, Disk disk, Index index)
+      throws IOException {
+    Platform node = host.program().ballast.platform();
+    return new Ballast(
+        new Platform(
+            node.self(),
+            node.clock(),
+            node.random(),
+            node.network(),
+            node.background(),
+            disk,
+            index),
+        4_000_000);
+  }
+
+  private static <T> T proxyOf(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   /** As on ext4. A simulated folder takes no room. */
@@ -86,8 +151,7 @@ class BallastTest {
           }
           return method.invoke(drive, arguments);
         };
-    return (Disk)
-        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+    return proxyOf(Disk.class, handler);
   }
 
   @ParameterizedTest(name = "{0} bytes, with a hole of {1}")

@@ -164,6 +164,62 @@ class DiskSpaceTest {
   @Test
   void everyJobCanFailThoughAnotherProgramHasTakenTheLastByte() {
     LogCluster small = new LogCluster(1, QUOTA_BYTES / 3);
+    small.failAtOnce(fillWithEmptyJobsAndTakeTheRest(small), "it failed");
+  }
+
+  @Test
+  void everyJobCanFailAgainAndAgainThoughTheIndexKeepsOldRows() {
+    LogCluster small = new LogCluster(1, QUOTA_BYTES / 3);
+    List<String> ids = fillWithEmptyJobsAndTakeTheRest(small);
+    small.hosts.forEach(host -> host.drive().index().keepOldRows(20_000));
+    for (int attempt = 1; attempt <= 4; attempt++) {
+      for (int from = 0; from < ids.size(); from += 50) {
+        small.failAtOnce(ids.subList(from, Math.min(from + 50, ids.size())), "", attempt);
+        small.world.runFor(100);
+      }
+    }
+    assertDrains(small, ids, 4);
+  }
+
+  @Test
+  void failuresThatOutrunCheckpointsMakeNoneThatIsTooLargeForTheDisk() {
+    LogCluster small = new LogCluster(1, QUOTA_BYTES / 3);
+    small.memoryBytes = 100 * LogNode.MEMORY_BYTES;
+    small.hosts.forEach(Host::crash);
+    small.hosts.forEach(Host::start);
+    List<String> ids = fillWithEmptyJobsAndTakeTheRest(small);
+    small.hosts.forEach(host -> host.drive().setMaintenanceQueueMillis(100));
+    for (int attempt = 1; attempt <= 4; attempt++) {
+      small.failAtOnce(ids, "", attempt);
+    }
+    assertDrains(small, ids, 4);
+  }
+
+  @Test
+  void jobsWithStatusesStillFinishWhileTheIndexTakesNoWrite() {
+    LogCluster small = new LogCluster(1, QUOTA_BYTES / 3);
+    List<String> ids = fillWithEmptyJobsAndTakeTheRest(small);
+    small.failAtOnce(ids, "");
+    small.world.runFor(4_000);
+    small.hosts.forEach(host -> host.drive().setCapacityBytes(0));
+    byte[] cursor = {};
+    for (int step = 0; step < 4; step++) {
+      cursor = small.purge("t", cursor).cursor();
+      small.world.runFor(3_000);
+    }
+    assertThat(small.unfinishedOn(2)).isEqualTo(ids.size() - 400);
+  }
+
+  private static void assertDrains(LogCluster full, List<String> ids, int attempts) {
+    assertThat(full.lookUp(ids.getLast()).getFirst().attempts()).isEqualTo(attempts);
+    ids.forEach(full::cancel);
+    full.world.runFor(5_000);
+    for (int id = 1; id <= 3; id++) {
+      assertThat(full.spilledBytesOn(id)).isZero();
+    }
+  }
+
+  private static List<String> fillWithEmptyJobsAndTakeTheRest(LogCluster small) {
     List<String> ids = new ArrayList<>();
     while (small.enqueue(new NewJob("a" + ids.size(), "q", "t", 0, 0, Map.of(), new byte[0]))
         == EnqueueResult.Status.SAVED) {
@@ -171,7 +227,7 @@ class DiskSpaceTest {
     }
     small.world.runFor(2_000);
     small.hosts.forEach(host -> host.drive().setCapacityBytes(host.drive().usedBytes()));
-    small.failAtOnce(ids, "it failed");
+    return ids;
   }
 
   @ParameterizedTest(name = "to {0} bytes")

@@ -297,6 +297,10 @@ final class LogCluster {
 
   /** Reports, as their dispatcher and all at once, that these jobs' first attempts have failed. */
   void failAtOnce(List<String> ids, String error) {
+    failAtOnce(ids, error, 1);
+  }
+
+  void failAtOnce(List<String> ids, String error, int attempt) {
     Set<JobKey> open = new LinkedHashSet<>();
     ids.forEach(id -> open.add(lookUp(id).getFirst().key()));
     // Full nodes pass the lead among them, and a dispatcher repeats its reports to each.
@@ -304,15 +308,15 @@ final class LogCluster {
       hosts.stream()
           .filter(Host::isUp)
           .filter(host -> Objects.requireNonNull(host.program().groups.get(1)).canPropose())
-          .forEach(host -> host.execute(node -> fail(node, open, error)));
+          .forEach(host -> host.execute(node -> fail(node, open, error, attempt)));
       world.runUntil(open::isEmpty, 2_000);
     }
     assertThat(open).as("failures that were never recorded").isEmpty();
   }
 
-  private static void fail(LogNode node, Set<JobKey> open, String error) {
+  private static void fail(LogNode node, Set<JobKey> open, String error, int attempt) {
     for (JobKey key : List.copyOf(open)) {
-      var lease = new LeaseToken(key, 1, 1, key.sequence() + 1);
+      var lease = new LeaseToken(key, attempt, 1, key.sequence() + 1 + ((attempt - 1L) << 32));
       Objects.requireNonNull(node.leader)
           .settlement()
           .settle(

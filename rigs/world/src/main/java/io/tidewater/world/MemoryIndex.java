@@ -36,6 +36,11 @@ public final class MemoryIndex implements Index {
 
   private long bytes;
   private long largestWriteBytes;
+  private long shedsAtBytes;
+
+  /** The part of {@link #bytes} that replaced and deleted rows still take. */
+  private long oldRowBytes;
+
   private long formatOneIdBytes;
   private boolean damaged;
   private @Nullable String oldFolder;
@@ -65,6 +70,7 @@ public final class MemoryIndex implements Index {
     unsynced.clear();
     chain = null;
     bytes = 0;
+    oldRowBytes = 0;
     damaged = false;
     keyWithDamagedEnd = null;
   }
@@ -79,6 +85,26 @@ public final class MemoryIndex implements Index {
   public void dropFormatOneIds() {
     bytes -= formatOneIdBytes;
     formatOneIdBytes = 0;
+  }
+
+  /**
+   * As the real one where room is short: old rows stay until they are shed, which is due at so many
+   * bytes of them, and needs as much free room.
+   */
+  public void keepOldRows(long dueBytes) {
+    shedsAtBytes = dueBytes;
+  }
+
+  @Override
+  public long bytesToShed() {
+    return oldRowBytes < shedsAtBytes ? 0 : shedsAtBytes;
+  }
+
+  @Override
+  public void shed() throws IOException {
+    drive.reserve(shedsAtBytes, "the index");
+    bytes -= oldRowBytes;
+    oldRowBytes = 0;
   }
 
   public long largestWriteBytes() {
@@ -281,7 +307,9 @@ public final class MemoryIndex implements Index {
   }
 
   private void forget(byte[] key, byte @Nullable [] value) {
-    if (value != null) {
+    if (value != null && shedsAtBytes > 0) {
+      oldRowBytes += key.length + value.length;
+    } else if (value != null) {
       bytes -= key.length + value.length;
     }
   }

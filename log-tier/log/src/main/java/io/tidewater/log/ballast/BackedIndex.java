@@ -1,15 +1,45 @@
 package io.tidewater.log.ballast;
 
+import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An index that finds the disk full only once its {@link Ballast} is spent. */
-record BackedIndex(Index index, Ballast ballast) implements Index {
+final class BackedIndex implements Index {
+  private final Index index;
+  private final Ballast ballast;
+
+  /** The least that the index and the node's room must come to before it gets another loan. */
+  private long lendsFromBytes;
+
+  BackedIndex(Index index, Ballast ballast) {
+    this.index = index;
+    this.ballast = ballast;
+  }
+
   @Override
   public void write(List<Change> changes) throws IOException {
+    shedIfDue();
     ballast.back(0, () -> index.write(changes));
+  }
+
+  /** Other writes wait here meanwhile, or they would take the room that was lent. */
+  private synchronized void shedIfDue() throws IOException {
+    for (long loanBytes = index.bytesToShed(); loanBytes > 0; loanBytes *= 2) {
+      long ownBytes = ballast.roomBytes() + index.diskBytes();
+      if (ownBytes < lendsFromBytes) {
+        return;
+      }
+      try {
+        ballast.lend(loanBytes, index::shed);
+        return;
+      } catch (DiskFullException _) {
+        // If another program has taken this loan, it would take the whole ballast in the same way.
+        lendsFromBytes = ownBytes - loanBytes / 2;
+      }
+    }
   }
 
   @Override

@@ -137,6 +137,19 @@ public final class Ballast {
     throw failure;
   }
 
+  /** Runs work that can wait in so much free room, unless there is less in all. */
+  synchronized void lend(long bytes, Write work) throws IOException {
+    long lackingBytes = bytes - disk.usableBytes();
+    if (lackingBytes <= heldBytes) {
+      giveUp(lackingBytes);
+      try {
+        work.run();
+      } finally {
+        level();
+      }
+    }
+  }
+
   /** Takes a file that is to be deleted, if there is a use for its room. */
   boolean adopt(String name) throws IOException {
     if (heldBytes >= wantedBytes) {

@@ -82,7 +82,10 @@ public final class CatchUp {
     if (pass != null) {
       // Jobs that are saved already may use the reserve, or a full shard could lose its majority.
       hasAllJobs &= !checkpointer.isOutOfSpace();
-      if ((hasMemory.getAsBoolean() && !store.isBehindOnErrors()) || !hasAllJobs) {
+      if ((hasMemory.getAsBoolean()
+              && !store.isBehindOnErrors()
+              && !checkpointer.isBehindOnStatuses())
+          || !hasAllJobs) {
         pass.ask(source, shard, shard, hasAllJobs, 0, false);
       }
     }

@@ -49,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's state, as of the entries applied so far. */
 public final class ShardStore {
+  /** Three rows go and three come, in the index's log and then in a table. */
+  private static final long BYTES_PER_CHANGED_STATUS = 512;
+
   /** Stands for the log position of an entry that came from a peer's state, and is in no log. */
   private static final long NOT_IN_WAL = Long.MIN_VALUE;
 
@@ -399,6 +402,12 @@ public final class ShardStore {
   /** Whether errors come faster than checkpoints write them, so that more should wait. */
   public boolean isBehindOnErrors() {
     return cold.unflushedErrorBytes() >= 2L * errorBytesPerWrite() && !storage.space().isFull();
+  }
+
+  /** Whether the next checkpoint is as large as the file system is sure to have room for. */
+  public boolean fillsAWrite() {
+    return cold.changedStatuses() * BYTES_PER_CHANGED_STATUS
+        >= storage.space().indexWriteBytesMax();
   }
 
   /** What a drain consults before it loads cold jobs. */

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -191,8 +192,9 @@ public final class RocksIndex implements Index, Closeable {
         // Left to fill up, the buffer would be flushed when no room has been made for that.
         long bufferedBytes = open.bufferedBytes();
         if (bufferedBytes > 0 && bufferedBytes + bytes > writeBufferBytes * 3 / 4) {
-          requireRoom(bufferedBytes + bytes + OPENING_BYTES);
+          requireRoom(bufferedBytes + OPENING_BYTES);
           open.flush(true);
+          requireRoom(bytes + OPENING_BYTES);
         }
       });
     }
@@ -202,7 +204,8 @@ public final class RocksIndex implements Index, Closeable {
     return switch (change) {
       case Put put -> 32L + put.key().length + put.value().length;
       case PutBlob put -> 4_096 + put.value().length * 9L / 8;
-      case Delete _, DeleteRange _ -> 96;
+      case Delete delete -> 32L + delete.key().length;
+      case DeleteRange _ -> 96;
     };
   }
 
@@ -258,6 +261,29 @@ public final class RocksIndex implements Index, Closeable {
   public void compact(byte[] from, byte[] to) throws IOException {
     prepareToWrite(List.of());
     call(open -> open.compact(from, to));
+  }
+
+  @Override
+  public long bytesToShed() throws IOException {
+    var bytes = new AtomicLong();
+    call(open -> {
+      if (crampedTidies.get() > 0 || open.hasFailedInBackground()) {
+        bytes.set(open.bytesToShed());
+      }
+    });
+    return bytes.get() == 0 ? 0 : bytes.get() + OPENING_BYTES;
+  }
+
+  @Override
+  public void shed() throws IOException {
+    crampedTidies.set(TIDIES_TO_RESUME);
+    call(open -> {
+      if (open.hasFailedInBackground()) {
+        ranOutOfRoom = true;
+      }
+    });
+    prepareToWrite(List.of());
+    call(RocksStore::shed);
   }
 
   @Override

@@ -13,12 +13,15 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
 /** RocksDB's options for one index, and the native objects behind them. */
 final class RocksSettings implements AutoCloseable {
+  private record Levels(long baseBytes, long tableBytes, long compactionBytes) {}
+
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final long writeBufferBytes;
   private final Cache cache;
@@ -50,7 +53,8 @@ final class RocksSettings implements AutoCloseable {
         .setKeepLogFileNum(2);
   }
 
-  ColumnFamilyOptions rows() {
+  ColumnFamilyOptions rows(boolean compacting) {
+    Levels levels = levels(compacting);
     // Only the combined options class can take a collector.
     Options withCollector = own(new Options());
     withCollector.setTablePropertiesCollectorFactory(
@@ -64,14 +68,37 @@ final class RocksSettings implements AutoCloseable {
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setTableFormatConfig(table())
         .setLevelCompactionDynamicLevelBytes(true)
-        .setMaxBytesForLevelBase(8 * writeBufferBytes)
-        .setTargetFileSizeBase(2 * writeBufferBytes)
+        .setDisableAutoCompactions(!compacting)
+        .setMaxBytesForLevelBase(levels.baseBytes())
+        .setTargetFileSizeBase(levels.tableBytes())
+        .setMaxCompactionBytes(levels.compactionBytes())
         // RocksDB would hold writes for good behind a compaction that has no room.
         .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
         .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0)
         .setMemtableMaxRangeDeletions(1_000);
+  }
+
+  /** What {@link #rows} sets, for a store that is open. */
+  MutableColumnFamilyOptions changeTo(boolean compacting) {
+    Levels levels = levels(compacting);
+    return MutableColumnFamilyOptions.builder()
+        .setDisableAutoCompactions(!compacting)
+        .setMaxBytesForLevelBase(levels.baseBytes())
+        .setTargetFileSizeBase(levels.tableBytes())
+        .setMaxCompactionBytes(levels.compactionBytes())
+        .build();
+  }
+
+  /**
+   * Where room is too short for compaction in the background, one that is asked for goes in small
+   * steps. Fresh tables first go to an empty level, and are cut to fit the tables below.
+   */
+  private Levels levels(boolean compacting) {
+    return compacting
+        ? new Levels(8 * writeBufferBytes, 2 * writeBufferBytes, 50 * writeBufferBytes)
+        : new Levels(1, writeBufferBytes / 2, writeBufferBytes / 2);
   }
 
   private BlockBasedTableConfig table() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -26,6 +26,10 @@ import org.rocksdb.WriteOptions;
 final class RocksStore implements Closeable {
   private static final int FRESH_FILES_MAX = 30;
 
+  /** Each shedding may rewrite every table, so it waits for fresh ones of this part of them. */
+  private static final int SHED_PARTS = 32;
+
+  private final long writeBufferBytes;
   private final RocksSettings settings;
   private final RocksDB db;
   private final WriteOptions durably;
@@ -38,6 +42,7 @@ final class RocksStore implements Closeable {
       Path folder, long cacheBytes, long writeBufferBytes, boolean readOnly, boolean compacting)
       throws RocksDBException {
     this.compacting = compacting && !readOnly;
+    this.writeBufferBytes = writeBufferBytes;
     settings = new RocksSettings(cacheBytes, writeBufferBytes);
     durably = settings.own(new WriteOptions()).setSync(true);
     try {
@@ -47,9 +52,7 @@ final class RocksStore implements Closeable {
               : List.of();
       List<ColumnFamilyDescriptor> tables = new ArrayList<>();
       for (byte[] name : names.isEmpty() ? List.of(RocksDB.DEFAULT_COLUMN_FAMILY) : names) {
-        tables.add(
-            new ColumnFamilyDescriptor(
-                name, settings.rows().setDisableAutoCompactions(!compacting)));
+        tables.add(new ColumnFamilyDescriptor(name, settings.rows(compacting)));
       }
       db =
           readOnly
@@ -148,9 +151,38 @@ final class RocksStore implements Closeable {
     db.compactRange(from, to);
   }
 
+  /** The room for the largest step of {@link #shed}, or 0 if there is too little to gain. */
+  long bytesToShed() throws RocksDBException {
+    long allBytes = 0;
+    long freshBytes = 0;
+    long largestBytes = 0;
+    for (LiveFileMetaData table : db.getLiveFilesMetaData()) {
+      allBytes += table.size();
+      // Level 1 has only what a shedding that was cut short has left there.
+      if (table.level() <= 1) {
+        freshBytes += table.size();
+      } else {
+        largestBytes = Math.max(largestBytes, table.size());
+      }
+    }
+    if (freshBytes < Math.max(writeBufferBytes, allBytes / SHED_PARTS)) {
+      return 0;
+    }
+    long stepBytes = Math.min(allBytes, 2 * (largestBytes + writeBufferBytes));
+    return Math.max(freshBytes + bufferedBytes(), stepBytes);
+  }
+
+  /**
+   * Moves every row down to the last level. Tables that no newer row falls into stay as they are.
+   */
+  synchronized void shed() throws RocksDBException {
+    setCompacting(false);
+    db.compactRange();
+  }
+
   synchronized void setCompacting(boolean on) throws RocksDBException {
     if (compacting != on) {
-      db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!on).build());
+      db.setOptions(settings.changeTo(on));
       compacting = on;
     }
   }

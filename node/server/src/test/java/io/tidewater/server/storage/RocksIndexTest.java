@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RocksIndexTest {
   @TempDir Path folder;
@@ -118,15 +117,40 @@ class RocksIndexTest {
   }
 
   @Test
-  @ExpectedToFail(value = "full-index-keeps-old-rows", withExceptions = AssertionError.class)
   void rowsThatChangeAgainAndAgainOnAFullDiskTakeBoundedRoom() throws IOException {
     usableBytes = 4 << 20;
     try (RocksIndex index = open()) {
       for (int round = 0; round < 40; round++) {
+        if (index.bytesToShed() > 0) {
+          assertThat(index.bytesToShed()).isLessThan(usableBytes);
+          index.shed();
+        }
         index.write(puts(0, 10_000));
         index.tidy();
       }
       assertThat(index.diskBytes()).isLessThan(usableBytes);
+    }
+  }
+
+  /** The tables that it writes are small, which keeps each step of the next shedding small. */
+  @Test
+  void aLargeIndexWhoseRowsChangeAllOverShedsInLittleRoom() throws IOException {
+    usableBytes = 4 << 20;
+    int rows = 10_000;
+    try (RocksIndex index = open()) {
+      for (int from = 0; from < 3 * rows / 2; from += 250) {
+        index.write(
+            IntStream.range(from, from + 250)
+                .<Change>mapToObj(i -> new Put(key(i * 7_919L % rows, 0), new byte[1_000]))
+                .toList());
+        if (index.bytesToShed() > 0) {
+          assertThat(index.bytesToShed()).isLessThan(5 << 20);
+          index.shed();
+        }
+      }
+    }
+    try (RocksIndex index = open()) {
+      assertThat(index.diskBytes()).isBetween(1_000L * rows, 1_300L * rows);
     }
   }
 

@@ -50,6 +50,7 @@ public final class Checkpointer {
   private boolean running;
   private boolean outOfSpace;
   private boolean failing;
+  private boolean indexRefuses;
   private boolean statusesWanted;
   private long notBeforeMillis;
   private long routineAtMillis = Long.MIN_VALUE / 2;
@@ -94,6 +95,14 @@ public final class Checkpointer {
   /** The last attempt at a checkpoint could not be written. */
   public boolean isFailing() {
     return failing;
+  }
+
+  /**
+   * More statuses should wait, since a checkpoint that cannot fit would be tried for ever. Once the
+   * index refuses even a small one, waiting would only stop the jobs that can still finish.
+   */
+  public boolean isBehindOnStatuses() {
+    return store.fillsAWrite() && !indexRefuses;
   }
 
   /** Makes a peer's state durable, then moves the log to its place. Null calls that off. */
@@ -158,6 +167,7 @@ public final class Checkpointer {
     boolean wanted =
         !spill.isEmpty()
             || statusesWanted
+            || store.fillsAWrite()
             || toInstall != null
             || chooser.throughIndex() > releasedIndex;
     if (!wanted && !routine) {
@@ -279,6 +289,7 @@ public final class Checkpointer {
               return written;
             },
             _ -> {
+              indexRefuses = false;
               written.plan().slots().publish();
               written.plan().ids().publish();
               store.gate().afterReadsInFlight(done);
@@ -286,6 +297,7 @@ public final class Checkpointer {
             failure -> {
               noteFull(failure);
               notBeforeMillis = store.nowMillis() + RETRY_MILLIS;
+              indexRefuses = true;
               retry = () -> commit(written, done);
               if (afterStop != null) {
                 end();

@@ -53,6 +53,9 @@ public final class ColdJobs {
   private long unflushedErrorBytes;
   private long unflushedNameBytes;
 
+  /** Since the last checkpoint began. */
+  private long finishedWithStatus;
+
   public ColdJobs(ColdLanes lanes, long historyBytesMax) {
     this.lanes = lanes;
     history = new StatusHistory(historyBytesMax);
@@ -167,7 +170,11 @@ public final class ColdJobs {
     countJob(file, sequence, -1);
     file.finish(sequence);
     markDirty(file);
-    return file.withStatus().contains(file.bit(sequence)) ? removeUnflushed(sequence) : null;
+    if (!file.withStatus().contains(file.bit(sequence))) {
+      return null;
+    }
+    finishedWithStatus++;
+    return removeUnflushed(sequence);
   }
 
   public void setStatus(SpillFile file, long sequence, Status status, long logIndex) {
@@ -251,6 +258,11 @@ public final class ColdJobs {
     return unflushed.size() * BYTES_PER_UNFLUSHED + 2 * unflushedErrorBytes + unflushedNameBytes;
   }
 
+  /** How many statuses the index has yet to write or delete. */
+  public long changedStatuses() {
+    return unflushed.size() + finishedWithStatus;
+  }
+
   public long unflushedErrorBytes() {
     return unflushedErrorBytes;
   }
@@ -281,6 +293,7 @@ public final class ColdJobs {
     Map<SpillFile, SpillFile> copies = new LinkedHashMap<>();
     dirty.forEach(file -> copies.put(file, file.copy()));
     dirty.clear();
+    finishedWithStatus = 0;
     return copies;
   }
 

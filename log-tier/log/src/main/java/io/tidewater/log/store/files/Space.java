@@ -14,6 +14,9 @@ public interface Space {
   /** Whether there is ample room for the log to replace so many bytes of its files. */
   boolean canKeep(long bytes);
 
+  /** What one write to the index may take, so that the file system has room for its upkeep too. */
+  long indexWriteBytesMax();
+
   /** It is full, or nearly. */
   boolean isShort();
 
