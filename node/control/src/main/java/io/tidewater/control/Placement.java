@@ -107,6 +107,10 @@ final class Placement {
     return crowding(draft.member(node).zone(), others);
   }
 
+  int mostInOneZone(List<Integer> nodes) {
+    return nodes.stream().mapToInt(node -> crowding(node, nodes)).max().orElse(0);
+  }
+
   /**
    * Estimated from the disk use of all the nodes that hold shards. One node's would not do: part of
    * it is no shard's, so a shard that has a node to itself would seem no smaller after a split.

@@ -215,11 +215,13 @@ final class ShardPlan {
       int node =
           placement.pickIdle(
               replicas, each -> placement.isRoomy(each, bytes), MovePlan.REPAIRS_PER_NODE_MAX);
-      if (node == 0) {
+      replicas.add(node);
+      // A zone that has no room is waited for, or saved jobs would come to depend on another.
+      if (node == 0
+          || placement.mostInOneZone(replicas) > placement.mostInOneZone(parent.target())) {
         parent.target().forEach(holder -> placement.addLoad(holder, share));
         return false;
       }
-      replicas.add(node);
     }
     replicas.forEach(node -> placement.addLoad(node, share));
     placement.countCopy(parent.preferredLeader(), replicas);

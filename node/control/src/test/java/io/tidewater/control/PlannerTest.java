@@ -256,6 +256,21 @@ class PlannerTest {
   }
 
   @Test
+  void aSplitWaitsForRoomInEachOfItsParentsZones() {
+    PlannedCluster cluster = PlannedCluster.founded(5, 3);
+    int before = cluster.map.shards().size();
+    cluster.diskBytes.put(3, PlannedCluster.QUOTA_BYTES * 72 / 100);
+    cluster.add(7, 7);
+    cluster.settle();
+    assertThat(cluster.map.groups()).allMatch(group -> cluster.zonesOf(group) == 3);
+
+    cluster.add(6, 6);
+    cluster.settle();
+    assertThat(cluster.map.shards()).hasSizeGreaterThan(before);
+    assertThat(cluster.map.groups()).allMatch(group -> cluster.zonesOf(group) == 3);
+  }
+
+  @Test
   void drainingOneOfThreeNodesTakesItsLeadershipsAndQueuesButNotItsReplicas() {
     PlannedCluster cluster = PlannedCluster.founded(3, 1);
     cluster.setDuty(2, Duty.DRAINING);
