@@ -93,11 +93,7 @@ final class Subprocess {
   /** Returns the exit code. An interrupt kills the command and whatever it has started. */
   int await() throws InterruptedException {
     try {
-      int code = process.waitFor();
-      for (Thread pump : pumps) {
-        pump.join(DRAIN_PATIENCE);
-      }
-      return code;
+      return process.waitFor();
     } catch (InterruptedException e) {
       List<ProcessHandle> descendants = process.descendants().toList();
       // Process.destroyForcibly would wait to close an input that a child holds and does not read.
@@ -107,8 +103,16 @@ final class Subprocess {
     }
   }
 
+  /** For a command that has exited. */
+  void drain() throws InterruptedException {
+    for (Thread pump : pumps) {
+      pump.join(DRAIN_PATIENCE);
+    }
+  }
+
   /** The start and the end of what it wrote to standard error. */
-  String errors() {
+  String errors() throws InterruptedException {
+    drain();
     return new String(errorEnds, StandardCharsets.UTF_8).strip();
   }
 }

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -93,6 +95,7 @@ final class WorkCommand extends ClientCommand {
   private final AtomicInteger running = new AtomicInteger();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final CountDownLatch signalled = new CountDownLatch(1);
+  private final ExecutorService drains = Executors.newVirtualThreadPerTaskExecutor();
   private volatile long busyAtNanos;
 
   @Override
@@ -119,6 +122,7 @@ final class WorkCommand extends ClientCommand {
               signalled.countDown();
               done.complete(null);
               worker.close();
+              drains.close();
             }));
     var _ =
         done.whenComplete((_, _) -> {
@@ -149,8 +153,14 @@ final class WorkCommand extends ClientCommand {
     try {
       Subprocess run = new Subprocess(command, job, !output.isJson());
       int code = run.await();
+      // The wait for its last output is no part of the run, which may have a time limit.
+      var _ =
+          drains.submit(() -> {
+            run.drain();
+            return run;
+          });
       report(job, code);
-      settle(job, code, run.errors());
+      settle(job, code, run);
     } catch (IOException e) {
       // The fault is this worker's, so it must not use up the attempts of every job in the queue.
       done.obtrudeException(new UserError(String.valueOf(e.getMessage())));
@@ -179,7 +189,7 @@ final class WorkCommand extends ClientCommand {
     }
   }
 
-  private void settle(LeasedJob job, int code, String errors) throws InterruptedException {
+  private void settle(LeasedJob job, int code, Subprocess run) throws InterruptedException {
     if (code == 0) {
       return;
     }
@@ -191,6 +201,7 @@ final class WorkCommand extends ClientCommand {
     if (SIGNALLED.contains(code) && signalled.await(200, TimeUnit.MILLISECONDS)) {
       throw JobFailure.release();
     }
+    String errors = run.errors();
     output.note(
         "tidewater: job %s, attempt %d: exit code %d"
             .formatted(Text.printable(job.id()), job.attempt(), code));

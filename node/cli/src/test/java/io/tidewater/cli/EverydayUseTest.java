@@ -184,6 +184,26 @@ class EverydayUseTest {
         .isEmpty();
   }
 
+  @Test
+  void aChildThatHoldsTheCommandsPipesIsNoPartOfItsRun() throws Exception {
+    run("policy", "set", "held", "--max-run", "2900ms").ok();
+    Run.on(
+            cluster,
+            "x".repeat(200_000),
+            "enqueue",
+            "-q",
+            "held",
+            "-t",
+            "t",
+            "--id=h1",
+            "--payload-file=-")
+        .ok();
+    String script = "exec 3<&0; sleep 10 <&3 & sleep 0.2; echo last words";
+    Run work = run("work", "-q", "held", "--count", "1", "--json", "--", "sh", "-c", script);
+    assertThat(work.err()).contains("last words");
+    run("job", "show", "h1").failedWith("no unfinished or dead job");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"LC_ALL=C", "LANG=kl_XX.UTF-8"})
   void argumentsAndIdsKeepTheirBytesUnderAnyLocale(String locale) throws Exception {
