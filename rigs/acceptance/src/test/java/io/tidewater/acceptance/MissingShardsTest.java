@@ -31,22 +31,25 @@ class MissingShardsTest {
   }
 
   @Test
-  void norDoesItLeaveOutTheQueuesThatTheStatisticsOnlySum(@TempDir Path directory)
-      throws Exception {
+  void norDoesSqsLeaveOutWhatTheStatisticsOnlySum(@TempDir Path directory) throws Exception {
     var settings = new LocalCluster.Settings(directory).nodes(1).memoryBytes(512 << 20);
     try (LocalCluster cluster = LocalCluster.start(settings.quotaBytes(300 << 20))) {
       Api api = new Api(cluster);
-      String longName = "x".repeat(120);
-      for (int first = 0; first < 18_000; first += 500) {
+      String longName = "x".repeat(80);
+      for (int first = 0; first < 25_000; first += 500) {
         var jobs =
             IntStream.range(first, first + 500)
-                .mapToObj(i -> Map.of("queue", longName, "type", longName + i))
+                .mapToObj(i -> Map.of("queue", longName, "type", "x".repeat(120) + i))
                 .toList();
         assertThat(api.post("/v1/jobs", "{'jobs':%s}", jobs).statuses()).containsOnly("saved");
       }
       api.enqueue("zebra", "t", 1);
       Api.Reply list = api.with("x-amz-target", "AmazonSQS.ListQueues").post("/", "{}");
       assertThat(list.text()).containsAnyOf("/zebra", "too many types");
+      Api attributes = api.with("x-amz-target", "AmazonSQS.GetQueueAttributes");
+      String ask = "{'QueueUrl':'/0/" + longName + "','AttributeNames':['All']}";
+      assertThat(attributes.post("/", ask).text())
+          .contains("\"ApproximateNumberOfMessages\":\"25000\"");
     }
   }
 }

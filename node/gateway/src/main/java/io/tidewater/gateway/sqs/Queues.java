@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.gateway.http.Response;
-import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
@@ -59,7 +58,7 @@ final class Queues {
     boolean counted = Stream.of(VISIBLE, IN_FLIGHT, DELAYED).anyMatch(call.input()::wantsAttribute);
     CompletableFuture<Map<String, String>> counts =
         counted
-            ? call.cluster().wholeStatsOf(queue).thenApply(stats -> countsOf(queue, stats))
+            ? call.cluster().wholeStatsOf(queue).thenApply(Queues::countsOf)
             : completedFuture(Map.of());
     return StoredSettings.ofExisting(call, queue)
         .thenCombine(
@@ -140,12 +139,16 @@ final class Queues {
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
   }
 
-  private static Map<String, String> countsOf(String queue, ClusterStats stats) {
-    List<TypeSummary> types =
-        TypeSummary.of(stats).stream().filter(type -> type.name().queue().equals(queue)).toList();
-    long running = types.stream().mapToLong(TypeSummary::running).sum();
-    long delayed = types.stream().mapToLong(type -> type.log().delayed()).sum();
-    long waiting = types.stream().mapToLong(TypeSummary::waiting).sum();
+  /** Of one queue's statistics. A row may sum many types, so only the totals can be compared. */
+  private static Map<String, String> countsOf(ClusterStats stats) {
+    List<NodeStats.LogType> rows = stats.logTypes();
+    long running =
+        Math.max(
+            rows.stream().mapToLong(NodeStats.LogType::recordedLeases).sum(),
+            stats.dispatchTypes().stream().mapToLong(NodeStats.DispatchType::running).sum());
+    long delayed = rows.stream().mapToLong(NodeStats.LogType::delayed).sum();
+    long unfinished = rows.stream().mapToLong(NodeStats.LogType::unfinished).sum();
+    long waiting = Math.max(0, unfinished - delayed - running);
     return Map.of(
         VISIBLE,
         Long.toString(waiting),
