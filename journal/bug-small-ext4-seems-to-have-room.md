@@ -6,7 +6,8 @@
 Writes to the index on such a disk also passed its check for room, failed, and made it open anew.
 
 **Fix.** The node reads the reserve from `/sys/fs/ext4`, and guesses only where that is hidden. `IndexRoom.use` frees room until a write really succeeds.
+The node then started, and stopped 30 s later: to read the missing index, RocksDB made a folder for it, which had no room. An index that is only read is no longer made.
 
 **Considered.** A guess that is too high. The ballast could then not take back all that it frees, and another program would get the rest at each write.
 
-**Tests.** `FreeSpaceTest.aSmallExtThatIsFullHasNoRoomForRoot` and `IndexRoomTest.soDoesOneThatReportsRoomWhichItWillNotGive`.
+**Tests.** `FreeSpaceTest.aSmallExtThatIsFullHasNoRoomForRoot`, `IndexRoomTest.soDoesOneThatReportsRoomWhichItWillNotGive` and `RocksIndexTest.norIsAFolderMadeForIt`.

@@ -56,7 +56,11 @@ final class RocksStore implements Closeable {
       }
       db =
           readOnly
-              ? RocksDB.openReadOnly(settings.database(), folder.toString(), tables, families)
+              ? RocksDB.openReadOnly(
+                  settings.database().setCreateIfMissing(false),
+                  folder.toString(),
+                  tables,
+                  families)
               : RocksDB.open(settings.database(), folder.toString(), tables, families);
     } catch (RocksDBException e) {
       settings.close();

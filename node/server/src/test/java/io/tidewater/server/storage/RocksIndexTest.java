@@ -479,7 +479,21 @@ class RocksIndexTest {
         .isInstanceOf(DamagedIndexException.class);
   }
 
+  /** A full disk would have no room for it. */
+  @Test
+  void norIsAFolderMadeForIt() throws IOException {
+    NativeLibraries.load(folder);
+    Path missing = folder.resolve("missing");
+    assertThatThrownBy(() -> openOld(missing, _ -> fail("it waits")))
+        .isInstanceOf(DamagedIndexException.class);
+    assertThat(missing).doesNotExist();
+  }
+
   private OldRocksIndex openOld(PatientReads.Pause pause) throws IOException {
+    return openOld(folder, pause);
+  }
+
+  private static OldRocksIndex openOld(Path folder, PatientReads.Pause pause) throws IOException {
     Drive unused = new World(1).addHost(1, _ -> new Program() {}).drive();
     return new OldRocksIndex(folder, new PatientReads(unused, "index", pause));
   }
