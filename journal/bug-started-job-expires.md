@@ -15,7 +15,7 @@ The clients first renewed after a third of the lease, so a shutdown or a crash b
 
 **Cost.** One more commit for each job that can expire.
 
-**What no fix can tell.** A job that is lost before that renewal is recorded looks just like one that never arrived. Recording first would only turn this round: a job that was recorded and never begun would start after its expiry.
+**What no fix can tell.** A job that is lost before that renewal is recorded looks just like one that never arrived. Recording first would only turn this round: a job that was recorded and never begun would start after its expiry. The clients [send it first](bug-node-blocking-handler-expires.md).
 An expiry that is set while a job runs does not hasten its renewal.
 
 **Test.** `ExpiryTest.aJobThatItsWorkerHadBegunRunsAgainThoughItsDeadlineHasPassed`, and the three after it. `ConformanceTest.aJobThatAShutdownCutsShortBeforeAThirdOfItsLeaseDoesNotExpire` failed before for each client.

@@ -11,6 +11,9 @@ const BATCH_BYTES_MAX = 1 << 20;
 /** Jobs go one batch at a time, which keeps them in order. */
 const BATCHES_MAX = { jobs: 1, outcomes: 4 };
 
+/** For an outcome that someone waits to see written. */
+const HURRIED_BATCHES_MAX = 64;
+
 /** A batch of outcomes that takes longer no longer counts, so that it holds up no renewal. */
 const STRAGGLER_MS = 500;
 
@@ -23,6 +26,7 @@ interface Item {
   trouble?: string;
   /** By the calendar, which also counts the time for which the machine was suspended. */
   resendUntil: number;
+  written: (() => void) | undefined;
   resolve(result: Result): void;
   reject(error: Error): void;
 }
@@ -44,12 +48,13 @@ export class Batcher {
     this.#fence = field === 'jobs' ? new Fence() : undefined;
   }
 
-  send(value: object): Promise<Result> {
+  /** With `written`, an outcome waits for no other batch, and that is called once a socket has it. */
+  send(value: object, written?: () => void): Promise<Result> {
     return new Promise((resolve, reject) => {
       const json = JSON.stringify(value);
       const deadline = performance.now() + this.timeoutMs;
-      this.#waiting.push({ json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resendUntil: Infinity, resolve, reject });
-      if (this.#senders.size < BATCHES_MAX[this.field]) this.#startSender();
+      this.#waiting.push({ json, serial: ++this.#lastSerial, deadline, mayBeDone: false, resendUntil: Infinity, written, resolve, reject });
+      if (this.#senders.size < (written ? HURRIED_BATCHES_MAX : BATCHES_MAX[this.field])) this.#startSender();
     });
   }
 
@@ -150,6 +155,9 @@ export class Batcher {
     const { results } = await this.nodes.post(`/v1/${this.field}`, body, undefined, {
       headers,
       heard: (reply) => this.#fence?.learn(reply['tidewater-time']),
+      written: () => {
+        for (const item of batch) item.written?.();
+      },
     });
     if (results?.length !== batch.length) throw new Unknown('unavailable', 'the reply lacks a result for each item');
     return results.map(verdictOf);

@@ -30,6 +30,7 @@ export interface Access {
 interface Extras {
   headers?: Record<string, string>;
   heard?: (headers: http.IncomingHttpHeaders) => void;
+  written?: () => void;
 }
 
 /** Sends each request to one node, and turns to the next node when that one fails. */
@@ -52,10 +53,11 @@ export class Nodes {
    * Makes one try. It throws `NotDone` with the code `unreachable` if nothing was sent.
    * `endWait` asks a poll to reply now: hanging up instead could lose jobs that are already on their way.
    */
-  async post(path: string, body: string, endWait?: AbortSignal, { headers, heard }: Extras = {}): Promise<Reply> {
+  async post(path: string, body: string, endWait?: AbortSignal, { headers, heard, written }: Extras = {}): Promise<Reply> {
     const turn = this.#turn;
     const node = this.#urls[turn % this.#urls.length] as URL;
     const request = this.#open(new URL(path, node), 'POST', REPLY_MS_MAX, headers);
+    if (written) request.once('finish', written);
     const halfClose = () => request.end(() => request.socket?.end());
     endWait?.addEventListener('abort', halfClose);
     // A busy node still answers a probe, and a resend would only add to its load.

@@ -8,6 +8,9 @@ export const TIMER_MS_MAX = 2 ** 31 - 1;
 /** A policy may grant more at first than an extension can. */
 const EXTENSION_MS_MAX = 12 * 3_600_000;
 
+/** With no node in reach, a job that can expire starts untold. */
+const TELLING_MS_MAX = 1000;
+
 /** More than a node keeps of an error's two ends. */
 const ERROR_END_CHARS = 2000;
 
@@ -64,10 +67,24 @@ export class Run {
     this.#loseIn(delivery.lease_ms);
   }
 
+  /** Takes the job's turn, or gives it back. */
+  admit(): boolean {
+    const admitted = !this.#stale && admit(this.delivery);
+    if (!admitted) this.release();
+    return admitted;
+  }
+
+  /** Only a renewal keeps a job from expiring half done. Resolves to whether one has left in time. */
+  tellOfStart(): Promise<boolean> {
+    if (this.#renewing) return Promise.resolve(true);
+    return new Promise((resolve) => {
+      setTimeout(resolve, TELLING_MS_MAX, false).unref();
+      void this.#renew(() => resolve(true));
+    });
+  }
+
   async start(handler: Handler): Promise<void> {
-    if (this.#stale || !admit(this.delivery)) return this.release();
-    // Only a renewal tells the cluster, which must not let a job expire that is half done.
-    if (this.delivery.expires) void this.#renew();
+    if (this.#ended) return endTurn(this.delivery.lease);
     this.#timers.push(setTimeout(() => this.#overran(), Math.min(this.delivery.max_run_ms, TIMER_MS_MAX)));
     let outcome: Outcome = { action: 'complete' };
     try {
@@ -119,11 +136,11 @@ export class Run {
     };
   }
 
-  async #renew(): Promise<void> {
+  async #renew(written?: () => void): Promise<void> {
     if (this.#renewing || this.#stale) return;
     this.#renewing = true;
     const endsAt = performance.now() + this.#extensionMs;
-    const status = await this.#report({ action: 'extend', lease_ms: this.#extensionMs });
+    const status = await this.#report({ action: 'extend', lease_ms: this.#extensionMs }, written);
     this.#renewing = false;
     if (this.#ended) return;
     this.#stale = status === 'stale';
@@ -148,9 +165,9 @@ export class Run {
     this.freeSlot();
   }
 
-  async #report(outcome: Outcome): Promise<string | undefined> {
+  async #report(outcome: Outcome, written?: () => void): Promise<string | undefined> {
     try {
-      return (await this.outcomes.send({ lease: this.delivery.lease, ...outcome })).status;
+      return (await this.outcomes.send({ lease: this.delivery.lease, ...outcome }, written)).status;
     } catch (error) {
       this.warn(error as Error);
       return undefined;

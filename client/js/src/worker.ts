@@ -95,15 +95,25 @@ export class Worker {
 
   /** All leases are renewed from now on, and handlers that block take turns with those renewals. */
   async #start(deliveries: Delivery[]): Promise<void> {
-    const runs = deliveries.map((delivery) => [this.#hold(delivery), delivery.type] as const);
+    const runs = deliveries.map((delivery) => [this.#hold(delivery), delivery] as const);
     let turnAt = performance.now();
-    for (const [run, type] of runs) {
+    let inReach = true;
+    for (const [run, { type, expires }] of runs) {
       if (performance.now() - turnAt > BLOCKED_MS_MAX) {
         await this.#report();
         turnAt = performance.now();
       }
-      if (this.#closing.signal.aborted) run.release();
-      else void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[type] as Handler));
+      if (this.#closing.signal.aborted) {
+        run.release();
+      } else if (run.admit()) {
+        if (expires) {
+          // The word leaves first, as the handler may block or end the process.
+          const told = run.tellOfStart();
+          if (inReach) inReach = await told;
+          turnAt = performance.now();
+        }
+        void run.start(typeof this.handlers === 'function' ? this.handlers : (this.handlers[type] as Handler));
+      }
     }
   }
 

@@ -36,6 +36,8 @@ def handle(job: Job) -> None:
         child.kill()
     elif verb == b"signal":
         signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
+    elif verb == b"crash":
+        os._exit(1)
     elif verb == b"permanent":
         raise JobFailure.permanent("no such user")
     elif verb == b"throw" and job.attempt == 1:

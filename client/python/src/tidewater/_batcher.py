@@ -29,6 +29,9 @@ SENDERS = {"jobs": 1, "outcomes": 2}
 # A batch of outcomes that takes longer no longer counts, so that it holds up no renewal.
 STRAGGLER_S = 0.5
 
+# More senders, for items that someone waits to see written.
+HURRIED_SENDERS = 64
+
 Verdict = Json | TidewaterError
 
 
@@ -38,6 +41,7 @@ class _Item:
     serial: int
     deadline: float
     done: Callable[[Verdict], None]
+    written: threading.Event | None
     may_be_done: bool = False
     # What became of its last try.
     trouble: str = ""
@@ -64,11 +68,15 @@ class Batcher:
         self._last_serial = 0
         self._open_bytes = 0
         self._closed = False
+        self._hurried = threading.Semaphore(HURRIED_SENDERS)
         for _ in range(SENDERS[field]):
             self._start(self._send)
 
-    def send(self, value: Json, done: Callable[[Verdict], None]) -> None:
-        """Blocks while the buffer is full. `done` runs on a sender's thread, and must not wait."""
+    def send(self, value: Json, done: Callable[[Verdict], None], written: threading.Event | None = None) -> None:
+        """Blocks while the buffer is full. `done` runs on a sender's thread, and must not wait.
+
+        With `written`, an outcome waits for no other batch, and that is set once a socket has it.
+        """
         text = json.dumps(value).encode()
         if len(text) > ITEM_BYTES_MAX:
             done(NotDone("invalid", "it does not fit in a request of 16 MiB; a payload may have 1 MiB"))
@@ -81,8 +89,13 @@ class Batcher:
                 raise NotDone("closed", "the client is closed")
             self._open_bytes += len(text)
             self._last_serial += 1
-            self._waiting.append(_Item(text, self._last_serial, time.monotonic() + self._timeout, done))
+            self._waiting.append(_Item(text, self._last_serial, time.monotonic() + self._timeout, done, written))
             self._added.notify()
+        if written and self._hurried.acquire(blocking=False):
+            try:
+                self._start(self._hurry)
+            except RuntimeError:  # No thread can be had.
+                self._hurried.release()
 
     def flush(self) -> None:
         with self._settled:
@@ -109,6 +122,12 @@ class Batcher:
             except RuntimeError:  # No thread can be had, as when the interpreter is exiting.
                 self._settle(batch)
 
+    def _hurry(self) -> None:
+        try:
+            self._settle(self._fill([], wait=False))
+        finally:
+            self._hurried.release()
+
     def _settle(self, batch: list[_Item]) -> None:
         failures = 0
         while again := self._try(batch):
@@ -129,11 +148,11 @@ class Batcher:
         )
         return [item for item, late in zip(batch, is_late) if not late]
 
-    def _fill(self, batch: list[_Item]) -> list[_Item]:
-        """Adds waiting items as far as they fit. It stays empty only once the client is closed."""
+    def _fill(self, batch: list[_Item], wait: bool = True) -> list[_Item]:
+        """Adds waiting items as far as they fit. With `wait`, it stays empty only once the client is closed."""
         size = sum(len(item.text) for item in batch)
         with self._added:
-            self._added.wait_for(lambda: batch or self._waiting or self._closed)
+            self._added.wait_for(lambda: not wait or batch or self._waiting or self._closed)
             while self._waiting and len(batch) < BATCH_ITEMS_MAX:
                 size += len(self._waiting[0].text)
                 if batch and size > BATCH_BYTES_MAX:
@@ -181,7 +200,8 @@ class Batcher:
         resent = max((i + 1 for i, item in enumerate(batch) if item.may_be_done), default=0)
         headers = self._fence.headers_for([item.serial for item in batch], resent) if self._fence else None
         heard = self._fence.learn if self._fence else None
-        results = self._nodes.post(f"/v1/{self._field}", body, headers=headers, heard=heard)["results"]
+        written = partial(_note_written, batch)
+        results = self._nodes.post(f"/v1/{self._field}", body, headers=headers, heard=heard, written=written)["results"]
         if len(results) != len(batch):
             raise Unknown("unavailable", "the reply lacks a result for each item")
         return [_verdict_of(result) for result in results]
@@ -200,6 +220,12 @@ class Batcher:
             kind = Unknown if item.may_be_done and verdict.code != "invalid" else NotDone
             return kind(verdict.code, verdict.message)
         return Unknown(verdict.code, verdict.message) if now >= item.deadline else None
+
+
+def _note_written(batch: list[_Item]) -> None:
+    for item in batch:
+        if item.written:
+            item.written.set()
 
 
 def _verdict_of(result: Json) -> Verdict:

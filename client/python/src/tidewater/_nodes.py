@@ -65,6 +65,7 @@ class Nodes:
         *,
         headers: Mapping[str, str] | None = None,
         heard: Callable[[Message], None] | None = None,
+        written: Callable[[], None] | None = None,
     ) -> Json:
         """Makes one try. Raises `NotDone` with the code `unreachable` if nothing was sent."""
         turn = self._turn
@@ -75,7 +76,7 @@ class Nodes:
             self._turn = turn + 1
             raise NotDone("unreachable", f"{node.netloc}: {cause}") from cause
         try:
-            response, reply = self._exchange(node, connection, path, body, headers or {}, end_wait)
+            response, reply = self._exchange(node, connection, path, body, headers or {}, end_wait, written)
         except (OSError, HTTPException, ValueError) as cause:
             connection.close()
             self._turn = turn + 1
@@ -114,6 +115,7 @@ class Nodes:
         body: bytes,
         headers: Mapping[str, str],
         end_wait: threading.Event | None,
+        written: Callable[[], None] | None,
     ) -> tuple[HTTPResponse, object]:
         exchange = _Exchange(node, connection.sock, end_wait, time.monotonic())
         exchange.sock.settimeout(REPLY_S_MAX)
@@ -121,6 +123,8 @@ class Nodes:
             self._open.add(exchange)
         try:
             connection.request("POST", path, body, {**self._headers, **headers})
+            if written:
+                written()
             if end_wait and end_wait.is_set():
                 self.end_waits()
             response = connection.getresponse()

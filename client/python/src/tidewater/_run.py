@@ -24,6 +24,9 @@ ERROR_END_CHARS = 2000
 # A policy may grant more at first than an extension can.
 EXTENSION_MS_MAX = 12 * 3_600_000
 
+# With no node in reach, a job that can expire starts untold.
+TELLING_S_MAX = 1.0
+
 
 @dataclass(frozen=True)
 class Job:
@@ -85,13 +88,15 @@ class Run:
         self._has_outcome = threading.Lock()
         self._renewing = False
         self._stale = False
-        # Only a renewal tells the cluster of the start, and it must not let a job expire that is half done.
-        self._renew_at = time.monotonic() + (0 if delivery.get("expires") else self._extension_ms / 3000)
+        self._expires = bool(delivery.get("expires"))
+        self._renew_at = time.monotonic() + self._extension_ms / 3000
         self._lease_ends_at: float = time.monotonic() + delivery["lease_ms"] / 1000
         self._overrun_at: float = time.monotonic() + delivery["max_run_ms"] / 1000
 
     def handle(self, handler: Handler) -> None:
         outcome: Json = {"action": "complete"}
+        if self._expires:
+            self._tell_of_start()
         try:
             result = handler(self.job)
             if inspect.isawaitable(result):
@@ -122,11 +127,22 @@ class Run:
         elif now >= self._renew_at:
             self._renew_at = now + self._extension_ms / 3000
             if not self._renewing and not self._stale:
-                self._renewing = True
-                self._outcomes.send(
-                    {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms},
-                    partial(self._renewed, now + self._extension_ms / 1000),
-                )
+                self._renew(now)
+
+    def _tell_of_start(self) -> None:
+        """Only a renewal keeps a job from expiring half done. It leaves first, as the handler may end the process."""
+        written = threading.Event()
+        with contextlib.suppress(NotDone):
+            self._renew(time.monotonic(), written)
+            written.wait(TELLING_S_MAX)
+
+    def _renew(self, now: float, written: threading.Event | None = None) -> None:
+        self._renewing = True
+        self._outcomes.send(
+            {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms},
+            partial(self._renewed, now + self._extension_ms / 1000),
+            written,
+        )
 
     def _renewed(self, ends_at: float, result: Json | TidewaterError) -> None:
         self._renewing = False

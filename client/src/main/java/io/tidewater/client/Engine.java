@@ -5,6 +5,7 @@ import io.tidewater.client.core.ClientCore;
 import io.tidewater.protocol.Clock;
 import io.tidewater.transport.Transport;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ final class Engine {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final Runnable drain = this::drain;
+  private final Queue<Runnable> awaitingWrite = new ArrayDeque<>();
   private volatile boolean frozen;
   private boolean draining;
   private @Nullable ScheduledFuture<?> timer;
@@ -77,6 +79,11 @@ final class Engine {
   void run(Runnable task) {
     tasks.add(task);
     schedule();
+  }
+
+  /** Runs the task once the sockets have been given what the core has to send. For a task. */
+  void afterWrite(Runnable task) {
+    awaitingWrite.add(task);
   }
 
   <T extends @Nullable Object> CompletableFuture<T> call(
@@ -200,6 +207,10 @@ final class Engine {
       core.flush();
     } finally {
       draining = false;
+    }
+    // Each connection has queued its write on the loop by now.
+    while (!awaitingWrite.isEmpty()) {
+      after(0, awaitingWrite.remove());
     }
     setTimer();
     if (!tasks.isEmpty()) {

@@ -34,10 +34,11 @@ final class Run {
     job = new LeasedJob(lease);
   }
 
-  /** Returns what the handler threw, if anything. */
-  @Nullable Throwable call(Handler handler) {
+  /** Returns what the handler threw, if anything. {@code first} runs just before it. */
+  @Nullable Throwable call(Runnable first, Handler handler) {
     try {
       enter();
+      first.run();
       job.expand();
       handler.handle(job);
       return null;
@@ -50,6 +51,9 @@ final class Run {
 
   CompletionStage<?> begin(AsyncHandler handler) throws Exception {
     synchronized (this) {
+      if (cut != null) {
+        throw JobFailure.release();
+      }
       begun = true;
     }
     job.expand();

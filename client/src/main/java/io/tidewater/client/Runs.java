@@ -13,8 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,8 @@ final class Runs implements Subscription.Listener {
 
   /** Keeps a job that no thread would take from coming straight back. */
   private static final Duration NO_THREAD_SNOOZE = Duration.ofSeconds(1);
+
+  private static final long TELLING_MILLIS_MAX = 1_000;
 
   /** A handler of either kind. */
   sealed interface Action {}
@@ -96,21 +100,52 @@ final class Runs implements Subscription.Listener {
     runs.put(lease, run);
     Action action = actions.apply(run.job.type());
     if (action instanceof Async async) {
-      try {
-        run.begin(async.handler).whenComplete((value, thrown) -> ended(lease, run, thrown));
-      } catch (Throwable thrown) {
-        ended(lease, run, thrown);
+      if (lease.canExpire()) {
+        tellOfStart(lease, () -> begin(lease, run, async.handler));
+      } else {
+        begin(lease, run, async.handler);
       }
     } else if (action instanceof Blocking blocking) {
       lease.awaitThread();
       try {
-        executor.execute(() -> ended(lease, run, run.call(blocking.handler)));
+        executor.execute(
+            () -> ended(lease, run, run.call(() -> awaitTelling(lease), blocking.handler)));
       } catch (Throwable refusal) {
         LOG.warn("No thread would run {}, so it goes back", run.job, refusal);
         ended(lease, run, JobFailure.snooze(NO_THREAD_SNOOZE));
       }
     } else {
       ended(lease, run, JobFailure.release());
+    }
+  }
+
+  private void begin(Lease lease, Run run, AsyncHandler handler) {
+    try {
+      run.begin(handler).whenComplete((value, thrown) -> ended(lease, run, thrown));
+    } catch (Throwable thrown) {
+      ended(lease, run, thrown);
+    }
+  }
+
+  /** The word leaves before the handler runs, since that may end the process. */
+  private void tellOfStart(Lease lease, Runnable told) {
+    subscription().tellOfStart(lease);
+    engine.afterWrite(told);
+  }
+
+  /** On the handler's thread. */
+  private void awaitTelling(Lease lease) {
+    if (!lease.canExpire()) {
+      return;
+    }
+    CountDownLatch told = new CountDownLatch(1);
+    engine.run(() -> tellOfStart(lease, told::countDown));
+    try {
+      if (!engine.isOwnThread() && !told.await(TELLING_MILLIS_MAX, TimeUnit.MILLISECONDS)) {
+        LOG.debug("A job starts before the cluster was told, as the client's I/O thread is busy");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -22,6 +22,7 @@ public final class Lease {
 
   Lease(Delivery delivery, long nowMillis, long slackMillis) {
     this.delivery = delivery;
+    owesStart = canExpire();
     receivedAtMillis = nowMillis;
     slackEndsAtMillis = nowMillis + slackMillis;
     renewAtMillis = nowMillis + renewalMillis();
@@ -91,9 +92,9 @@ public final class Lease {
     return renewing;
   }
 
-  /** Only a renewal tells the cluster, which must not let a job expire that is half done. */
-  void noteStart() {
-    owesStart = Boolean.TRUE.equals(delivery.expires());
+  /** Whether its job expires unless the cluster hears of its start. Safe on any thread. */
+  public boolean canExpire() {
+    return Boolean.TRUE.equals(delivery.expires());
   }
 
   boolean owesStart() {

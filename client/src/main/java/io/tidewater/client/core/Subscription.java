@@ -21,12 +21,12 @@ public final class Subscription implements Part {
   /** A handler gets this long to end after its longest run, and its outcome as long to arrive. */
   static final long UNWIND_MILLIS = 1_000;
 
-  /** How often it looks whether the handler of a job that could expire has begun. */
-  private static final long START_CHECK_MILLIS = 10;
-
   /** Runs the jobs. It may call the core from its methods. */
   public interface Listener {
-    /** A slot is taken until {@link Subscription#finish}. */
+    /**
+     * A slot is taken until {@link Subscription#finish}. If the lease is then to {@link
+     * Lease#awaitThread}, its start is told only by {@link Subscription#tellOfStart}.
+     */
     void start(Lease lease);
 
     /** The policy's longest run is over. */
@@ -83,6 +83,13 @@ public final class Subscription implements Part {
   /** Completes after {@link #stop}, or fails if the cluster turns the worker away. */
   public CompletableFuture<@Nullable Void> stopped() {
     return stopped;
+  }
+
+  /** Renews a lease whose job could expire, as nothing else shows the cluster that it has begun. */
+  public void tellOfStart(Lease lease) {
+    if (lease.owesStart() && running.contains(lease) && !lease.isRenewing()) {
+      renew(lease, scheduler.now());
+    }
   }
 
   /** Frees the slot and reports the outcome, as often as it takes. Repeats are ignored. */
@@ -187,13 +194,13 @@ public final class Subscription implements Part {
   }
 
   private void start(Lease lease) {
-    lease.noteStart();
-    upkeep.ringBy(Math.min(nextLookAt(lease), lease.runEndsAtMillis()));
-    scheduler.defer(() -> listener.start(lease));
-  }
-
-  private long nextLookAt(Lease lease) {
-    return lease.owesStart() ? scheduler.now() + START_CHECK_MILLIS : lease.renewAtMillis();
+    upkeep.ringBy(Math.min(lease.renewAtMillis(), lease.runEndsAtMillis()));
+    scheduler.defer(() -> {
+      listener.start(lease);
+      if (lease.canExpire() && !lease.awaitsThread()) {
+        tellOfStart(lease);
+      }
+    });
   }
 
   private void startOnceRecorded(Lease lease) {
@@ -242,7 +249,6 @@ public final class Subscription implements Part {
   }
 
   private void keepAlive(Lease lease, long now) {
-    boolean awaitsThread = lease.awaitsThread();
     boolean overruns = lease.overrunsAt(now);
     long stuckAt = lease.runEndsAtMillis() + UNWIND_MILLIS;
     if (overruns) {
@@ -263,12 +269,16 @@ public final class Subscription implements Part {
       return;
     }
     // Renewing a little early lets many leases share one wake-up and one message.
-    if (lease.renewAtMillis() - lease.renewalMillis() / 4 > now
-        && (awaitsThread || !lease.owesStart())) {
-      upkeep.ringBy(nextLookAt(lease));
-      return;
+    if (lease.renewAtMillis() - lease.renewalMillis() / 4 > now) {
+      upkeep.ringBy(lease.renewAtMillis());
+    } else {
+      renew(lease, now);
     }
-    long neededMillis = awaitsThread ? Long.MAX_VALUE : stuckAt + UNWIND_MILLIS - now;
+  }
+
+  private void renew(Lease lease, long now) {
+    long neededMillis =
+        lease.awaitsThread() ? Long.MAX_VALUE : lease.runEndsAtMillis() + 2 * UNWIND_MILLIS - now;
     long millis = Math.min(lease.lengthMillis(), Math.max(0, neededMillis));
     lease.startRenewal(now);
     settlements

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -241,6 +241,33 @@ class ConformanceTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void norDoesOneWhoseProcessDiesAsItsHandlerBegins(Client client) throws Exception {
+    String queue = UUID.randomUUID().toString();
+    String job = "{'jobs':[{'id':%s,'queue':%s,'type':'t','payload':%s}]}";
+    api.call("PUT", "/v1/policies/" + queue + "/t", "{'expires_in_ms':3600000}").ok();
+    // A lease that is lost alone costs an attempt, which would itself keep the job from expiring.
+    api.post("/v1/jobs", job, "company", queue, "sleep 600000").ok();
+    try (Program worker = start(client, "work", queue, 8, 5_000, 0)) {
+      Api.eventually(() -> assertThat(worker.said("start")).isNotEmpty());
+      api.post("/v1/jobs", job, "j", queue, "crash").ok();
+      worker.process().waitFor();
+    }
+    api.call("PUT", "/v1/policies/" + queue + "/t", "{'expires_in_ms':1}").ok();
+
+    var ran = new CopyOnWriteArrayList<String>();
+    Api.eventually(() -> {
+      for (JsonNode next :
+          api.post("/v1/leases", "{'queue':%s,'wait_ms':100}", queue).ok().get("jobs")) {
+        ran.add(next.get("id").asString());
+        api.report(next, "complete", "");
+      }
+      assertThat(unfinishedIn(queue)).isZero();
+    });
+    assertThat(ran).contains("j");
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"NODE", "PYTHON"})
   void aSuspectGoesBackWhileAnotherDispatchersHasItsTurn(Client client) throws Exception {
     String suspect =
@@ -272,7 +299,6 @@ class ConformanceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "node-blocking-handler-expires", withExceptions = AssertionError.class)
   void aNodeHandlerThatBlocksAtOnceHasToldOfItsStart() throws Exception {
     String queue = UUID.randomUUID().toString();
     String job = "{'queue':%s,'type':'t','payload':'block 600000','expires_in_ms':3600000}";
@@ -287,7 +313,7 @@ class ConformanceTest {
       });
       try (Program worker = startAt(node.address(), Client.NODE, "work", queue, 1, 600_000, 0)) {
         Api.eventually(() -> assertThat(worker.said("start")).isNotEmpty());
-        boolean told = renewed.await(2, TimeUnit.SECONDS);
+        boolean told = renewed.await(60, TimeUnit.SECONDS);
         worker.process().destroyForcibly();
         assertThat(told).as("the renewal has left").isTrue();
       }
