@@ -164,6 +164,7 @@ final class Admission {
         next.call().redirect();
         return;
       }
+      leader.idHolders.removals.guard(next.call(), id.hash());
     }
     queueQuotas.recountIfDue();
     List<EnqueueResult> results = new ArrayList<>(next.ids().size());

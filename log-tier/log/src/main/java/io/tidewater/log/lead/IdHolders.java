@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  * {@link Proposals#withId} gives for one ID.
  */
 final class IdHolders {
+  final Removals removals;
   private final ShardLeader leader;
 
   IdHolders(ShardLeader leader) {
     this.leader = leader;
+    removals = new Removals(leader);
   }
 
   /** The record that keeps the ID from being used again, if there is one. */
@@ -74,6 +76,7 @@ final class IdHolders {
     } else {
       leader.proposals.finish(job);
     }
+    removals.note(job);
     forgetStandIns(sameId);
   }
 

@@ -50,6 +50,7 @@ final class Lookups {
             // This is all the answer that a repeated cancellation gets.
             call.answeredThrough(leader.relay()::afterDrops);
           }
+          leader.idHolders.removals.guard(call, JobKey.hashOf(request.id()));
           List<String> queues = shown.stream().map(job -> job.name().queue()).distinct().toList();
           if (queues.size() > 1) {
             Refusal ambiguous = new Refusal.Rejected(call.id(), "ambiguous", nameAll(queues));

@@ -243,6 +243,7 @@ final class Sweeps {
     leader.counters.of(job.name()).countRemoved();
     leader.leaseCounts.kept.keep(job);
     proposals.finish(job);
+    leader.idHolders.removals.note(job);
   }
 
   /** After a read, gives those that are still selected as they are now, unless it redirects. */
@@ -410,6 +411,7 @@ final class Sweeps {
           for (int i = 0; i < jobs.size(); i++) {
             Job job = jobs.get(i);
             ScopedId id = ids.get(i);
+            leader.idHolders.removals.guard(call, id.hash());
             List<JobRef> sameId =
                 proposals.withId(
                     id,

@@ -28,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that waits at a dispatcher is removed at its shard, or gets another payload. */
 class RemovedJobTest {
@@ -118,23 +117,79 @@ class RemovedJobTest {
     assertNoJobAt(dispatcher);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "cancelled-payload-starts-after-plain-enqueue",
-      withExceptions = AssertionError.class)
-  void norOnceAPlainEnqueueHasTakenItsId() {
-    String id = idLedByDispatcher(false);
-    Request cancel = bufferAndPrepare(Removal.CANCEL, id);
-    int leader = shardOf(id).preferredLeader();
+  /** Leaves the removal committed and unanswered. */
+  private void removeBehindCut(Removal removal, String id) {
+    Request request = bufferAndPrepare(removal, id);
     cutOffDispatcher();
-    cluster.host(leader).connect(_ -> {}).send(cancel);
-    cluster.world.runFor(20);
-    NewJob job = new NewJob(id, SmallCluster.QUEUE, "a", 3_600_000, 0, Map.of(), new byte[1]);
-    var enqueue =
-        new ShardRequest.Enqueue(1, shardOf(id).id(), 78, 1, new long[] {1}, List.of(job));
+    tellLeaderOf(id, request);
+  }
 
-    assertThat(cluster.ask(leader, enqueue)).isNotInstanceOf(Refusal.class);
+  private void tellLeaderOf(String id, Request request) {
+    cluster.host(shardOf(id).preferredLeader()).connect(_ -> {}).send(request);
+    cluster.world.runFor(20);
+  }
+
+  private static NewJob delayed(String id) {
+    return new NewJob(id, SmallCluster.QUEUE, "a", 3_600_000, 0, Map.of(), new byte[1]);
+  }
+
+  private Request enqueueOf(NewJob job) {
+    return new ShardRequest.Enqueue(1, shardOf(job.id()).id(), 78, 1, new long[] {1}, List.of(job));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "PURGE"})
+  void norOnceAPlainEnqueueHasTakenItsId(Removal removal) {
+    String id = idLedByDispatcher(false);
+    removeBehindCut(removal, id);
+
+    assertThat(cluster.ask(shardOf(id).preferredLeader(), enqueueOf(delayed(id))))
+        .isNotInstanceOf(Refusal.class);
     assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  void norOnceALookUpHasShownTheJobThatTookItsId() {
+    String id = idLedByDispatcher(false);
+    removeBehindCut(Removal.CANCEL, id);
+    tellLeaderOf(id, enqueueOf(delayed(id)));
+
+    assertThat(cluster.lookUp(id))
+        .extracting(JobView::state)
+        .containsExactly(JobView.State.DELAYED);
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  void norOnceTheNextLeaderHasGivenItsIdAway() {
+    IntStream.rangeClosed(4, 5).forEach(cluster::start);
+    cluster.world.runFor(30_000);
+    dispatcher = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
+    String id = idIn(shard -> !shard.replicas().contains(dispatcher));
+    Request cancel = bufferAndPrepare(Removal.CANCEL, id);
+    cluster.hosts.forEach(host -> cluster.world.network().cut(host.id(), dispatcher));
+    tellLeaderOf(id, cancel);
+    cluster.host(shardOf(id).preferredLeader()).crash();
+
+    assertThat(cluster.enqueue(delayed(id))).isEqualTo(EnqueueResult.Status.SAVED);
+    assertNoJobAt(dispatcher);
+  }
+
+  @Test
+  void theEnqueueOfAnotherIdDoesNotWaitForThat() {
+    String id = idLedByDispatcher(false);
+    removeBehindCut(Removal.CANCEL, id);
+    String other =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "other" + i)
+            .filter(each -> shardOf(each).equals(shardOf(id)))
+            .findFirst()
+            .orElseThrow();
+    long askedMillis = cluster.world.nowMillis();
+
+    assertThat(cluster.ask(shardOf(id).preferredLeader(), enqueueOf(delayed(other))))
+        .isNotInstanceOf(Refusal.class);
+    assertThat(cluster.world.nowMillis() - askedMillis).isLessThan(100);
   }
 
   @ParameterizedTest(name = "{0}, told to the shard: {1}")
@@ -283,10 +338,7 @@ class RemovedJobTest {
   }
 
   private Request delayedReplacementOf(String id) {
-    NewJob job =
-        new NewJob(id, SmallCluster.QUEUE, "a", 3_600_000, 0, Map.of(), new byte[1])
-            .withOptions(0, true);
-    return new ShardRequest.Enqueue(1, shardOf(id).id(), 78, 1, new long[] {1}, List.of(job));
+    return enqueueOf(delayed(id).withOptions(0, true));
   }
 
   private LeaseToken releaseIntoBuffer(String id) {

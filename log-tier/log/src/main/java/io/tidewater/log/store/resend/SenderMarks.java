@@ -102,6 +102,16 @@ public final class SenderMarks {
     return sender == null ? 0 : sender.size();
   }
 
+  public long[] serialsOf(long senderId) {
+    Sender sender = senders.get(senderId);
+    return sender == null ? new long[0] : sender.toArray();
+  }
+
+  public long floorOf(long senderId) {
+    Sender sender = senders.get(senderId);
+    return sender == null ? 0 : sender.floor;
+  }
+
   public long fenceOf(long senderId) {
     Sender sender = senders.get(senderId);
     return sender == null ? 0 : sender.fence;
