@@ -23,3 +23,6 @@
 **Tests.** In `LostDisksTest`: `theSecondDiskBringsBackOnlyWhatTheFirstLacked`, `salvagesThatStartTogetherRunNoJobTwice` and `aDeposedLeadersNumbersHideNoJobOfItsSuccessor`.
 
 **Still open**, and expected to fail there: `theSecondDiskRerunsNothingThoughTheFirstHadADamagedLog`, `theSecondDiskRerunsNothingThoughTheFirstHadADamagedIndex` and `aSalvageThatIsRestartedRerunsNothing`. In the last, the same disk brings the finished job back, as a salvage keeps no record of how far it had got.
+
+**Designed, not built.** The owner could log the numbers that it has taken, as a bounded list of runs in the entry that has the jobs. That would cover a restart, a lost turn and most damage.
+A wrong number there would lose a job, as a kept segment or a log with a hole can hold a deposed leader's record under the number of a confirmed one. So a number could count only if it is from a spill file, matches its slot in the index, or lies in an unbroken run of entries that has its own commit.
