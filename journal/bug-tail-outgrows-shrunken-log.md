@@ -11,4 +11,7 @@ The group then commits nothing until that disk has room, or another replica is b
 
 **Considered.** Letting the log grow into the ballast. But that is the room which the same jobs need in order to leave the log, as where [a full replica is behind](bug-full-majority-lacks-jobs.md).
 
+**Not built.** A bound at the leader. `Proposals` already keeps sealed entries in `unsent`, and could leave them there while the group's uncommitted ones exceed its share of two segments. That would also split a large request.
+It would cost some throughput under small quotas, and not help a follower whose segments are smaller than the leader's.
+
 **Test.** `WalTest.soDoesOneThatIsLargerThanThatLog`, which is expected to fail.

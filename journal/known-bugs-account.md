@@ -73,7 +73,8 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K21 | Full disks do not drain: a needed replica lacks jobs | Open | [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
 | K22 | A full follower fills its log and stalls | Unsettled | Not seen in 1,500 seeds with full disks, and no fix was made: [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
 | K23 | Many failures on a full file system stopped all calls | Fixed | [statuses-need-free-room](bug-statuses-need-free-room.md) |
-| K23 | Jobs that fail there again and again still do | Open | [full-index-keeps-old-rows](bug-full-index-keeps-old-rows.md) |
+| K23 | Jobs that fail there again and again still do | Fixed | [full-index-keeps-old-rows](bug-full-index-keeps-old-rows.md) |
+| K23 | So do jobs that fail while another program keeps taking room | Open | [index-room-is-taken](bug-index-room-is-taken.md) |
 | K24 | A full node with a damaged index could not start | Fixed | [full-node-cannot-start-anew](bug-full-node-cannot-start-anew.md) |
 | K25 | A long lease that had ended held up limited jobs | Fixed | [horizon-outlasts-its-lease](bug-horizon-outlasts-its-lease.md) |
 | K25 | Limited jobs stop while half of the hashes have no majority | No bug | Two sides of a partition cannot both keep one limit, and the limit wins ([limits](../docs/limits.md#when-a-shard-has-no-majority)). The README lists it |
@@ -175,7 +176,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | P13 | A queue's quota can refuse early | Open | [queue-quota-refuses-early](bug-queue-quota-refuses-early.md) |
 | P14 | A lasting overload times enqueues out | No bug | No node can take more than its CPU allows, and a timeout is no refusal: [timeout-is-a-refusal](bug-timeout-is-a-refusal.md). For the drop in completions, see K28 |
 | P15 | Enqueues fail at the connection limit, or at a waiting shard | No bug | The job is not refused. The client tries on, and ends with `Unknown`: [timeout-is-a-refusal](bug-timeout-is-a-refusal.md) |
-| P16 | Draining can stop on a full disk | Open | [full-index-keeps-old-rows](bug-full-index-keeps-old-rows.md), [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
+| P16 | Draining can stop on a full disk | Open | [index-room-is-taken](bug-index-room-is-taken.md), [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
 | P17 | At the quota an error's text is not kept | No bug | The failure and its attempt are. Room for every text would be taken from jobs, and waiting for it would stop the drain |
 | P18 | The quota could be passed | Fixed | As K43: [damaged-log-copy-passes-quota](bug-damaged-log-copy-passes-quota.md). The manual keeps the caveat for file systems with no hard links |
 | P19 | Full dispatch memory refuses workers | Open | [workers-beyond-memory-take-turns](bug-workers-beyond-memory-take-turns.md) |
