@@ -14,6 +14,7 @@ import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.server.rehearsal.HostedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -49,10 +50,35 @@ class ManyLeasesTest {
   @Test
   @ExpectedToFail(value = "limited-leases-fill-dispatcher", withExceptions = AssertionError.class)
   void soDoThoseUnderAConcurrency() {
-    var limit = new PolicyChange(Policy.EMPTY.withConcurrency(100_000), List.of());
+    setConcurrency(100_000);
+    assertRoomIsLeftForALargeJob();
+  }
+
+  @Test
+  @ExpectedToFail(value = "limited-leases-fill-dispatcher", withExceptions = AssertionError.class)
+  void aConcurrencyCountsTheLeasesThatDoNotFitInTheDispatcher() {
+    setConcurrency(35_000);
+    saveMany();
+    List<LeaseToken> held = receiveAll();
+    assertThat(held).hasSize(35_000);
+
+    for (LeaseToken lease : held.subList(0, 10)) {
+      Outcome longer = new Outcome(lease, Outcome.Action.EXTEND, "", 10 * LEASE_MILLIS);
+      assertThat(cluster.tellDispatcher(longer)).isEqualTo(Outcome.Status.ELSEWHERE);
+      assertThat(cluster.tellShard(longer)).isEqualTo(Outcome.Status.OK);
+    }
+    held.subList(10, 110)
+        .forEach(lease -> cluster.tellShard(Outcome.of(lease, Outcome.Action.COMPLETE)));
+    assertThat(receiveAll()).hasSize(100);
+
+    cluster.world.runFor(LEASE_MILLIS + 1_000);
+    assertThat(receiveAll()).hasSize(35_000 - 10);
+  }
+
+  private void setConcurrency(int most) {
+    var limit = new PolicyChange(Policy.EMPTY.withConcurrency(most), List.of());
     cluster.ask(
         1, new ControlRequest.ChangePolicy(1, new TypeName("default", TypeName.ANY), limit));
-    assertRoomIsLeftForALargeJob();
   }
 
   private void assertRoomIsLeftForALargeJob() {
@@ -79,22 +105,22 @@ class ManyLeasesTest {
     List<Delivery> jobs;
     do {
       jobs = ((WorkerReply.Deliveries) cluster.ask(1, poll)).jobs();
-      jobs.forEach(job -> leases.add(job.lease()));
-      recordLimited(jobs);
+      leases.addAll(start(jobs.stream().map(Delivery::lease).toList()));
     } while (!jobs.isEmpty());
     return leases;
   }
 
-  /** As a client does before it starts them. */
-  private void recordLimited(List<Delivery> jobs) {
-    List<Outcome> extensions =
-        jobs.stream()
-            .map(Delivery::lease)
-            .filter(lease -> lease.epoch() != null)
-            .map(lease -> Outcome.of(lease, Outcome.Action.EXTEND))
-            .toList();
-    if (!extensions.isEmpty()) {
-      cluster.ask(1, new WorkerRequest.Report(1, extensions));
+  /** As with a client, a limited job starts only if its lease is recorded. */
+  private List<LeaseToken> start(List<LeaseToken> leases) {
+    if (leases.stream().allMatch(lease -> lease.epoch() == null)) {
+      return leases;
     }
+    List<Outcome> extensions =
+        leases.stream().map(lease -> Outcome.of(lease, Outcome.Action.EXTEND)).toList();
+    var settled = (WorkerReply.Settled) cluster.ask(1, new WorkerRequest.Report(1, extensions));
+    return IntStream.range(0, leases.size())
+        .filter(i -> settled.results().get(i) == Outcome.Status.OK)
+        .mapToObj(leases::get)
+        .toList();
   }
 }
