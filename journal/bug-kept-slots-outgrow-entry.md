@@ -5,6 +5,6 @@ In the simulator, with a quota of 16 MB and 20,000 jobs, the leader stops, as it
 
 **Cause.** A queue's kept slots are one list, which each change copies and each entry logs whole.
 
-**Not yet built in.** Logging only the slots that are kept or freed.
+**Not built.** Logging only the slots that are kept or freed.
 
 **Tests.** `MassPurgeTest.norForEachReport` and `moreSlotsThanFitInAnEntryOutlastSplitsAndARestart`, which are expected to fail.

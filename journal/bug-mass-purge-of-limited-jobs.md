@@ -6,6 +6,6 @@
 
 **Fix.** A list counts for a quarter of an entry at most, so the changes of one batch share one copy.
 
-**What is left.** Each change still copies the list in memory. Before the fix, 40,000 such jobs on three nodes stalled a shard for minutes, and that was not run again.
+**What is left.** Each change still copies the list in memory. With 40,000 such jobs that [still stalls a node](bug-kept-slots-outgrow-entry.md).
 
 **Test.** `MassPurgeTest`.
