@@ -1,13 +1,23 @@
-# A slow rate charges a start that no job used
+# A slow rate charged a start that no job used
 
-**Found by** an independent, model-run attempt to break [exact rates](bug-rate-is-passed.md), which caused it. An hourly job waited some seconds for a shared slot. Afterwards no job of its type started, though none ever had.
+**Found by** an independent, model-run attempt to break [exact rates](bug-rate-is-passed.md), which caused it. It was never released.
 
-**Cause.** A slow rate's start is logged before it is handed out, and nothing takes that back if it goes unused. Only the issuer's memory knows better.
+**How it showed.** An hourly job waited some seconds for a shared slot. After a restart no job of its type started, though none ever had.
+And once 140 hourly types of a queue had each started a job, a restart held back a new type's first job too.
 
-**Fixed, with no fault.** The issuer forgot an idle queue after a minute, and then believed its own log. It now keeps the queue until its logged starts have run out.
+**Cause.** A start was logged as soon as a job waited for it, and nothing took that back. Starts were logged whole with the queue's horizon, so past 128 one time stood for all.
 
-**Open, after a failover or a restart.** The next issuer cannot tell a start that was used from one that was not, so the job waits out the interval. Past 128 slow rates in a queue, that holds for all of them.
-Logging only when a slot is free would starve the job behind a backlog that shares its limit. Taking back a start that comes home unused would mend the cancelled job, but not one that still waits; it is not built.
-The logging stays, since without it a failover passes the rate.
+**Fix.** A start is logged only for a job that has its slot and its worker. The dispatcher leases the job and claims the start, and records the lease only once most shards have logged the claim. Workers already wait for that record under a concurrency.
 
-**Tests.** `UnusedStartTest`, whose `andThoughTheNodesHaveRestarted` is expected to fail.
+- Each request says which of the dispatcher's claims went unused. Any issuer then takes such a start back, in the log too.
+- Each limit's last start is logged by itself, and read from most shards when an issuer first needs it. Horizons no longer carry starts, and `Succession` is gone.
+- A split's child logs its fences in as many entries as they need. They had to fit in one.
+
+**Rejected.** Logging the start once a slot is free, but before the lease. A backlog that shares the limit or the workers would take the slot meanwhile.
+
+**Cost.** Each such job waits for two commits after its lease, and an issuer reads once for each limit. A start can come 1.5 s late after a failover or an idle minute.
+Every replica keeps the last start of each slow rate that is waiting, and writes them with each checkpoint. Their bound of 100,000 is now the cluster's, where it was each issuer's.
+
+**What remains.** If a dispatcher dies between a claim and its job's start, that start counts. Nothing can tell it from one whose job began just before.
+
+**Tests.** `UnusedStartTest`, of which five cases failed before. `SilentShardLimitTest.norDoPartitionsAndCrashesLetASlowRateBePassed` guards the rate, and `LoggedStartsTest` the shard's part.

@@ -13,18 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param gaps hashes that were left out when it last rose, since their shards were silent
  * @param gapsUntilMillis the earlier horizon that still holds for those
  * @param loweredIn the review that last lowered it. From cluster format 4
- * @param slowStarts likewise
  */
 public record Horizon(
     long untilMillis,
     List<Hashes> gaps,
     long gapsUntilMillis,
-    @Extension(273) @Nullable Epoch loweredIn,
-    @Extension(276) @Nullable SlowStarts slowStarts) {
-  public static final Horizon NONE = new Horizon(0, List.of(), 0, null, null);
-
-  /** An issuer expects to find its starts here for as long as they bind by its own clock. */
-  private static final long STARTS_KEPT_MILLIS = 10_000;
+    @Extension(273) @Nullable Epoch loweredIn) {
+  public static final Horizon NONE = new Horizon(0, List.of(), 0, null);
 
   /** When the last lease in these ranges ends. */
   public long endIn(List<Hashes> ranges) {
@@ -32,24 +27,18 @@ public record Horizon(
   }
 
   /** The first raise after a review takes its place, and may be lower. */
-  public Horizon after(Raise raise, long nowMillis) {
+  public Horizon after(Raise raise) {
     boolean lowers = Epoch.isLater(raise.review(), loweredIn);
     return new Horizon(
         Math.max(lowers ? 0 : untilMillis, raise.untilMillis()),
         raise.except(),
         raise.except().isEmpty() ? 0 : endIn(raise.except()),
-        lowers ? raise.review() : loweredIn,
-        starts().and(raise.starts().starts()).bindingAt(nowMillis - STARTS_KEPT_MILLIS).orNull());
+        lowers ? raise.review() : loweredIn);
   }
 
-  public SlowStarts starts() {
-    return SlowStarts.orNone(slowStarts);
-  }
-
-  public boolean includes(Raise raise, long nowMillis) {
+  public boolean includes(Raise raise) {
     return untilMillis >= raise.untilMillis()
         && gaps.equals(raise.except())
-        && !Epoch.isLater(raise.review(), loweredIn)
-        && raise.starts().bindingAt(nowMillis).starts().stream().allMatch(starts()::covers);
+        && !Epoch.isLater(raise.review(), loweredIn);
   }
 }

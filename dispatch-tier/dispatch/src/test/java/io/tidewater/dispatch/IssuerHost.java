@@ -37,8 +37,7 @@ final class IssuerHost implements Issuer.Host, Network {
   @Override
   public void send(int to, Message message) {
     if (message instanceof LimitMessage.CountLeases ask) {
-      Horizon horizon =
-          ask.raise() == null ? Horizon.NONE : Horizon.NONE.after(ask.raise(), rig.wallMillis());
+      Horizon horizon = ask.raise() == null ? Horizon.NONE : Horizon.NONE.after(ask.raise());
       var none = new LimitMessage.Count(new Hashes(0, Long.MAX_VALUE), Map.of(), horizon, null);
       afterCommit(() ->
           issuer.receive(

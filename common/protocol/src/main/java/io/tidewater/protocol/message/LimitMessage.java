@@ -4,7 +4,7 @@ import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.Limit;
-import io.tidewater.protocol.SlowStarts;
+import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
@@ -28,6 +28,9 @@ public sealed interface LimitMessage extends Message {
 
   /** Nor for longer than this after it made its request, as the answer may be a late repeat. */
   long STARTS_LAST_MILLIS_MAX = 1_000;
+
+  /** A claim to a slow rate's start is given up if it has not been granted after this long. */
+  long CLAIM_MILLIS = 1_000;
 
   /** A horizon that is further ahead than this is reviewed, as its lease may have ended. */
   long FAR_MILLIS = 45_000;
@@ -93,16 +96,8 @@ public sealed interface LimitMessage extends Message {
    *
    * @param review the last that every shard has answered, since when none needs more than this
    */
-  record Raise(
-      long untilMillis,
-      List<Hashes> except,
-      @Extension(271) @Nullable Epoch review,
-      @Extension(277) @Nullable SlowStarts slowStarts) {
-    public static final Raise NONE = new Raise(0, List.of(), null, null);
-
-    public SlowStarts starts() {
-      return SlowStarts.orNone(slowStarts);
-    }
+  record Raise(long untilMillis, List<Hashes> except, @Extension(271) @Nullable Epoch review) {
+    public static final Raise NONE = new Raise(0, List.of(), null);
   }
 
   /** Answers a {@link CountLeases}, with no count if that was for another term. */
@@ -140,6 +135,32 @@ public sealed interface LimitMessage extends Message {
       int shard, String queue, long untilMillis, @Extension(274) @Nullable Epoch asOf)
       implements ToLeader {}
 
+  /** From the issuer. A shard that is in another epoch ignores it. From cluster format 4. */
+  @Tag(320)
+  record LogStarts(int shard, String queue, Epoch epoch, long number, List<SlowStart> starts)
+      implements ToLeader {}
+
+  /**
+   * Answers a {@link LogStarts} with the last start of each of its limits, in order.
+   *
+   * @param full the shard has no room for the starts of further limits
+   */
+  @Tag(321)
+  record StartsLogged(
+      int logger,
+      String queue,
+      Epoch epoch,
+      long number,
+      Hashes hashes,
+      List<SlowStart> last,
+      boolean full)
+      implements ToLeader {
+    @Override
+    public int shard() {
+      return epoch.shard();
+    }
+  }
+
   /**
    * The leases, by type, that were open in a range of hashes when the epoch began and still are.
    */
@@ -160,12 +181,36 @@ public sealed interface LimitMessage extends Message {
    * @param inUse whether jobs wait for the limit, or have lately started
    * @param keptStarts starts that it may still use
    * @param unusedStarts starts that it gives back
+   * @param claims only for a rate whose starts are logged
    */
   record Want(
-      Limit.Name limit, int held, int demand, boolean inUse, int keptStarts, int unusedStarts) {
+      Limit.Name limit,
+      int held,
+      int demand,
+      boolean inUse,
+      int keptStarts,
+      int unusedStarts,
+      @Extension(320) @Nullable Claims claims) {
     public static final int ALL = Integer.MAX_VALUE;
   }
 
-  /** Jobs may start while fewer than {@code runningMax} run, and this many more may start. */
-  record Permit(int runningMax, int starts) {}
+  /**
+   * A dispatcher's claims to a slow rate's starts, which it numbers from a random point. Each is
+   * for one lease. Those between the two numbers have ended, and their jobs did not start.
+   *
+   * @param open whether a lease holds claim {@code next}
+   */
+  record Claims(long lastUsed, long next, boolean open) {
+    public boolean wasUnused(long claim) {
+      return claim > lastUsed && claim < next;
+    }
+  }
+
+  /**
+   * Jobs may start while fewer than {@code runningMax} run, and this many more may start. Under a
+   * slow rate, a start is only leave to make a claim.
+   *
+   * @param granted the decision on an open claim, once there is one
+   */
+  record Permit(int runningMax, int starts, @Extension(321) @Nullable Boolean granted) {}
 }

@@ -19,7 +19,7 @@ public final class EarlierLeases {
   /** Follows the binding of types to their limits. */
   public void topologyChanged() {
     leases.forEachRunning(lease -> {
-      if (lease.token().epoch() == null
+      if (lease.token().slotEpoch() == null
           && lease.counts()
           && lease.type().throttle().limitsConcurrency()) {
         unrecorded.add(lease);

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.lease;
 
+import io.tidewater.dispatch.limits.StartClaim;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
 import io.tidewater.dispatch.state.Agenda;
@@ -89,6 +90,8 @@ public final class Leases {
   public Lease start(BufferedJob job, Claim claim, Taker taker, long now) {
     JobType type = job.type();
     long id = ++lastLeaseId | (taker.visibilityTimeouts() ? LeaseToken.VISIBILITY_BIT : 0);
+    Epoch epoch = type.throttle().started(now);
+    StartClaim startClaim = type.throttle().claimStart(now);
     var token =
         new LeaseToken(
             job.key(),
@@ -96,7 +99,7 @@ public final class Leases {
             self,
             id,
             0,
-            type.throttle().started(now),
+            epoch == null && startClaim != null ? Epoch.NONE : epoch,
             job.relayed().job().version(),
             cluster);
     long millis = taker.leaseMillis() > 0 ? taker.leaseMillis() : type.policy().leaseMillis();
@@ -109,6 +112,10 @@ public final class Leases {
             taker,
             millis,
             now);
+    if (startClaim != null) {
+      lease.awaitStart(startClaim);
+      startClaim.onDecision((granted, at) -> startDecided(lease, granted, at));
+    }
     memory.move(Use.BUFFER, Use.LEASES, Lease.BYTES);
     job.session().jobs().put(job.key().sequence(), lease);
     byId.put(token.leaseId(), lease);
@@ -132,6 +139,19 @@ public final class Leases {
       type.breaker().firstAttemptStarted(now);
     }
     return lease;
+  }
+
+  private void startDecided(Lease lease, boolean granted, long now) {
+    PendingReport extension = lease.extension();
+    if (!granted) {
+      release(lease, now);
+    } else if (extension != null) {
+      lease.session().report(extension);
+    }
+  }
+
+  private void release(Lease lease, long now) {
+    apply(lease, Outcome.of(lease.token(), Action.RELEASE), now);
   }
 
   /** The shard must know, as it judges the loss if this dispatcher is lost too. */
@@ -166,6 +186,10 @@ public final class Leases {
     lateJobs.tick(now);
     while (!byDeadline.isEmpty() && byDeadline.first().deadline() <= now) {
       Lease lease = byDeadline.first();
+      if (lease.awaitsStart()) {
+        release(lease, now);
+        continue;
+      }
       // A live worker does not renew a lease that already covers the policy's longest run.
       if (lease.type().policy().maxRunMillis() > lease.lengthMillis()) {
         doubtWorker(lease, Worker.Standing.SILENT);
@@ -250,7 +274,7 @@ public final class Leases {
   public void releaseIf(Predicate<Lease> test, long now) {
     for (Lease lease :
         byId.values().stream().filter(any -> any.running() && test.test(any)).toList()) {
-      apply(lease, Outcome.of(lease.token(), Action.RELEASE), now);
+      release(lease, now);
     }
   }
 
@@ -278,7 +302,7 @@ public final class Leases {
     }
     Lease lease = report.lease();
     boolean ends = report == lease.ending();
-    Epoch epoch = lease.token().epoch();
+    Epoch epoch = lease.token().slotEpoch();
     // An earlier leader may have recorded a report that its successor calls stale.
     Status refused = report.timesSent() > 1 ? Status.UNKNOWN : Status.ELSEWHERE;
     close(report, verdict.status() == Status.OK ? Status.OK : refused);
@@ -289,15 +313,19 @@ public final class Leases {
       remove(lease);
     } else if (verdict.status() == Status.OK) {
       lease.markRecorded();
+      lease.endStartClaim(true, now);
       if (lease.running() && epoch == null && lease.taker().pool().key().polled()) {
         onRecord.add(lease);
       }
-    } else if (lease.running() && !lease.recorded() && epoch != null) {
+    } else if (lease.running() && !lease.recorded() && lease.token().epoch() != null) {
       // Its epoch may be over, and then its worker will not start it. Only a count can be sure of
       // that, so the slot stays taken until the next.
-      lease.uncount();
-      lease.type().throttle().lost(epoch);
-      apply(lease, Outcome.of(lease.token(), Action.RELEASE), now);
+      if (epoch != null) {
+        lease.uncount();
+        lease.type().throttle().lost(epoch);
+      }
+      lease.endStartClaim(refused == Status.UNKNOWN, now);
+      release(lease, now);
     }
   }
 
@@ -341,6 +369,7 @@ public final class Leases {
     }
     if (outcome.action() != Action.RELEASE) {
       runs.add((now - lease.startedAt()) / Nanos.MILLI, 1);
+      lease.endStartClaim(true, now);
     }
     judge(lease, outcome.action(), now);
     if (outcome.action() == Action.COMPLETE) {
@@ -379,7 +408,10 @@ public final class Leases {
 
   /** A new extension stands in for an unsettled one, so a lease never has more than one. */
   private PendingReport record(Lease lease) {
-    PendingReport report = report(lease, Outcome.of(lease.token(), Action.EXTEND));
+    var report = new PendingReport(++lastReportId, lease, Outcome.of(lease.token(), Action.EXTEND));
+    if (!lease.awaitsStart()) {
+      lease.session().report(report);
+    }
     PendingReport earlier = lease.extension();
     if (earlier != null) {
       lease.session().reports().remove(earlier.id());
@@ -406,7 +438,7 @@ public final class Leases {
   private void abandon(Lease lease, long now) {
     stop(lease, false, now);
     // The shard may have extended a limited lease without this dispatcher, so that awaits its word.
-    if (lease.token().epoch() == null) {
+    if (lease.token().slotEpoch() == null) {
       uncount(lease, now);
     }
     lease.taker().freeSlot();
@@ -444,6 +476,7 @@ public final class Leases {
       onRecord.remove(lease);
     }
     lease.stop();
+    lease.endStartClaim(!lease.awaitsStart() && lease.extension() != null, now);
     lease.type().leaseStopped(now);
     Pool pool = lease.claim().pool();
     lease.claim().leaseStopped(lease, now);
@@ -456,13 +489,13 @@ public final class Leases {
 
   private static void uncount(Lease lease, long now) {
     if (lease.uncount()) {
-      lease.type().throttle().ended(lease.token().epoch(), now);
+      lease.type().throttle().ended(lease.token().slotEpoch(), now);
     }
   }
 
   private void remove(Lease lease) {
-    if (lease.counts() && lease.token().epoch() != null) {
-      lease.type().throttle().lost(lease.token().epoch());
+    if (lease.counts() && lease.token().slotEpoch() != null) {
+      lease.type().throttle().lost(lease.token().slotEpoch());
     }
     giveUp(lease.extension());
     giveUp(lease.ending());

@@ -3,15 +3,20 @@ package io.tidewater.dispatch.limits;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.LimitMessage.Claims;
 import io.tidewater.protocol.message.LimitMessage.Permit;
 import io.tidewater.protocol.message.LimitMessage.Want;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** This dispatcher's part of one limit, and the types that wait for it, which take turns. */
 final class Gate {
@@ -47,6 +52,16 @@ final class Gate {
   private long lastStartAt = NEVER;
   private long usedAt = NEVER;
 
+  /** Whether a start must be claimed. See {@link Claims}. */
+  private boolean isSlow;
+
+  private long lastUsedClaim;
+  private long nextClaim;
+  private @Nullable StartClaim claim;
+
+  /** The claim that was open when the last request was made. */
+  private @Nullable StartClaim askedClaim;
+
   Gate(QueuePermits permits, Limit.Name name) {
     this.permits = permits;
     this.name = name;
@@ -56,7 +71,16 @@ final class Gate {
     return name;
   }
 
-  void setLimit(Limit limit) {
+  void setLimit(Limit limit, ClusterMap map, RandomGenerator random) {
+    if (isSlow != SlowStart.isNeededFor(limit, map)) {
+      isSlow = !isSlow;
+      olderStarts = 0;
+      newerStarts = 0;
+    }
+    if (isSlow && nextClaim == 0) {
+      lastUsedClaim = random.nextLong(1, 1L << 62);
+      nextClaim = lastUsedClaim + 1;
+    }
     concurrency = limit.concurrency();
     double rate = limit.ratePerSecond();
     interval = rate > 0 ? (long) Math.clamp(1e9 / rate, 1, 1e18) : 0;
@@ -92,7 +116,7 @@ final class Gate {
   }
 
   boolean isTooSoon(long now) {
-    return now - lastStartAt < interval;
+    return claim != null || now - lastStartAt < interval;
   }
 
   /** Whether it would forget a start with its last type, sooner after it than {@code within}. */
@@ -114,11 +138,43 @@ final class Gate {
     waiting.remove(member);
     usedAt = now;
     demand = Math.max(demand, running + 1);
+    if (isSlow) {
+      return;
+    }
     lastStartAt = Math.max(lastStartAt + interval, now - CATCH_UP);
     if (olderStarts > 0) {
       olderStarts--;
     } else if (newerStarts > 0) {
       newerStarts--;
+    }
+  }
+
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  void openClaim(StartClaim opened, long now) {
+    claim = opened;
+    permits.use(this);
+    permits.hurry(now);
+  }
+
+  void closeClaim(boolean used, long now) {
+    if (used) {
+      lastUsedClaim = nextClaim;
+      lastStartAt = now;
+    }
+    nextClaim++;
+    claim = null;
+    usedAt = now;
+    olderStarts = 0;
+    newerStarts = 0;
+    permits.askSoon();
+  }
+
+  void refuseOverdueClaim(long now) {
+    if (claim != null && claim.isOverdue(now)) {
+      claim.decide(this, false, now);
     }
   }
 
@@ -159,6 +215,10 @@ final class Gate {
     int held = Math.max(running, runningMax);
     runningMax = permit.runningMax();
     newerStarts += permit.starts();
+    refuseOverdueClaim(now);
+    if (claim != null && claim == askedClaim && permit.granted() != null) {
+      claim.decide(this, permit.granted(), now);
+    }
     return limitsConcurrency() && Math.max(running, runningMax) < held;
   }
 
@@ -167,6 +227,7 @@ final class Gate {
     waiting.removeIf(member -> !member.owner().hasJobs());
     boolean idle =
         waiting.isEmpty()
+            && claim == null
             && (running == 0 || !limitsConcurrency())
             && olderStarts + newerStarts == 0
             && now - usedAt >= LINGER;
@@ -189,7 +250,9 @@ final class Gate {
             waits ? Want.ALL : Math.max(demand, running),
             now - usedAt < LINGER,
             newerStarts,
-            olderStarts);
+            olderStarts,
+            isSlow ? new Claims(lastUsedClaim, nextClaim, claim != null) : null);
+    askedClaim = claim;
     demand = 0;
     olderStarts = newerStarts;
     newerStarts = 0;

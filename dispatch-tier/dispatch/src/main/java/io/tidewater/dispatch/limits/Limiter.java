@@ -46,9 +46,10 @@ public final class Limiter {
     }
     QueuePermits permits =
         queues.computeIfAbsent(queue, _ -> new QueuePermits(this, queue, random.nextLong()));
-    throttle.bind(
-        permits,
-        names.stream().map(name -> permits.gate(name, topology.limitOf(queue, name))).toList());
+    List<Gate> gates = names.stream().map(permits::gate).toList();
+    gates.forEach(
+        gate -> gate.setLimit(topology.limitOf(queue, gate.name()), topology.map(), random));
+    throttle.bind(permits, gates);
   }
 
   /** For a type that is being forgotten. */

@@ -42,7 +42,7 @@ final class QueuePermits {
   private final Set<Gate> inUse = new LinkedHashSet<>();
   private @Nullable Epoch epoch;
   private @Nullable Request request;
-  private long epochSince;
+  private long hurriedAt;
   private long requests;
   private long turns;
   private long askedAt;
@@ -76,10 +76,8 @@ final class QueuePermits {
     return epoch;
   }
 
-  Gate gate(Limit.Name name, Limit limit) {
-    Gate gate = gates.computeIfAbsent(name, _ -> new Gate(this, name));
-    gate.setLimit(limit);
-    return gate;
+  Gate gate(Limit.Name name) {
+    return gates.computeIfAbsent(name, _ -> new Gate(this, name));
   }
 
   long nextTurn() {
@@ -137,13 +135,15 @@ final class QueuePermits {
   }
 
   void wakeAll(long now) {
-    inUse.forEach(gate -> gate.wake(now));
+    inUse.forEach(gate -> {
+      gate.refuseOverdueClaim(now);
+      gate.wake(now);
+    });
   }
 
   void askIfDue(Network network, Topology topology, long now) {
-    // An epoch's count takes a moment, so the first requests follow each other quickly.
     long wait =
-        request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(ASK_EVERY, askedAt - epochSince);
+        request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(ASK_EVERY, askedAt - hurriedAt);
     if (now - askedAt < wait) {
       return;
     }
@@ -185,10 +185,9 @@ final class QueuePermits {
     onAccount = !answered.wants().isEmpty();
     if (!granted.epoch().equals(epoch)) {
       epoch = granted.epoch();
-      epochSince = now;
       lostTrack = false;
       gates.values().forEach(gate -> gate.enter(granted.epoch()));
-      askSoon();
+      hurry(now);
     }
     for (int i = 0; i < answered.gates().size(); i++) {
       Gate gate = answered.gates().get(i);
@@ -225,6 +224,12 @@ final class QueuePermits {
         lostTrack,
         listed,
         listed.stream().map(gate -> gate.want(now)).toList());
+  }
+
+  /** A count or a claim takes a moment, so the next requests follow each other quickly. */
+  void hurry(long now) {
+    hurriedAt = now;
+    askSoon();
   }
 
   void askSoon() {

@@ -93,6 +93,17 @@ public final class Throttle {
     return !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.needsItsMember(within, now));
   }
 
+  /** For a job that is being leased. Null unless a slow rate limits it. */
+  public @Nullable StartClaim claimStart(long now) {
+    if (gates.isEmpty() || gates.stream().noneMatch(Gate::isSlow)) {
+      return null;
+    }
+    List<Gate> slow = gates.stream().filter(Gate::isSlow).toList();
+    var claim = new StartClaim(slow, now);
+    slow.forEach(gate -> gate.openClaim(claim, now));
+    return claim;
+  }
+
   /** Returns the epoch in which the lease must be recorded, if its concurrency is limited. */
   public @Nullable Epoch started(long now) {
     count(1);

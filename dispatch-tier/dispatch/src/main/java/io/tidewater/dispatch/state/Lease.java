@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.dispatch.limits.StartClaim;
 import io.tidewater.dispatch.policy.Run;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
@@ -44,6 +45,7 @@ public final class Lease extends HeldJob {
 
   private final Run<Claim> run;
 
+  private @Nullable StartClaim startClaim;
   private @Nullable PendingReport extension;
   private @Nullable PendingReport ending;
 
@@ -161,6 +163,21 @@ public final class Lease extends HeldJob {
 
   boolean hadCompany() {
     return hadCompany || (isSuspect() && taker.hasOtherSources());
+  }
+
+  public void awaitStart(StartClaim newClaim) {
+    startClaim = newClaim;
+  }
+
+  /** Whether it must not be recorded yet, as its job would then start. */
+  public boolean awaitsStart() {
+    return startClaim != null && !startClaim.isGranted();
+  }
+
+  public void endStartClaim(boolean used, long now) {
+    if (startClaim != null) {
+      startClaim.end(used, now);
+    }
   }
 
   /** Notes its worker's extension. A limited job starts only once the first is recorded. */

@@ -88,7 +88,7 @@ final class KeptSlots {
   private Set<String> queues() {
     if (queues == null) {
       queues =
-          leader.store.fences().all().stream()
+          leader.store.fences().current().stream()
               .map(Fence::queue)
               .collect(Collectors.toCollection(TreeSet::new));
     }

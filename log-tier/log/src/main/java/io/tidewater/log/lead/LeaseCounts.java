@@ -145,7 +145,7 @@ final class LeaseCounts {
     Horizon raised =
         raise == null || raise.equals(Raise.NONE)
             ? fence.horizon()
-            : fence.horizon().after(raise, leader.clock.wallMillis());
+            : fence.horizon().after(raise);
     if (raised.equals(fence.horizon())) {
       answer.run();
     } else {

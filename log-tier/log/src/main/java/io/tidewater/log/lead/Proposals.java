@@ -17,6 +17,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -281,21 +282,23 @@ public final class Proposals {
 
   void setFence(Fence fence) {
     Proposal proposal = open();
+    Fence merged = fence;
     for (var each = proposal.fences.iterator(); each.hasNext(); ) {
       Fence earlier = each.next();
       if (earlier.queue().equals(fence.queue())) {
         each.remove();
         proposal.statusBytes -= shareOf(earlier);
+        merged = merged.adding(earlier.starts());
       }
     }
-    proposal.fences.add(fence);
-    proposal.statusBytes += shareOf(fence);
+    proposal.fences.add(merged);
+    proposal.statusBytes += shareOf(merged);
     sealIfFull();
   }
 
   /** A fence that filled an entry by itself would be logged whole for each change to it. */
   private int shareOf(Fence fence) {
-    return Math.min(fence.bytesMax(), entryBytes / 4);
+    return Math.min(fence.bytesMax(), entryBytes / 4) + SlowStart.BYTES_MAX * fence.starts().size();
   }
 
   void setHolders(Changes.Holders holders) {
@@ -310,10 +313,13 @@ public final class Proposals {
 
   /** Proposes a whole entry, such as a split makes. Only a shard that is not yet open does this. */
   void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
+    // There may be more than fit in one entry.
+    Objects.requireNonNullElse(changes.fences(), List.<Fence>of()).forEach(this::setFence);
     seal();
     records.forEach(builder::addRecord);
     Proposal proposal = new Proposal();
-    proposal.entry = builder.finish(changes.toStore(writesNewestFormat.getAsBoolean()));
+    proposal.entry =
+        builder.finish(changes.withFences(List.of()).toStore(writesNewestFormat.getAsBoolean()));
     proposal.afterCommit.add(committed);
     unsent.add(proposal);
     nextSequence = Math.max(nextSequence, changes.nextSequence());

@@ -275,7 +275,7 @@ public final class Settlement {
       return false;
     }
     Status status = job.statusOrInitial();
-    Epoch epoch = lease.epoch();
+    Epoch epoch = lease.slotEpoch();
     if (epoch == null && !leader.leaseCounts.isLimited(job.name())) {
       return false;
     }
@@ -376,7 +376,7 @@ public final class Settlement {
       return source.mayRepeat() && isFailure(outcome.action());
     }
     boolean held = source.holds().test(job.sequence());
-    boolean extendsLimited = outcome.action() == Outcome.Action.EXTEND && lease.epoch() != null;
+    boolean extendsLimited = outcome.action() == Outcome.Action.EXTEND && lease.slotEpoch() != null;
     boolean mayRevive =
         held && !(extendsLimited && leader.fences.hasLapsed(job.name().queue(), status.atMillis()));
     if (!mayRevive && recorded && status.atMillis() <= now) {
@@ -414,14 +414,14 @@ public final class Settlement {
         long endsAt = endOf(job, outcome);
         String queue = job.name().queue();
         // A limited job has yet to start, and does so only if this is recorded.
-        if (lease.epoch() != null
+        if (lease.slotEpoch() != null
             && !recorded
-            && !(leader.leaseCounts.admits(queue, lease.epoch())
+            && !(leader.leaseCounts.admits(queue, lease.slotEpoch())
                 && leader.fences.allows(queue, endsAt)
                 && !leader.expiry().isOverdue(job))) {
           return false;
         }
-        if (lease.epoch() == null && leader.leaseCounts.isLimited(job.name())) {
+        if (lease.slotEpoch() == null && leader.leaseCounts.isLimited(job.name())) {
           leader.fences.cover(queue, endsAt);
         }
         Status leased =

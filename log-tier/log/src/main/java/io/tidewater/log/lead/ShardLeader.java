@@ -97,6 +97,7 @@ public final class ShardLeader implements Issuer.Host {
   final Counters counters = new Counters();
   final LeaseCounts leaseCounts;
   final Fences fences;
+  private final LoggedStarts loggedStarts;
   final IdHolders idHolders;
   final Resends resends;
 
@@ -165,6 +166,7 @@ public final class ShardLeader implements Issuer.Host {
     issuer = new Issuer(this, platform);
     leaseCounts = new LeaseCounts(this, platform.network());
     fences = new Fences(this, platform.network());
+    loggedStarts = new LoggedStarts(this, platform.network());
     schedules = new Schedules(this, admission);
     Predicate<JobRef> expired = job -> job.atMillis() <= clock.wallMillis();
     forgetters =
@@ -227,6 +229,8 @@ public final class ShardLeader implements Issuer.Host {
       case LimitMessage.CountRefused refused -> issuer.receive(refused);
       case LimitMessage.HorizonWanted wanted -> issuer.receive(from, wanted);
       case LimitMessage.HorizonGranted granted -> fences.receive(granted);
+      case LimitMessage.LogStarts request -> loggedStarts.receive(from, request);
+      case LimitMessage.StartsLogged logged -> issuer.receive(logged);
     }
   }
 

@@ -6,7 +6,6 @@ import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Horizon;
 import io.tidewater.protocol.Limit;
-import io.tidewater.protocol.SlowStarts;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.IssuerSearch;
@@ -157,32 +156,17 @@ final class Census {
     return true;
   }
 
-  /** Has the counted shards log a horizon, for their own hashes. */
-  void raiseHorizon(long untilMillis) {
-    raise(untilMillis, raise.slowStarts());
-  }
-
-  /** With the horizon. They wait for the last raise, or under load none might ever be logged. */
-  void logStarts(SlowStarts starts) {
-    if (!raise.equals(Raise.NONE) && logged.equals(raise)) {
-      raise(raise.untilMillis(), starts.orNull());
-    }
-  }
-
-  SlowStarts loggedStarts() {
-    return logged.starts();
-  }
-
   /** What the shards that have been counted knew from earlier epochs. */
   List<Horizon> inherited() {
     return answers.values().stream().map(answer -> answer.inherited).toList();
   }
 
-  private void raise(long untilMillis, @Nullable SlowStarts starts) {
+  /** Has the counted shards log a horizon, for their own hashes. */
+  void raiseHorizon(long untilMillis) {
     // A gap that is about to close would only blur what is known of the lasting ones.
     boolean settled =
         gaps.isEmpty() || (hasMost && now() - startedAtMillis >= LimitMessage.RESEND_MILLIS);
-    Raise next = new Raise(untilMillis, gaps, raise.review(), starts);
+    Raise next = new Raise(untilMillis, gaps, raise.review());
     if (settled && !next.equals(raise)) {
       raise = next;
       tellShards();
@@ -223,13 +207,8 @@ final class Census {
 
   /** Ends the review. */
   void lowerHorizon(long untilMillis) {
-    logged =
-        new Raise(
-            Math.min(logged.untilMillis(), untilMillis),
-            logged.except(),
-            null,
-            logged.slowStarts());
-    raise = new Raise(untilMillis, gaps, review, raise.slowStarts());
+    logged = new Raise(Math.min(logged.untilMillis(), untilMillis), logged.except(), null);
+    raise = new Raise(untilMillis, gaps, review);
     review = null;
     tellShards();
   }
@@ -255,8 +234,7 @@ final class Census {
   }
 
   private boolean hasLogged(Count count) {
-    return raise.equals(Raise.NONE)
-        || count.horizon().includes(raise, platform.clock().wallMillis());
+    return raise.equals(Raise.NONE) || count.horizon().includes(raise);
   }
 
   /** Returns false if the shard has changed so that its count no longer means the same. */

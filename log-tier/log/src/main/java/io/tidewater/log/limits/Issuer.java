@@ -10,6 +10,7 @@ import io.tidewater.protocol.message.LimitMessage.HorizonWanted;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
+import io.tidewater.protocol.message.LimitMessage.StartsLogged;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +28,9 @@ public final class Issuer {
   /** Long enough for dispatchers to find the other issuer. */
   private static final long YIELD_MILLIS = 2 * IssuerSearch.STAND_IN_MILLIS;
 
-  /** About 30 MB. Past it, a slow rate's first start waits until another's interval has ended. */
+  /**
+   * About 30 MB. Below cluster format 4 slow rates have buckets, and past it a further one waits.
+   */
   private static final int BUCKETS_MAX = 100_000;
 
   /** The shard's leader. */
@@ -98,6 +101,13 @@ public final class Issuer {
     QueueAccount account = openAccountFor(refused.queue());
     if (account != null) {
       account.receive(refused);
+    }
+  }
+
+  public void receive(StartsLogged logged) {
+    QueueAccount account = openAccountFor(logged.queue());
+    if (account != null) {
+      account.receive(logged);
     }
   }
 

@@ -6,8 +6,10 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Limit;
+import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.LimitMessage.Claims;
 import io.tidewater.protocol.message.LimitMessage.CountRefused;
 import io.tidewater.protocol.message.LimitMessage.HorizonGranted;
 import io.tidewater.protocol.message.LimitMessage.HorizonWanted;
@@ -15,6 +17,7 @@ import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.Permit;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import io.tidewater.protocol.message.LimitMessage.PermitsWanted;
+import io.tidewater.protocol.message.LimitMessage.StartsLogged;
 import io.tidewater.protocol.message.LimitMessage.Want;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,6 +54,9 @@ final class QueueAccount {
   /** One dispatcher's part of one limit. */
   private record Share(int held, int demand, int starts, boolean lacksStarts) {}
 
+  /** Who else wants a rate's starts. See {@link StartBucket#take}. */
+  private record Rivals(int takers, int ahead, long handedOut) {}
+
   private static final class Holder {
     final long id;
     Map<Limit.Name, Share> shares = new HashMap<>();
@@ -75,15 +81,16 @@ final class QueueAccount {
   private final Map<List<Integer>, HorizonWanted> horizonsWanted = new LinkedHashMap<>();
 
   private Census census;
+  private SlowRates slowRates;
 
-  /** Null until this issuer may hand out starts, and again once another may have. */
-  private @Nullable Succession succession;
+  /**
+   * Null until this issuer may hand out starts, and again once another may have. The last issuer's
+   * starts may have used up the second before then.
+   */
+  private @Nullable Long fullUntilMillis;
 
   private long horizonMillis;
   private long usedAtMillis;
-
-  /** Whether the request at hand would get a slow rate's start, if that were logged. */
-  private boolean awaitsLog;
 
   private boolean reviewWanted;
   private long reviewedAtMillis = Long.MIN_VALUE / 2;
@@ -108,6 +115,7 @@ final class QueueAccount {
     this.epochAfter = epochAfter;
     this.admitsBucket = admitsBucket;
     census = new Census(queue, epochAfter.apply(host.epochOf(queue)), host, platform);
+    slowRates = new SlowRates(queue, census.epoch, host, platform);
   }
 
   /** Null for a request that a later one has overtaken. */
@@ -136,7 +144,7 @@ final class QueueAccount {
     List<Permit> permits = new ArrayList<>(wanted.wants().size());
     boolean hasConcurrency = false;
     boolean lacksMandate = false;
-    awaitsLog = false;
+    boolean awaitsRead = false;
     for (Want want : wanted.wants()) {
       Limit limit = topology.limitOf(queue, want.limit());
       List<Holder> turns = holdersInTurn(want.limit(), now);
@@ -146,20 +154,35 @@ final class QueueAccount {
       int slots = limit.concurrency() - inherited.getOrDefault(want.limit(), 0);
       int runningMax =
           current && census.isComplete() ? slotsFor(holder, want.limit(), slots, turns) : 0;
-      int starts =
-          !lacksMandate && limit.ratePerSecond() > 0
-              ? startsFor(holder, want, limit, turns, now)
-              : 0;
+      int starts = 0;
+      Boolean granted = null;
+      Claims claims = want.claims();
+      double rate = limit.ratePerSecond();
+      // A dispatcher whose map says otherwise of the rate gets nothing until they agree.
+      boolean issues =
+          !lacksMandate
+              && rate > 0
+              && SlowStart.isNeededFor(limit, topology.map()) == (claims != null);
+      if (issues && claims == null) {
+        starts = startsFor(holder, want, rate, turns, now);
+      } else if (issues && claims != null) {
+        long key = SlowStart.keyOf(want.limit());
+        awaitsRead |= !slowRates.hear(key, claims);
+        if (claims.open()) {
+          granted = slowRates.decide(key, rate, claims);
+        } else if (want.inUse() && slowRates.isDue(key, rate, claims)) {
+          Rivals rivals = rivalsOf(holder, want, turns);
+          starts = rivals.ahead() == 0 && rivals.handedOut() == want.keptStarts() ? 1 : 0;
+        }
+      }
       int held = current ? Math.max(want.held(), runningMax) : 0;
       holder.shares.put(
           want.limit(), new Share(held, want.demand(), want.keptStarts() + starts, starts == 0));
-      permits.add(new Permit(runningMax, starts));
+      permits.add(new Permit(runningMax, starts, granted));
     }
-    if (awaitsLog && succession != null) {
-      census.logStarts(succession.toLog(platform.clock().wallMillis()));
-    }
+    slowRates.sendIfDue();
     boolean counting =
-        lacksMandate || awaitsLog || (hasConcurrency && !(current && census.isComplete()));
+        lacksMandate || awaitsRead || (hasConcurrency && !(current && census.isComplete()));
     holder.answer =
         new PermitsGranted(queue, holder.id, wanted.number(), census.epoch, counting, permits);
     if (!wanted.wants().isEmpty() && !census.ask()) {
@@ -218,6 +241,10 @@ final class QueueAccount {
           horizonMillis = Math.max(leastMillis, Math.max(needMillis, grantedMillis));
           census.lowerHorizon(horizonMillis);
         });
+  }
+
+  void receive(StartsLogged logged) {
+    slowRates.receive(logged);
   }
 
   void receive(CountRefused refused) {
@@ -279,9 +306,8 @@ final class QueueAccount {
   /** Returns true once there is nothing worth keeping. */
   boolean tidy(long now) {
     buckets.values().removeIf(bucket -> bucket.mayBeForgotten(now));
-    return buckets.isEmpty()
-        && now - usedAtMillis > IDLE_MILLIS
-        && (succession == null || !succession.binds(platform.clock().wallMillis()));
+    slowRates.tidy();
+    return buckets.isEmpty() && now - usedAtMillis > IDLE_MILLIS;
   }
 
   private void recount() {
@@ -290,9 +316,10 @@ final class QueueAccount {
 
   private void recountAfter(Epoch latest) {
     if (!latest.equals(census.epoch)) {
-      succession = null;
+      fullUntilMillis = null;
     }
     census = new Census(queue, epochAfter.apply(latest), host, platform);
+    slowRates = new SlowRates(queue, census.epoch, host, platform);
     holders.values().forEach(holder -> holder.shares.clear());
   }
 
@@ -342,16 +369,38 @@ final class QueueAccount {
     return Math.clamp(free, 0, part + left / claims.size());
   }
 
-  private int startsFor(Holder holder, Want want, Limit limit, List<Holder> turns, long now) {
-    double rate = limit.ratePerSecond();
+  private int startsFor(Holder holder, Want want, double rate, List<Holder> turns, long now) {
     long wallMillis = platform.clock().wallMillis();
-    if (succession == null) {
-      succession = new Succession(census.inherited(), wallMillis);
+    if (fullUntilMillis == null) {
+      // No issuer hands out starts past the horizons of most shards.
+      boolean wasIssuing =
+          census.inherited().stream().anyMatch(any -> any.untilMillis() > wallMillis - 1_000);
+      fullUntilMillis = wasIssuing ? wallMillis + StartBucket.SAVINGS_MILLIS : 0;
       buckets.clear();
     }
-    if (!buckets.containsKey(want.limit()) && !admitsBucket.test(rate)) {
-      return 0;
+    StartBucket bucket = buckets.get(want.limit());
+    if (bucket == null) {
+      if (!admitsBucket.test(rate)) {
+        return 0;
+      }
+      boolean isFull = rate < 1 || fullUntilMillis == 0;
+      bucket =
+          new StartBucket(
+              isFull ? 1 : Math.min(1, rate * (wallMillis - fullUntilMillis) / 1_000), now);
+      buckets.put(want.limit(), bucket);
     }
+    Rivals rivals = rivalsOf(holder, want, turns);
+    return bucket.take(
+        rate,
+        holder.id,
+        want,
+        rivals.handedOut(),
+        rivals.ahead(),
+        want.inUse() ? rivals.takers() : 0,
+        now);
+  }
+
+  private static Rivals rivalsOf(Holder holder, Want want, List<Holder> turns) {
     boolean waits = want.demand() == Want.ALL;
     int takers = 1;
     int ahead = 0;
@@ -366,19 +415,6 @@ final class QueueAccount {
         ahead += share.lacksStarts() && !(passed && waits) ? 1 : 0;
       }
     }
-    StartBucket bucket = buckets.get(want.limit());
-    if (bucket == null) {
-      bucket = new StartBucket(succession.firstStarts(want.limit(), rate, wallMillis), now);
-      buckets.put(want.limit(), bucket);
-    }
-    boolean unlogged =
-        Succession.isSlow(rate)
-            && host.topology().map().hasFormat(4)
-            && want.inUse()
-            && (want.unusedStarts() > 0 || bucket.hasOneSoon(rate, now))
-            && !succession.isLogged(want.limit(), rate, census.loggedStarts(), wallMillis);
-    awaitsLog |= unlogged;
-    return bucket.take(
-        rate, holder.id, want, handedOut, ahead, want.inUse() && !unlogged ? takers : 0, now);
+    return new Rivals(takers, ahead, handedOut);
   }
 }

@@ -52,10 +52,6 @@ final class StartBucket {
     return taken;
   }
 
-  boolean hasOneSoon(double ratePerSecond, long now) {
-    return starts + ratePerSecond / 1_000 * (now + DEPTH_MILLIS - filledAtMillis) >= 1;
-  }
-
   /** Whether a new bucket would allow no more than this one. */
   boolean mayBeForgotten(long now) {
     return now - filledAtMillis > 10 * DEPTH_MILLIS

@@ -2,57 +2,173 @@ package io.tidewater.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
 import io.tidewater.world.Host;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Objects;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A slow rate's start is logged before it is used, and it may then never be. */
+/** A slow rate charges only the starts that its jobs have made. */
 final class UnusedStartTest {
-  private final SmallCluster cluster = new SmallCluster(1);
+  private static final Policy HOURLY = Policy.EMPTY.withRate(1 / 3_600.0);
 
-  @BeforeEach
-  void anHourlyJobWaitsForASlotAndIsCancelled() {
-    Rules rules = new Rules(cluster);
-    rules.putLimit("db", new Limit(0, 1));
-    rules.setPolicy("import", Policy.EMPTY.withLimit("db"));
-    rules.setPolicy("report", Policy.EMPTY.withLimit("db").withRate(1 / 3_600.0));
-    cluster.enqueue("import", "import", 1);
-    LeaseToken running = pollFor(10_000).getFirst();
+  private final SmallCluster cluster = new SmallCluster(1);
+  private final Rules rules = new Rules(cluster);
+
+  @Test
+  void theNextJobStartsThoughTheQueueHasBeenIdle() {
+    anHourlyJobWaitsForASlotAndIsCancelled();
+    cluster.world.runFor(90_000);
+    cluster.enqueue("second", "report", 1);
+    assertThat(startWithin(10_000)).hasSize(1);
+  }
+
+  @Test
+  void andThoughTheNodesHaveRestarted() {
+    anHourlyJobWaitsForASlotAndIsCancelled();
+    restart();
+    cluster.enqueue("second", "report", 1);
+    assertThat(startWithin(20_000)).hasSize(1);
+  }
+
+  @Test
+  void aJobThatStillWaitedAtTheRestartStartsOnceAndNoOtherFollows() {
+    LeaseToken running = anHourlyJobWaitsForASlot();
+    cluster.enqueue("second", "report", 1);
+    restart();
+    cluster.tellShard(Outcome.of(running, Outcome.Action.COMPLETE));
+    List<LeaseToken> started = startWithin(20_000);
+    assertThat(started).hasSize(1);
+
+    cluster.tellDispatcher(Outcome.of(started.getFirst(), Outcome.Action.COMPLETE));
+    assertThat(startWithin(5_000)).isEmpty();
+    restart();
+    assertThat(startWithin(20_000)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void aJobThatIsGivenBackUnstartedUsesNoStart(boolean restarts) {
+    rules.setPolicy("report", HOURLY);
     cluster.enqueue("first", "report", 1);
-    assertThat(pollFor(3_000)).isEmpty();
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    cluster.world.runFor(500);
+    cluster.cancel(SmallCluster.QUEUE, "first");
+    cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.RELEASE));
+    cluster.world.runFor(90_000);
+    if (restarts) {
+      restart();
+    }
+    cluster.enqueue("second", "report", 1);
+    assertThat(startWithin(20_000)).hasSize(1);
+  }
+
+  @Test
+  void noJobStartsUntilItsStartIsLoggedAndTheNextIssuerKnowsThatNoneDid() {
+    rules.setPolicy("report", HOURLY);
+    boolean[] losesAnswers = {true};
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) ->
+            !(losesAnswers[0]
+                && message instanceof LimitMessage.StartsLogged logged
+                && logged.last().getFirst().claim() != 0));
+    cluster.enqueue("first", "report", 1);
+    assertThat(startWithin(5_000)).isEmpty();
+
+    Topology topology = cluster.node(1).topology();
+    int issuer =
+        Objects.requireNonNull(topology.shardOf(JobKey.hashOf(SmallCluster.QUEUE)))
+            .preferredLeader();
+    assertThat(issuer).isNotEqualTo(topology.dispatchersOf(SmallCluster.QUEUE, 1).getFirst());
+    cluster.host(issuer).crash();
+    losesAnswers[0] = false;
+    assertThat(startWithin(20_000)).hasSize(1);
+  }
+
+  @Test
+  void aRestartHoldsBackOnlyThoseOfManyTypesThatHaveStartedAJob() {
+    int types = 600;
+    rules.setPolicy(TypeName.ANY, HOURLY);
+    for (int type = 0; type < types; type++) {
+      cluster.enqueue("first" + type, "type" + type, 1);
+    }
+    for (int left = types; left > 0; ) {
+      List<LeaseToken> leases = cluster.lease(List.of(), types, 60_000);
+      assertThat(leases).isNotEmpty();
+      assertThat(report(leases, UnusedStartTest::recording)).containsOnly(Outcome.Status.OK);
+      report(leases, lease -> Outcome.of(lease, Outcome.Action.COMPLETE));
+      left -= leases.size();
+    }
+    restart();
+    for (int type = 0; type < types; type++) {
+      cluster.enqueue("second" + type, "type" + type, 1);
+    }
+    cluster.enqueue("new", "new", 1);
+
+    assertThat(startWithin(20_000))
+        .map(any -> any.key().hash())
+        .containsExactly(JobKey.hashOf("new"));
+    assertThat(startWithin(5_000)).isEmpty();
+  }
+
+  private List<Outcome.Status> report(
+      List<LeaseToken> leases, Function<LeaseToken, Outcome> outcome) {
+    var report = new WorkerRequest.Report(1, leases.stream().map(outcome).toList());
+    return ((WorkerReply.Settled) cluster.ask(leases.getFirst().dispatcher(), report)).results();
+  }
+
+  private void anHourlyJobWaitsForASlotAndIsCancelled() {
+    LeaseToken running = anHourlyJobWaitsForASlot();
     cluster.cancel(SmallCluster.QUEUE, "first");
     cluster.tellDispatcher(Outcome.of(running, Outcome.Action.COMPLETE));
   }
 
-  @Test
-  void theNextJobStartsThoughTheQueueHasBeenIdle() {
-    cluster.world.runFor(90_000);
-    cluster.enqueue("second", "report", 1);
-    assertThat(pollFor(10_000)).hasSize(1);
+  /** Returns the lease that has the slot. */
+  private LeaseToken anHourlyJobWaitsForASlot() {
+    rules.putLimit("db", new Limit(0, 1));
+    rules.setPolicy("import", Policy.EMPTY.withLimit("db"));
+    rules.setPolicy("report", HOURLY.withLimit("db"));
+    cluster.enqueue("import", "import", 1);
+    LeaseToken running = startWithin(10_000).getFirst();
+    cluster.enqueue("first", "report", 1);
+    assertThat(startWithin(3_000)).isEmpty();
+    return running;
   }
 
-  @Test
-  @ExpectedToFail(value = "slow-rate-counts-unused-start", withExceptions = AssertionError.class)
-  void andThoughTheNodesHaveRestarted() {
+  private void restart() {
     cluster.hosts.forEach(Host::crash);
     cluster.hosts.forEach(Host::start);
     cluster.awaitReady();
-    cluster.enqueue("second", "report", 1);
-    assertThat(pollFor(20_000)).hasSize(1);
   }
 
-  private List<LeaseToken> pollFor(long millis) {
+  /** As a worker does, it starts a job only once its lease is on record. */
+  private List<LeaseToken> startWithin(long millis) {
     long endMillis = cluster.world.nowMillis() + millis;
     List<LeaseToken> leases = List.of();
     while (leases.isEmpty() && cluster.world.nowMillis() < endMillis) {
-      leases = cluster.lease(60_000);
+      leases =
+          cluster.lease(60_000).stream()
+              .filter(lease -> cluster.tellDispatcher(recording(lease)) == Outcome.Status.OK)
+              .toList();
     }
     return leases;
+  }
+
+  private static Outcome recording(LeaseToken lease) {
+    return new Outcome(lease, Outcome.Action.EXTEND, "", 60_000, true);
   }
 }

@@ -1,0 +1,74 @@
+package io.tidewater.dispatch.limits;
+
+import io.tidewater.protocol.message.LimitMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A lease's claim to the next start of its type's slow rates. Its job starts only once the issuer
+ * has had that logged. So nothing is logged for a job that still waits for a slot or a worker.
+ */
+public final class StartClaim {
+  private static final long LASTS = TimeUnit.MILLISECONDS.toNanos(LimitMessage.CLAIM_MILLIS);
+
+  /** Told once, unless the claim has ended by then. */
+  public interface Listener {
+    void decided(boolean granted, long now);
+  }
+
+  private final List<Gate> gates;
+  private final List<Gate> undecided;
+  private final long madeAt;
+  private Listener listener = (_, _) -> {};
+  private boolean ended;
+
+  StartClaim(List<Gate> gates, long now) {
+    this.gates = gates;
+    undecided = new ArrayList<>(gates);
+    madeAt = now;
+  }
+
+  public void onDecision(Listener newListener) {
+    listener = newListener;
+  }
+
+  public boolean isGranted() {
+    return undecided.isEmpty();
+  }
+
+  /** Only the first call counts. A start that was used too soon is still to be logged. */
+  public void end(boolean used, long now) {
+    if (!ended) {
+      ended = true;
+      if (!used || isGranted()) {
+        close(used, now);
+      }
+    }
+  }
+
+  boolean isOverdue(long now) {
+    return now - madeAt > LASTS;
+  }
+
+  void decide(Gate gate, boolean allowed, long now) {
+    if (!undecided.contains(gate)) {
+      return;
+    }
+    if (allowed) {
+      undecided.remove(gate);
+      if (!isGranted()) {
+        return;
+      }
+    }
+    if (ended) {
+      close(true, now);
+    } else {
+      listener.decided(allowed, now);
+    }
+  }
+
+  private void close(boolean used, long now) {
+    gates.forEach(gate -> gate.closeClaim(used, now));
+  }
+}
