@@ -10,6 +10,7 @@ import io.tidewater.chaos.history.Event.Delivery;
 import io.tidewater.chaos.history.Event.Limit;
 import io.tidewater.chaos.history.Event.Paused;
 import io.tidewater.chaos.history.Event.Report;
+import io.tidewater.chaos.history.Event.Via;
 import io.tidewater.chaos.history.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +19,9 @@ import java.util.Map;
 
 /** Checks that a type's jobs start only as its policy allows. */
 record PolicyChecks(History history, Verdict verdict, Faults faults) {
+
+  /** Nodes count in milliseconds. */
+  private static final long ROUNDING = SECOND / 200;
 
   private record Type(String queue, Kind kind) {}
 
@@ -33,10 +37,13 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
       checkPause(pause, byType.getOrDefault(new Type(pause.queue(), pause.kind()), List.of()));
     }
     for (Limit limit : history.all(Limit.class)) {
-      List<Run> runs =
+      List<Job> jobs =
           limit.kinds().stream()
               .flatMap(
                   kind -> byType.getOrDefault(new Type(limit.queue(), kind), List.of()).stream())
+              .toList();
+      List<Run> runs =
+          jobs.stream()
               .flatMap(job -> job.runs.stream())
               .sorted(Comparator.comparingLong(run -> run.delivery().end()))
               .toList();
@@ -45,6 +52,7 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
       }
       if (limit.ratePerSecond() > 0) {
         checkRate(limit, runs.stream().map(Run::delivery).toList());
+        checkEachSecond(limit, jobs);
       }
     }
   }
@@ -83,6 +91,35 @@ record PolicyChecks(History history, Verdict verdict, Faults faults) {
   private long heldUntil(Run run) {
     long expiry = faults.leasedAfter(run.delivery()) + 1_000 * run.delivery().leaseMillis();
     return run.reports().stream().mapToLong(Report::start).reduce(expiry, Math::min);
+  }
+
+  /** Counts only starts that are sure to lie within one second, however late they arrived. */
+  private void checkEachSecond(Limit limit, List<Job> jobs) {
+    record Start(long after, Delivery delivery) {}
+    List<Start> starts = new ArrayList<>();
+    for (Job job : jobs) {
+      for (Run run : job.runs) {
+        Delivery delivery = run.delivery();
+        starts.add(
+            new Start(
+                delivery.via() == Via.WORKER ? job.send.start() : delivery.start(), delivery));
+      }
+    }
+    starts.sort(Comparator.comparingLong(start -> start.delivery().end()));
+    List<Start> within = new ArrayList<>();
+    for (Start start : starts) {
+      long until = start.delivery().end();
+      long since = until - SECOND + ROUNDING;
+      within.add(start);
+      within.removeIf(each -> each.after() < since);
+      if (faults.isCalm(since, until)) {
+        verdict.expect(
+            LIMITS_HOLD,
+            within.size() <= limit.ratePerSecond(),
+            "a second had more starts than their rate",
+            () -> List.of(limit, within));
+      }
+    }
   }
 
   /** Of three seconds' starts, a fifth of one second's may be early, and one for each lost node. */

@@ -310,6 +310,15 @@ final class FeatureCases {
               for (int i = 0; i < 3; i++) {
                 s.finish(s.saved("a" + i, 0), 1, 10 + i * s.pick(1_000L, 900L));
               }
+            }),
+        new Case(
+            LIMITS_HOLD,
+            "a second has one start too many",
+            s -> {
+              s.add(new Limit("q", List.of(Kind.PLAIN), 0, 10));
+              for (int i = 0; i <= 10; i++) {
+                s.finish(s.saved("a" + i, 0), 1, 10 + i * s.pick(100L, 98L));
+              }
             }));
   }
 
