@@ -14,6 +14,6 @@ A shard is also granted only what it asked for, and no longer another's 12 hours
 
 **Cost.** While a queue's horizon is distant, each shard logs two small records every 5 to 10 s. One that has a long lease and no recent one also looks through its jobs in memory.
 
-**What remains.** It takes up to two reviews, about 20 s, and every shard. A shard that is lost before then is waited for as before. So is any shard while a long lease is open, or has ended since that shard fell silent, as the horizon does not say whose the lease was.
+**What remains.** It takes up to two reviews, about 20 s, and every shard. A shard that is lost before then is waited for as before. [A later fix](bug-long-lease-holds-up-silent-shard.md) tells whose a long lease was.
 
 **Test.** `SilentShardLimitTest.aLongLeaseThatHasEndedHoldsUpNoOtherShard` failed before. `oneThatIsStillOpenKeepsItsSlotThroughReviews` guards the limit. The simulator has no lease long enough for a review.

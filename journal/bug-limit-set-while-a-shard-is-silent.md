@@ -10,6 +10,9 @@ By the code, the same holds if the shard falls silent just after the limit is se
 **What was tried.** A shard now asks for a horizon as soon as it learns of the limit, which a silent one cannot do. Two ways to close the rest were considered, and neither was built:
 
 - Keep a horizon for every lease. Then unlimited jobs would depend on other shards.
-- Give out no slot until every shard has been counted once since the limit was set. That needs a stored record of that count, and a new limit would stop its jobs for as long as any shard is silent.
+- Give out no slot until every shard has been counted once since the limit was set. That needs a record of that count in the map, and a new limit would stop its jobs for as long as any shard is silent.
+
+There is no third way. A silent shard may be alive beyond a partition, where it does not hear of the limit and goes on granting leases, as it must without the control group.
+The others cannot tell that from a dead shard. So they either start nothing until it returns, or risk passing the limit. Stopping was judged worse, since a concurrency is often first set during an outage.
 
 **Test.** `SilentShardLimitTest.soDoesOneWhoseShardWasSilentBeforeItsLimit`, expected to fail.

@@ -19,7 +19,9 @@ public record Epoch(int shard, long term, long number, @Extension(105) @Nullable
           .thenComparingLong(Epoch::term)
           .thenComparingLong(Epoch::number);
 
-  /** Stands in the token of a lease that must be recorded first, but takes no slot of a limit. */
+  /**
+   * Precedes every count. A lease that has it must be recorded first, but takes no slot of a limit.
+   */
   public static final Epoch NONE = new Epoch(0, 0, 0, null);
 
   /** This epoch, in the first round in which it comes after the other. */

@@ -96,8 +96,12 @@ public sealed interface LimitMessage extends Message {
    *
    * @param review the last that every shard has answered, since when none needs more than this
    */
-  record Raise(long untilMillis, List<Hashes> except, @Extension(271) @Nullable Epoch review) {
-    public static final Raise NONE = new Raise(0, List.of(), null);
+  record Raise(
+      long untilMillis,
+      List<Hashes> except,
+      @Extension(271) @Nullable Epoch review,
+      @Extension(324) @Nullable List<Horizon.Distant> distant) {
+    public static final Raise NONE = new Raise(0, List.of(), null, null);
   }
 
   /** Answers a {@link CountLeases}, with no count if that was for another term. */
@@ -179,7 +183,8 @@ public sealed interface LimitMessage extends Message {
    * @param held the most jobs that may run at the dispatcher until it is answered
    * @param demand how many it would like to run; {@link #ALL} if jobs wait for the limit
    * @param inUse whether jobs wait for the limit, or have lately started
-   * @param keptStarts starts that it may still use
+   * @param keptStarts starts that it may still use, or whose jobs wait for their leases to be
+   *     recorded
    * @param unusedStarts starts that it gives back
    * @param claims only for a rate whose starts are logged
    */

@@ -48,6 +48,10 @@ final class Gate {
   // Starts outlast one request, so that there are some while it is on its way.
   private int olderStarts;
   private int newerStarts;
+
+  /** Starts of jobs that are leased, and wait for that to be recorded. */
+  private int pendingStarts;
+
   private long startsLapseAt = NEVER;
   private long lastStartAt = NEVER;
   private long usedAt = NEVER;
@@ -149,17 +153,29 @@ final class Gate {
     }
   }
 
+  boolean limitsRate() {
+    return interval > 0;
+  }
+
   boolean isSlow() {
     return isSlow;
   }
 
   void openClaim(StartClaim opened, long now) {
-    claim = opened;
     permits.use(this);
+    if (!isSlow) {
+      pendingStarts++;
+      return;
+    }
+    claim = opened;
     permits.hurry(now);
   }
 
-  void closeClaim(boolean used, long now) {
+  void closeClaim(StartClaim closed, boolean used, long now) {
+    if (closed != claim) {
+      pendingStarts--;
+      return;
+    }
     if (used) {
       lastUsedClaim = nextClaim;
       lastStartAt = now;
@@ -229,7 +245,7 @@ final class Gate {
         waiting.isEmpty()
             && claim == null
             && (running == 0 || !limitsConcurrency())
-            && olderStarts + newerStarts == 0
+            && olderStarts + newerStarts + pendingStarts == 0
             && now - usedAt >= LINGER;
     if (idle) {
       runningMax = 0;
@@ -249,7 +265,7 @@ final class Gate {
             limitsConcurrency() ? Math.max(running, runningMax) : 0,
             waits ? Want.ALL : Math.max(demand, running),
             now - usedAt < LINGER,
-            newerStarts,
+            newerStarts + pendingStarts,
             olderStarts,
             isSlow ? new Claims(lastUsedClaim, nextClaim, claim != null) : null);
     askedClaim = claim;

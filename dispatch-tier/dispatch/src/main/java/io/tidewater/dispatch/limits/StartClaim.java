@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A lease's claim to the next start of its type's slow rates. Its job starts only once the issuer
- * has had that logged. So nothing is logged for a job that still waits for a slot or a worker.
+ * A lease's claim to a start of its type's rates, where the job starts only once the lease is on
+ * record. Until then the start may yet fall in any second. A slow rate's must also be granted, once
+ * the issuer has had it logged, so nothing is logged for a job that waits for a slot or a worker.
  */
 public final class StartClaim {
   private static final long LASTS = TimeUnit.MILLISECONDS.toNanos(LimitMessage.CLAIM_MILLIS);
@@ -26,6 +27,7 @@ public final class StartClaim {
   StartClaim(List<Gate> gates, long now) {
     this.gates = gates;
     undecided = new ArrayList<>(gates);
+    undecided.removeIf(gate -> !gate.isSlow());
     madeAt = now;
   }
 
@@ -69,6 +71,6 @@ public final class StartClaim {
   }
 
   private void close(boolean used, long now) {
-    gates.forEach(gate -> gate.closeClaim(used, now));
+    gates.forEach(gate -> gate.closeClaim(this, used, now));
   }
 }

@@ -93,14 +93,17 @@ public final class Throttle {
     return !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.needsItsMember(within, now));
   }
 
-  /** For a job that is being leased. Null unless a slow rate limits it. */
+  /** For a job that is being leased. Null unless it has a rate, and its lease must be recorded. */
   public @Nullable StartClaim claimStart(long now) {
-    if (gates.isEmpty() || gates.stream().noneMatch(Gate::isSlow)) {
+    if (gates.isEmpty()) {
       return null;
     }
-    List<Gate> slow = gates.stream().filter(Gate::isSlow).toList();
-    var claim = new StartClaim(slow, now);
-    slow.forEach(gate -> gate.openClaim(claim, now));
+    List<Gate> rates = gates.stream().filter(Gate::limitsRate).toList();
+    if (rates.isEmpty() || !(limitsConcurrency() || rates.stream().anyMatch(Gate::isSlow))) {
+      return null;
+    }
+    var claim = new StartClaim(rates, now);
+    rates.forEach(gate -> gate.openClaim(claim, now));
     return claim;
   }
 

@@ -167,7 +167,7 @@ final class Fences {
   /** An idle queue has no issuer that could think of it. */
   private void askForReviews() {
     for (Fence fence : leader.store.fences().current()) {
-      if (fence.horizon().untilMillis() > leader.clock.wallMillis() + LimitMessage.FAR_MILLIS
+      if (fence.horizon().endMillis() > leader.clock.wallMillis() + LimitMessage.FAR_MILLIS
           && leader.topology().map().hasFormat(4)) {
         ask(fence.queue(), 0, 0);
       }

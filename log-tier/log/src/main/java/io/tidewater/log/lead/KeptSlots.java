@@ -4,8 +4,10 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.KeptLeases;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.protocol.Epoch;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -15,10 +17,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The slots of limited jobs that were removed while they ran. Their handlers run on, so each counts
- * until its worker reports on it or its lease ends.
+ * The slots of jobs that were removed while they ran. Their handlers run on, so each counts until
+ * its worker reports on it or its lease ends.
  */
 final class KeptSlots {
+  /** For a queue's types that have no concurrency now, which would bound their number. */
+  private static final int UNLIMITED_MAX = 1_024;
+
   private final ShardLeader leader;
 
   /** Those that may have any. A split's child gets its fences after its leader has started. */
@@ -35,9 +40,10 @@ final class KeptSlots {
     }
     String queue = job.name().queue();
     long leaseId = job.statusOrInitial().leaseId();
-    Fence fence = leader.fences.of(queue);
-    if (fence == null
-        || !leader.topology().hasConcurrencyLimit(queue, job.name().type())
+    Fence fence =
+        Objects.requireNonNullElseGet(
+            leader.fences.of(queue), () -> Fence.first(queue, Epoch.NONE, now()));
+    if (!hasRoomFor(job, fence)
         || !leader.topology().map().hasFormat(4)
         || of(queue).anyMatch(leases -> leases.has(leaseId))) {
       return;
@@ -48,6 +54,33 @@ final class KeptSlots {
     byType.computeIfPresent(type, (_, leases) -> leases.with(leaseId, job.hash(), job.atMillis()));
     leader.fences.put(fence.keeping(List.copyOf(byType.values())));
     queues().add(queue);
+  }
+
+  /** A type that has no concurrency may get one before the lease ends. */
+  private boolean hasRoomFor(JobRef job, Fence fence) {
+    return leader.leaseCounts.isLimited(job.name())
+        || fence
+                .kept()
+                .filter(leases -> !isLimited(fence.queue(), leases))
+                .mapToLong(leases -> leases.countOpenAt(now()))
+                .sum()
+            < UNLIMITED_MAX;
+  }
+
+  /** Has the horizon raised past those that a concurrency counts. */
+  void cover() {
+    for (String queue : queues()) {
+      limitedOf(queue).forEach(leases -> leader.fences.cover(queue, leases.lastEndMillis()));
+    }
+  }
+
+  /** Those of {@link #of} whose types have a concurrency now. */
+  Stream<KeptLeases> limitedOf(String queue) {
+    return of(queue).filter(leases -> isLimited(queue, leases));
+  }
+
+  private boolean isLimited(String queue, KeptLeases leases) {
+    return leader.topology().hasConcurrencyLimit(queue, leases.type());
   }
 
   /** The handler of a job that is gone has ended. */

@@ -143,9 +143,7 @@ final class LeaseCounts {
     Raise raise = request.raise();
     Fence fence = fenceOf(queue, watch.epoch);
     Horizon raised =
-        raise == null || raise.equals(Raise.NONE)
-            ? fence.horizon()
-            : fence.horizon().after(raise);
+        raise == null || raise.equals(Raise.NONE) ? fence.horizon() : fence.horizon().after(raise);
     if (raised.equals(fence.horizon())) {
       answer.run();
     } else {
@@ -212,7 +210,7 @@ final class LeaseCounts {
         map.policies().keySet().stream().collect(Collectors.toMap(name -> name, this::isLimited));
     if (coveredPolicies.containsValue(true) && !coveredPolicies.equals(before)) {
       Consumer<JobRef> cover = job -> leader.fences.cover(job.name().queue(), job.atMillis());
-      leader.afterCommit(() -> list(this::isLimited, cover, () -> {}));
+      leader.afterCommit(() -> list(this::isLimited, cover, kept::cover));
     }
   }
 
@@ -300,7 +298,7 @@ final class LeaseCounts {
                     expireIfLapsed(job);
                     return false;
                   });
-              kept.of(queue)
+              kept.limitedOf(queue)
                   .forEach(leases -> open.merge(leases.type(), leases.size(), Integer::sum));
               var count =
                   new Count(

@@ -5,6 +5,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.Horizon;
+import io.tidewater.protocol.Horizon.Distant;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
@@ -14,12 +15,10 @@ import io.tidewater.protocol.message.LimitMessage.Count;
 import io.tidewater.protocol.message.LimitMessage.CountLeases;
 import io.tidewater.protocol.message.LimitMessage.LeasesCounted;
 import io.tidewater.protocol.message.LimitMessage.Raise;
-import io.tidewater.protocol.message.LimitMessage.Reviewed;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +33,9 @@ final class Census {
 
   /** Several times what the nodes' clocks may differ by. */
   private static final long SKEW_MILLIS = 1_000;
+
+  /** Dispatchers that have limited jobs ask more often than this. */
+  private static final long UNWATCHED_MILLIS = 2 * LimitMessage.RESEND_MILLIS;
 
   private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -70,6 +72,7 @@ final class Census {
   private final Map<String, Boolean> limitedTypes;
 
   private long mapVersion;
+  private long checkedAtMillis;
   private Stage stage = Stage.NEW;
   private long startedAtMillis;
   private boolean hasMost;
@@ -88,16 +91,20 @@ final class Census {
     this.host = host;
     this.platform = platform;
     mapVersion = host.topology().map().version();
+    checkedAtMillis = now();
     limitedTypes = limitedTypesNow();
   }
 
-  /** Whether the types that are under a concurrency are no longer those that it counts. */
+  /** Whether it may lack leases, as the types that are under a concurrency have changed. */
   boolean isOutdated() {
     long version = host.topology().map().version();
-    if (version != mapVersion && !limitedTypesNow().equals(limitedTypes)) {
+    // While nobody asked, a limit may have been lifted and set again.
+    boolean missedAMap = version > mapVersion + 1 && now() - checkedAtMillis > UNWATCHED_MILLIS;
+    if (missedAMap || (version != mapVersion && !limitedTypesNow().equals(limitedTypes))) {
       return true;
     }
     mapVersion = version;
+    checkedAtMillis = now();
     return false;
   }
 
@@ -162,11 +169,11 @@ final class Census {
   }
 
   /** Has the counted shards log a horizon, for their own hashes. */
-  void raiseHorizon(long untilMillis) {
+  void raiseHorizon(long untilMillis, @Nullable List<Distant> distant) {
     // A gap that is about to close would only blur what is known of the lasting ones.
     boolean settled =
         gaps.isEmpty() || (hasMost && now() - startedAtMillis >= LimitMessage.RESEND_MILLIS);
-    Raise next = new Raise(untilMillis, gaps, raise.review());
+    Raise next = new Raise(untilMillis, gaps, raise.review(), distant);
     if (settled && !next.equals(raise)) {
       raise = next;
       tellShards();
@@ -194,21 +201,22 @@ final class Census {
     tellShards();
   }
 
-  /** The latest of their own horizons, once all shards have answered the review. */
-  OptionalLong reviewedNeed() {
-    return review != null && counts().allMatch(this::isReviewed)
-        ? counts()
-            .map(Count::reviewed)
-            .filter(Objects::nonNull)
-            .mapToLong(Reviewed::allowedUntilMillis)
-            .max()
-        : OptionalLong.empty();
+  /** Their own horizons, once all shards have answered the review. Until then null. */
+  @Nullable List<Distant> reviewedNeeds() {
+    if (review == null || !counts().allMatch(this::isReviewed)) {
+      return null;
+    }
+    return counts()
+        .map(count ->
+            new Distant(
+                count.hashes(), Objects.requireNonNull(count.reviewed()).allowedUntilMillis()))
+        .toList();
   }
 
   /** Ends the review. */
-  void lowerHorizon(long untilMillis) {
-    logged = new Raise(Math.min(logged.untilMillis(), untilMillis), logged.except(), null);
-    raise = new Raise(untilMillis, gaps, review);
+  void lowerHorizon(long untilMillis, @Nullable List<Distant> distant) {
+    logged = new Raise(Math.min(logged.untilMillis(), untilMillis), logged.except(), null, null);
+    raise = new Raise(untilMillis, gaps, review, distant);
     review = null;
     tellShards();
   }
@@ -223,7 +231,13 @@ final class Census {
 
   /** Until when most shards know that these hashes may have leases, or 0. */
   long horizonOf(Hashes hashes) {
-    return hashes.overlapsAny(logged.except()) ? 0 : logged.untilMillis();
+    return hashes.overlapsAny(logged.except())
+        ? 0
+        : Math.max(logged.untilMillis(), Distant.endFor(hashes, logged.distant()));
+  }
+
+  boolean hasCounted(Hashes hashes) {
+    return !hashes.overlapsAny(gaps);
   }
 
   private void noteIfLogged() {

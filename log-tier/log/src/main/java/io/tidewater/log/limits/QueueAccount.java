@@ -5,6 +5,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.Horizon.Distant;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.Topology;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.DoublePredicate;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,9 @@ final class QueueAccount {
 
   /** A horizon is raised by this much more than was asked, which serves the other shards too. */
   private static final long HORIZON_STEP_MILLIS = 5_000;
+
+  /** Each is raised by itself. Where more shards have long leases, the common horizon serves. */
+  private static final int DISTANT_MAX = 4;
 
   /** Every shard asks for reviews, and one serves them all. */
   private static final long REVIEW_EVERY_MILLIS = 5_000;
@@ -90,14 +95,15 @@ final class QueueAccount {
   private @Nullable Long fullUntilMillis;
 
   private long horizonMillis;
+  private @Nullable List<Distant> distant;
   private long usedAtMillis;
 
   private boolean reviewWanted;
   private long reviewedAtMillis = Long.MIN_VALUE / 2;
   private @Nullable Epoch lastReview;
 
-  /** The latest horizon that a shard has been given since that review began. */
-  private long grantedMillis;
+  /** The latest horizon that each shard has been given since that review began. */
+  private final Map<Hashes, Long> granted = new LinkedHashMap<>();
 
   /**
    * @param epochAfter makes a new epoch that is later than the given one
@@ -213,7 +219,7 @@ final class QueueAccount {
     if (horizonMillis < wallMillis + HORIZON_STEP_MILLIS / 2) {
       horizonMillis = wallMillis + HORIZON_STEP_MILLIS;
     }
-    census.raiseHorizon(horizonMillis);
+    census.raiseHorizon(horizonMillis, distant);
     return wallMillis < census.horizonOf(new Hashes(own.firstHash(), own.firstHash()))
         && (census.isComplete() || census.epoch.precedesAnyStandIn());
   }
@@ -230,17 +236,40 @@ final class QueueAccount {
     if (reviewWanted && census.mayReview()) {
       reviewWanted = false;
       reviewedAtMillis = platform.clock().monotonicMillis();
-      grantedMillis = 0;
+      granted.clear();
       lastReview = epochAfter.apply(census.epoch);
       census.review(lastReview);
     }
-    census
-        .reviewedNeed()
-        .ifPresent(needMillis -> {
-          long leastMillis = platform.clock().wallMillis() + HORIZON_STEP_MILLIS;
-          horizonMillis = Math.max(leastMillis, Math.max(needMillis, grantedMillis));
-          census.lowerHorizon(horizonMillis);
-        });
+    List<Distant> needs = census.reviewedNeeds();
+    if (needs != null) {
+      horizonMillis = platform.clock().wallMillis() + HORIZON_STEP_MILLIS;
+      distant = null;
+      needs.forEach(need -> cover(need.hashes(), need.untilMillis()));
+      granted.forEach(this::cover);
+      census.lowerHorizon(horizonMillis, distant);
+    }
+  }
+
+  /** Puts a horizon for these hashes in the next raise. */
+  private void cover(Hashes hashes, long untilMillis) {
+    if (untilMillis <= horizonMillis) {
+      return;
+    }
+    long wallMillis = platform.clock().wallMillis();
+    List<Distant> others =
+        Distant.in(distant)
+            .filter(any -> !any.hashes().equals(hashes) && any.untilMillis() > wallMillis)
+            .toList();
+    if (untilMillis > wallMillis + LimitMessage.FAR_MILLIS
+        && others.size() < DISTANT_MAX
+        && host.topology().map().hasFormat(4)) {
+      long latestMillis = Math.max(untilMillis, Distant.endFor(hashes, distant));
+      distant =
+          Distant.merge(
+              Stream.concat(others.stream(), Stream.of(new Distant(hashes, latestMillis))));
+    } else {
+      horizonMillis = untilMillis;
+    }
   }
 
   void receive(StartsLogged logged) {
@@ -273,17 +302,19 @@ final class QueueAccount {
       var asked = each.next();
       HorizonWanted wanted = asked.getValue();
       if (census.horizonOf(wanted.hashes()) < wanted.untilMillis()) {
-        if (wanted.untilMillis() > horizonMillis) {
-          horizonMillis = wanted.untilMillis() + HORIZON_STEP_MILLIS;
+        if (census.hasCounted(wanted.hashes())
+            && wanted.untilMillis()
+                > Math.max(horizonMillis, Distant.endFor(wanted.hashes(), distant))) {
+          cover(wanted.hashes(), wanted.untilMillis() + HORIZON_STEP_MILLIS);
         }
-        census.raiseHorizon(horizonMillis);
+        census.raiseHorizon(horizonMillis, distant);
       }
       // Another shard's long lease is no reason for this one to have a distant horizon.
       long untilMillis =
           Math.min(census.horizonOf(wanted.hashes()), wanted.untilMillis() + HORIZON_STEP_MILLIS);
       if (untilMillis >= wanted.untilMillis()) {
         int node = asked.getKey().getFirst();
-        grantedMillis = Math.max(grantedMillis, untilMillis);
+        granted.merge(wanted.hashes(), untilMillis, Math::max);
         platform
             .network()
             .send(node, new HorizonGranted(wanted.asker(), queue, untilMillis, asOf()));
@@ -383,10 +414,12 @@ final class QueueAccount {
       if (!admitsBucket.test(rate)) {
         return 0;
       }
-      boolean isFull = rate < 1 || fullUntilMillis == 0;
+      long waitMillis = fullUntilMillis - wallMillis;
       bucket =
-          new StartBucket(
-              isFull ? 1 : Math.min(1, rate * (wallMillis - fullUntilMillis) / 1_000), now);
+          rate < 1 || fullUntilMillis == 0
+              ? new StartBucket(1, now)
+              : new StartBucket(
+                  Math.clamp(rate * -waitMillis / 1_000, 0, 1), now + Math.max(0, waitMillis));
       buckets.put(want.limit(), bucket);
     }
     Rivals rivals = rivalsOf(holder, want, turns);

@@ -16,10 +16,10 @@ final class StartBucket {
   private double perMilli;
   private long filledAtMillis;
 
-  /** {@code starts}: at most 1, and below 0 if the first must wait for longer than its turn. */
-  StartBucket(double starts, long now) {
+  /** It has {@code starts}, at most 1, at {@code fromMillis}, and gives none before then. */
+  StartBucket(double starts, long fromMillis) {
     this.starts = starts;
-    filledAtMillis = now;
+    filledAtMillis = fromMillis;
   }
 
   /**
@@ -41,6 +41,9 @@ final class StartBucket {
     window.setRate(ratePerSecond);
     window.settle(holder, want.keptStarts(), returned, now);
     perMilli = ratePerSecond / 1_000;
+    if (now < filledAtMillis) {
+      return 0;
+    }
     double depth = perMilli * DEPTH_MILLIS;
     double room = 1 + Math.clamp(2 * depth - handedOut, 0, depth);
     starts = Math.min(starts + perMilli * (now - filledAtMillis) + returned, room);

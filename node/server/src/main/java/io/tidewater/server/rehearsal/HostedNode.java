@@ -18,8 +18,14 @@ public record HostedNode(Node node) implements Program {
     return in("", 400 << 20, machine);
   }
 
-  /** Its address is its ID, and its seed is node 1. Each node leads a shard, as under load. */
   public static HostedNode in(String zone, long quotaBytes, Platform machine) throws IOException {
+    return in(zone, quotaBytes, /* log= */ true, /* dispatch= */ true, machine);
+  }
+
+  /** Its address is its ID, and its seed is node 1. Each node leads a shard, as under load. */
+  public static HostedNode in(
+      String zone, long quotaBytes, boolean log, boolean dispatch, Platform machine)
+      throws IOException {
     Pacing usual = Pacing.DEFAULT;
     var shardForEachNode =
         new Pacing(
@@ -38,8 +44,8 @@ public record HostedNode(Node node) implements Program {
             String.valueOf(machine.self()),
             "",
             zone,
-            true,
-            true,
+            log,
+            dispatch,
             List.of("1"),
             quotaBytes,
             4 << 20,

@@ -67,6 +67,26 @@ final class LimitFailoverTest {
     assertRateHeld(traffic);
   }
 
+  @ParameterizedTest(name = "for {0} ms")
+  @ValueSource(longs = {150, 400, 900, 2_000})
+  void startsThatWaitForTheRecordsOfTheirLeasesDoNotBunchPastTheRate(long stallMillis) {
+    SmallCluster cluster = new SmallCluster(1);
+    Traffic traffic = start(cluster, concurrency(100).withRate(40.0), 0);
+    cluster.world.runFor(2_000);
+    traffic.stopProducing();
+    for (int round = 0; round < 6; round++) {
+      cluster.host(1 + round % 3).pause();
+      cluster.world.runFor(stallMillis);
+      cluster.host(1 + round % 3).resume();
+      cluster.world.runFor(5_000);
+    }
+
+    assertThat(traffic.startMillis)
+        .hasSizeGreaterThan(30 * 35)
+        .map(from -> startsIn(traffic, from, from + 1_000))
+        .allMatch(starts -> starts <= 40);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void noPartitionMakesTwoIssuersOfARate(long seed) {

@@ -144,6 +144,54 @@ final class SilentShardLimitTest {
     assertThat(startsInNext(traffic, 11_000)).isGreaterThanOrEqualTo(6);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void norWhereEachShardHasAHorizonOfItsOwn(long seed) {
+    setPolicy("default", "type0", Policy.EMPTY.withConcurrency(3).withLease(90_000L));
+    Traffic traffic = startWithBacklog(80_000);
+    var random = new Random(seed);
+
+    for (int round = 0; round < 6; round++) {
+      List<Integer> order = new ArrayList<>(NODES);
+      Collections.shuffle(order, random);
+      cluster.world.network().partition(order.subList(0, 3), order.subList(3, NODES.size()));
+      cluster.world.runFor(random.nextInt(20_000, 120_000));
+      cluster.world.network().heal();
+      cluster.world.runFor(random.nextInt(30_000));
+    }
+
+    assertThat(traffic.runningPeak).isEqualTo(3);
+    assertThat(traffic.startMillis).hasSizeGreaterThan(6);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void norDoPartitionsAndCrashesLetASlowRateBePassed(long seed) {
+    setPolicy("default", "type0", Policy.EMPTY.withRate(1 / 4.0));
+    Traffic traffic = startWithBacklog(0);
+    var random = new Random(seed);
+
+    for (int round = 0; round < 12; round++) {
+      List<Integer> order = new ArrayList<>(NODES);
+      Collections.shuffle(order, random);
+      int side = random.nextInt(1, 4);
+      cluster.world.network().partition(order.subList(0, side), order.subList(side, NODES.size()));
+      cluster.world.runFor(random.nextInt(500, 15_000));
+      cluster.world.network().heal();
+      cluster.world.runFor(random.nextInt(1_000));
+      cluster.host(order.getLast()).crash();
+      cluster.host(order.getLast()).start();
+      cluster.world.runFor(random.nextInt(3_000));
+    }
+
+    cluster.world.runFor(20_000);
+    assertThat(startsInNext(traffic, 21_000)).isGreaterThanOrEqualTo(5);
+    List<Long> starts = traffic.startMillis;
+    for (int i = 1; i < starts.size(); i++) {
+      assertThat(starts.get(i) - starts.get(i - 1)).isGreaterThan(3_900);
+    }
+  }
+
   private Traffic startWithBacklog(long runMillis) {
     var traffic =
         new Traffic(cluster.world, 100, NODES.stream().map(String::valueOf).toList(), 1, 8);
@@ -222,6 +270,30 @@ final class SilentShardLimitTest {
     assertThat(IntStream.range(0, 5)).anyMatch(_ -> !cluster.lease(0).isEmpty());
   }
 
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(longs = {0, 40_000})
+  void norDoesOneThatEndsWhileAnotherShardIsSilent(long openMillis) {
+    limit(SmallCluster.QUEUE, "a", 1);
+    List<Integer> lost = shardOf(idAwayFromControl()).replicas().subList(0, 2);
+    String id =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "other" + i)
+            .filter(any -> !shardOf(any).replicas().containsAll(lost))
+            .findFirst()
+            .orElseThrow();
+    cluster.enqueue(id);
+    LeaseToken lease = cluster.lease(0).getFirst();
+    cluster.tellDispatcher(extension(lease, 12 * 3_600_000L));
+    cluster.world.runFor(openMillis);
+    forgetAndSilence(idAwayFromControl());
+    assertThat(cluster.tellShard(Outcome.of(lease, Outcome.Action.COMPLETE)))
+        .isEqualTo(Outcome.Status.OK);
+    enqueueWhereShardsAreUp();
+    cluster.world.runFor(STALL_MILLIS_MAX);
+
+    assertThat(IntStream.range(0, 5)).anyMatch(_ -> !cluster.lease(0).isEmpty());
+  }
+
   @ParameterizedTest(name = "cancelled: {0}")
   @ValueSource(booleans = {false, true})
   void oneThatIsStillOpenKeepsItsSlotThroughReviews(boolean cancelled) {
@@ -245,15 +317,38 @@ final class SilentShardLimitTest {
     String id = idAwayFromControl();
     cluster.enqueue(id);
     long endMillis = extendFar(cluster.lease(0).getFirst());
-    var lift = new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.CONCURRENCY));
-    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(SmallCluster.QUEUE, "a"), lift));
-    cluster.world.runFor(40_000);
-    assertThat(topology().hasConcurrencyLimit(SmallCluster.QUEUE, "a")).isFalse();
+    liftLimit();
     ids().forEach(cluster::enqueue);
     forgetAndSilence(id);
     limit(SmallCluster.QUEUE, "a", 1);
 
     assertNextStartFollows(endMillis);
+  }
+
+  @ParameterizedTest(name = "its shard falls silent: {0}")
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatWasCancelledWhileItsLimitWasLifted(boolean silent) {
+    limit(SmallCluster.QUEUE, "a", 1);
+    String id = idAwayFromControl();
+    cluster.enqueue(id);
+    long endMillis = extendFar(cluster.lease(0).getFirst());
+    liftLimit();
+    cluster.cancel(SmallCluster.QUEUE, id);
+    cluster.world.runFor(30_000);
+    ids().forEach(cluster::enqueue);
+    if (silent) {
+      forgetAndSilence(id);
+    }
+    limit(SmallCluster.QUEUE, "a", 1);
+
+    assertNextStartFollows(endMillis);
+  }
+
+  private void liftLimit() {
+    var lift = new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.CONCURRENCY));
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(SmallCluster.QUEUE, "a"), lift));
+    cluster.world.runFor(40_000);
+    assertThat(topology().hasConcurrencyLimit(SmallCluster.QUEUE, "a")).isFalse();
   }
 
   @ParameterizedTest(name = "extended under the limit: {0}")

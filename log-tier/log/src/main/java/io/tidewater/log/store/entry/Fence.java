@@ -139,11 +139,12 @@ public record Fence(
     return 200
         + 3 * queue.length()
         + 20 * horizon.gaps().size()
+        + 30 * (int) Horizon.Distant.in(horizon.distant()).count()
         + kept().mapToInt(KeptLeases::bytesMax).sum();
   }
 
   public boolean mayBeForgotten(long nowMillis) {
-    long last = Math.max(epochSinceMillis, Math.max(horizon.untilMillis(), allowedUntilMillis));
+    long last = Math.max(epochSinceMillis, Math.max(horizon.endMillis(), allowedUntilMillis));
     return nowMillis - last > KEPT_MILLIS
         && kept().allMatch(leases -> leases.lastEndMillis() <= nowMillis);
   }

@@ -6,8 +6,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The leases of one type's jobs that were removed while they ran. Its concurrency bounds their
- * number. They are logged whole, and so kept in columns, which take about 14 bytes a lease.
+ * The leases of one type's jobs that were removed while they ran. Their number is bounded. They are
+ * logged whole, and so kept in columns, which take about 14 bytes a lease.
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never changed or compared.
 public record KeptLeases(String type, long[] leaseIds, long[] hashes, long[] endsMillis) {
@@ -51,6 +51,10 @@ public record KeptLeases(String type, long[] leaseIds, long[] hashes, long[] end
 
   public boolean has(long leaseId) {
     return Arrays.stream(leaseIds).anyMatch(id -> id == leaseId);
+  }
+
+  public long countOpenAt(long nowMillis) {
+    return Arrays.stream(endsMillis).filter(end -> end > nowMillis).count();
   }
 
   public int size() {

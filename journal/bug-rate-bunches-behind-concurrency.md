@@ -1,0 +1,13 @@
+# Under a rate and a concurrency, a short stall let too many jobs start in a second
+
+**Found by** an independent, model-run test of limits.
+
+**How it showed.** Each node in turn stood still for 0.4 s. Under a rate of 40 alone no second had more starts. With a concurrency as well, some had.
+
+**Cause.** A start was counted from its lease. But a job under a concurrency starts only once that lease is recorded, so those that a stalled shard had held up came on top of the next second's.
+
+**Fix.** A dispatcher reports such a start as still in hand until the lease is recorded or over, and the issuer counts it for a second from then.
+
+**Cost.** Under both limits, each second's worth of starts takes one commit longer.
+
+**Test.** Two cases of `LimitFailoverTest.startsThatWaitForTheRecordsOfTheirLeasesDoNotBunchPastTheRate` failed before.

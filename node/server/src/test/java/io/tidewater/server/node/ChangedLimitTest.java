@@ -1,0 +1,118 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.LimitMessage;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.rehearsal.HostedNode;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Limits that are set, lifted and lowered while jobs run. */
+final class ChangedLimitTest {
+  private static final Policy ONE_AT_A_TIME = Policy.EMPTY.withConcurrency(1);
+
+  /** Node 4 is the only dispatcher, and leads no shard. */
+  private final SmallCluster cluster =
+      new SmallCluster(
+          1,
+          3,
+          machine ->
+              HostedNode.in("", 400 << 20, machine.self() < 4, machine.self() == 4, machine));
+
+  private final Rules rules = new Rules(cluster);
+
+  @BeforeEach
+  void theDispatcherJoins() {
+    cluster.start(4);
+    cluster.world.runFor(10_000);
+  }
+
+  @Test
+  void aRateThatIsLoweredDuringAFailoverGoesOnAtOnce() {
+    Topology topology = cluster.node(1).topology();
+    var home = Objects.requireNonNull(topology.shardOf(JobKey.hashOf(SmallCluster.QUEUE)));
+    rules.setPolicy("a", Policy.EMPTY.withRate(5_000.0));
+    cluster.enqueue("first");
+    start();
+    cluster.host(home.preferredLeader()).crash();
+    boolean[] succeeded = {false};
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> {
+          succeeded[0] |=
+              message instanceof LimitMessage.PermitsGranted granted && !granted.counting();
+          return true;
+        });
+    int dispatcher = topology.dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
+    var poll = new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 1, 3_000, 0);
+    cluster.enqueue("second");
+    cluster.host(dispatcher).connect(_ -> {}).send(poll);
+    cluster.world.await("the next issuer answers", () -> succeeded[0], 3_000);
+    rules.setPolicy("a", Policy.EMPTY.withRate(2.0));
+    cluster.enqueue("third");
+
+    assertThat(cluster.lease(0)).hasSize(1);
+  }
+
+  @Test
+  void aConcurrencyThatIsSetAgainCountsTheJobsThatStartedMeanwhile() {
+    rules.setPolicy("a", ONE_AT_A_TIME);
+    cluster.enqueue("first");
+    cluster.tellDispatcher(Outcome.of(start(), Outcome.Action.COMPLETE));
+    cluster.world.runFor(3_000);
+    var lift = new PolicyChange(Policy.EMPTY, List.of(PolicyChange.Field.CONCURRENCY));
+    cluster.ask(1, new ControlRequest.ChangePolicy(1, new TypeName(SmallCluster.QUEUE, "a"), lift));
+    cluster.world.runFor(1_000);
+    cluster.enqueue("running");
+    LeaseToken running = start();
+    cluster.host(running.dispatcher()).crash();
+    cluster.host(running.dispatcher()).start();
+    cluster.world.runFor(5_000);
+    rules.setPolicy("a", ONE_AT_A_TIME);
+
+    assertNextWaitsFor(running);
+  }
+
+  @ParameterizedTest(name = "purged: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFirstConcurrencyCountsAJobThatWasRemovedWhileItRan(boolean purged) {
+    cluster.enqueue("running");
+    LeaseToken running = start();
+    if (purged) {
+      cluster.purgeShardOf("running");
+    } else {
+      cluster.cancel(SmallCluster.QUEUE, "running");
+    }
+    rules.setPolicy("a", ONE_AT_A_TIME);
+
+    assertNextWaitsFor(running);
+  }
+
+  private void assertNextWaitsFor(LeaseToken running) {
+    cluster.enqueue("next");
+    assertThat(cluster.lease(0)).isEmpty();
+    cluster.tellShard(Outcome.of(running, Outcome.Action.COMPLETE));
+    assertThat(cluster.lease(0)).hasSize(1);
+  }
+
+  private LeaseToken start() {
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    assertThat(cluster.tellDispatcher(Outcome.of(lease, Outcome.Action.EXTEND)))
+        .isEqualTo(Outcome.Status.OK);
+    return lease;
+  }
+}
