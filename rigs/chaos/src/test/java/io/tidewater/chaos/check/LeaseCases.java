@@ -267,9 +267,10 @@ final class LeaseCases {
             }),
         new Case(
             LIMITS_HOLD,
-            "jobs start a third too fast",
+            "jobs start a third too fast during a fault",
             s -> {
               s.add(new Limit("q", List.of(Kind.PLAIN), 0, 10));
+              s.fault(0, 5_000);
               for (int i = 0; i < 30; i++) {
                 s.finish(s.saved("a" + i, 0), 1, 10 + i * s.pick(95L, 75L));
               }
