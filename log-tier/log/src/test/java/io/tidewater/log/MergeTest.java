@@ -191,6 +191,23 @@ class MergeTest {
     assertThat(target.contents()).isEmpty();
   }
 
+  @ParameterizedTest(name = "salvaged: {0}")
+  @CsvSource({"false", "true"})
+  void aDeletedDeadLetterReturnsByARestoreThoughItsIdIsRemembered(boolean salvaged) {
+    target.cluster.rememberRareIdsFor(HOUR);
+    source.enqueue("doc", "only");
+    source.run("doc", Action.FAIL_PERMANENTLY);
+    waitASecond(target);
+    bring(false, backUp());
+    target.sweep(Operation.DELETE_DEAD, ALL);
+
+    bring(salvaged, backUp());
+
+    assertThat(target.contents()).isEqualTo(salvaged ? List.of() : List.of("only DEAD"));
+    target.sweep(Operation.REDRIVE, ALL);
+    assertThat(target.contents()).isEqualTo(salvaged ? List.of() : List.of("only WAITING"));
+  }
+
   @Test
   void twoSalvagesOfAReplacedJobMakeOneAndLeaveAnOlderDeadLetterAlone() {
     target.enqueue("doc", "failed");

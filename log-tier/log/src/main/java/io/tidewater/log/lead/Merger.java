@@ -51,13 +51,22 @@ final class Merger {
               && newest != null
               && newest.enqueuedAtMillis() < job.enqueuedAtMillis()
               && hasPayloadOf(job, newest, origins);
-      (isFormer ? former : others).add(record);
+      (isFormer || isLeftByDeleting(view, record) ? former : others).add(record);
     }
     fitIn(view, others);
     for (JobRef record : former) {
       leader.leaseCounts.kept.keep(record);
       proposals.finish(record);
     }
+  }
+
+  /** A restore brings back a deleted dead letter, which then holds its ID again by itself. */
+  private boolean isLeftByDeleting(JobView view, JobRef record) {
+    return !salvaged
+        && view.state() == JobView.State.DEAD
+        && record.isStandIn()
+        && !record.statusOrInitial().freesId()
+        && record.atMillis() == view.atMillis() + leader.policies().rememberMillis(record.name());
   }
 
   private static boolean hasPayloadOf(Job job, JobRef record, Map<Long, Long> origins) {
