@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Restores;
 import io.tidewater.client.core.Sweep;
@@ -88,11 +89,12 @@ public final class Backups {
 
   /** Writes the same bytes to a stream, and leaves it open. */
   public Summary write(OutputStream out, LongConsumer progress) throws IOException {
-    ClusterMap map = admin.topology().map();
+    ClusterMap map = presentMap();
     boolean inFormat2 = map.hasFormat(4);
     BackupFile.writeStart(
         out,
-        new BackupFile.Start(map.clusterId(), map.policies(), admin.limits(), admin.schedules()),
+        new BackupFile.Start(
+            map.clusterId(), map.policies(), map.defined().limits(), admin.schedules()),
         inFormat2);
 
     Export export = new Export(out, inFormat2, progress);
@@ -101,7 +103,7 @@ public final class Backups {
     } else {
       addMoveTargetsLast(export, map);
     }
-    if (!inFormat2 && admin.topology().map().hasFormat(4)) {
+    if (!inFormat2 && presentMap().hasFormat(4)) {
       // Jobs may since have got waits that this file cannot hold.
       throw new IOException("the cluster's format was raised during the backup; take it again");
     }
@@ -109,11 +111,15 @@ public final class Backups {
     return new Summary(export.written, export.damaged);
   }
 
+  private ClusterMap presentMap() {
+    return engine.await(() -> engine.call(ClientCore::presentTopology)).map();
+  }
+
   private void addMoveTargetsLast(Export export, ClusterMap map) throws IOException {
     Set<String> readLast = Set.copyOf(MoveTargets.inOrder(map.policies()));
     export.add(Selections.all(), readLast);
     // A queue that has become a target since is read twice, which a restore allows for.
-    Set<String> targets = new LinkedHashSet<>(MoveTargets.inOrder(admin.policies()));
+    Set<String> targets = new LinkedHashSet<>(MoveTargets.inOrder(presentMap().policies()));
     readLast.stream().sorted().forEach(targets::add);
     for (String queue : targets) {
       export.add(Selections.queue(queue), Set.of());
@@ -236,7 +242,7 @@ public final class Backups {
 
   private void restoreSettings(BackupFile.Start start) {
     start.limits().forEach(admin::putLimit);
-    Map<TypeName, Policy> present = admin.policies();
+    Map<TypeName, Policy> present = presentMap().policies();
     // Those that shrink make room for the others.
     keepingPauses(start.policies(), present).entrySet().stream()
         .sorted(Comparator.comparingLong(each -> growthOf(each, present)))
@@ -268,8 +274,8 @@ public final class Backups {
         - PolicyChange.bytesOf(name, present.getOrDefault(name, Policy.EMPTY));
   }
 
-  private void checkRoomFor(Map<TypeName, Policy> restored) {
-    Map<TypeName, Policy> merged = new HashMap<>(admin.policies());
+  private static void checkRoomFor(Map<TypeName, Policy> restored, ClusterMap map) {
+    Map<TypeName, Policy> merged = new HashMap<>(map.policies());
     merged.putAll(keepingPauses(restored, merged));
     long bytes =
         merged.entrySet().stream()
@@ -299,7 +305,8 @@ public final class Backups {
   }
 
   private void checkTarget(BackupFile.Start start, boolean merge) {
-    if (admin.topology().map().clusterId() == start.clusterId()) {
+    ClusterMap map = presentMap();
+    if (map.clusterId() == start.clusterId()) {
       throw refusal("this backup was taken from this very cluster; restore it into a new one");
     }
     ClusterStats stats = admin.stats(false);
@@ -310,11 +317,17 @@ public final class Backups {
         .policies()
         .forEach((name, policy) -> {
           String problem = PolicyChange.restoring(policy).check(name);
+          String limit = policy.limit();
+          if (limit != null
+              && !start.limits().containsKey(limit)
+              && !map.defined().limits().containsKey(limit)) {
+            problem = "the backup lacks its limit " + limit + "; define that first";
+          }
           if (problem != null) {
             throw refusal("the policy for " + name.queue() + "/" + name.type() + ": " + problem);
           }
         });
-    checkRoomFor(start.policies());
+    checkRoomFor(start.policies(), map);
     if (!start.limits().isEmpty()
         || !start.schedules().isEmpty()
         || start.policies().values().stream().anyMatch(set -> set.expiresInMillis() != null)) {

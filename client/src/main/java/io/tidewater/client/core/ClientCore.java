@@ -206,6 +206,11 @@ public final class ClientCore {
     return controlCalls.refreshMap();
   }
 
+  /** Unlike {@link #refreshTopology}, it is not content with a cut-off node's map. */
+  public CompletableFuture<Topology> presentTopology() {
+    return controlCalls.presentMap();
+  }
+
   /** Makes the cached map follow changes within a second or so, as it does for a worker. */
   public void watchTopology() {
     mapWatch.keepFresh();

@@ -1,6 +1,7 @@
 package io.tidewater.client.core;
 
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -9,6 +10,7 @@ import io.tidewater.protocol.message.Reply;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -19,11 +21,13 @@ final class ControlCalls implements Part {
 
   private final class Pending extends PendingRequest {
     private final LongFunction<ControlRequest> question;
+    private final long mapVersionMin;
     private final CompletableFuture<ControlReply> result = new CompletableFuture<>();
     private int tries;
 
-    Pending(LongFunction<ControlRequest> question) {
+    Pending(LongFunction<ControlRequest> question, long mapVersionMin) {
       this.question = question;
+      this.mapVersionMin = mapVersionMin;
     }
 
     @Override
@@ -46,7 +50,12 @@ final class ControlCalls implements Part {
   }
 
   CompletableFuture<ControlReply> ask(LongFunction<ControlRequest> question) {
-    Pending pending = new Pending(question);
+    return ask(question, 0);
+  }
+
+  private CompletableFuture<ControlReply> ask(
+      LongFunction<ControlRequest> question, long mapVersionMin) {
+    Pending pending = new Pending(question, mapVersionMin);
     inFlight.add(pending);
     waiting.add(pending);
     return pending.result;
@@ -54,7 +63,20 @@ final class ControlCalls implements Part {
 
   /** The map as some node has it now, or this client's if that is later. */
   CompletableFuture<Topology> refreshMap() {
-    return ask(id -> new ControlRequest.FetchMap(id, cluster.topology().map().version(), 0))
+    return refreshMap(0);
+  }
+
+  /** A map as late as that of the control group's leader, which alone answers for definitions. */
+  CompletableFuture<Topology> presentMap() {
+    return ask(id -> new ControlRequest.GetDefinitions(id, TypeName.ANY))
+        .thenApply(found -> ((ControlReply.DefinitionsFound) found).mapVersion())
+        .thenCompose(version -> refreshMap(Objects.requireNonNullElse(version, 0L)));
+  }
+
+  private CompletableFuture<Topology> refreshMap(long versionMin) {
+    return ask(
+            id -> new ControlRequest.FetchMap(id, cluster.topology().map().version(), 0),
+            versionMin)
         .thenApply(update -> cluster.topology());
   }
 
@@ -134,7 +156,8 @@ final class ControlCalls implements Part {
           return;
         }
         inFlight.fail(pending, rejected.code(), rejected.message());
-      } else if (reply instanceof ControlReply answer) {
+      } else if (reply instanceof ControlReply answer
+          && cluster.topology().map().version() >= pending.mapVersionMin) {
         if (inFlight.finish(pending)) {
           cluster.scheduler.complete(pending.result, answer);
         }

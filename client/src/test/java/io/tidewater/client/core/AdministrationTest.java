@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.core.FakeCluster.Arrival;
+import io.tidewater.protocol.Defined;
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -46,6 +48,27 @@ final class AdministrationTest {
     Failure failure = saved.handle((done, thrown) -> Failure.of(thrown)).getNow(null);
     assertThat(failure.code()).isEqualTo(Failure.QUOTA_EXHAUSTED);
     assertThat(failure.mayBeDone()).isFalse();
+  }
+
+  @Test
+  void thePresentMapIsNotTakenFromNodesThatAreBehind() {
+    cluster.run(100);
+    List.of(1, 2, 3).forEach(node -> cluster.staleMaps.put(node, cluster.topology().map()));
+    cluster.publish(2, Map.of());
+    Topology latest = cluster.topology();
+
+    var present = cluster.core.presentTopology();
+    var read = cluster.expect(ControlRequest.GetDefinitions.class, 10);
+    var none = new Defined(Definitions.NONE, Map.of());
+    read.answer(
+        new ControlReply.DefinitionsFound(
+            read.message().requestId(), none, latest.map().version()));
+    cluster.run(1_000);
+    assertThat(present).isNotDone();
+
+    cluster.staleMaps.remove(3);
+    cluster.run(5_000);
+    assertThat(present.getNow(null).map()).isEqualTo(latest.map());
   }
 
   @Test

@@ -93,6 +93,9 @@ final class FakeCluster implements Dialer, Clock {
   /** Nodes that answer their peers, but not this client. */
   final Set<Integer> busy = new HashSet<>();
 
+  /** For nodes that do not have the latest map. */
+  final Map<Integer, ClusterMap> staleMaps = new TreeMap<>();
+
   final Map<Integer, Integer> leaders = new TreeMap<>();
   @Nullable String denial;
   int probes;
@@ -256,7 +259,11 @@ final class FakeCluster implements Dialer, Clock {
       probes++;
       link.toClient.add(
           new ControlReply.MapUpdate(
-              fetch.requestId(), link.node, map, List.of(), new TreeMap<>(leaders)));
+              fetch.requestId(),
+              link.node,
+              staleMaps.getOrDefault(link.node, map),
+              List.of(),
+              new TreeMap<>(leaders)));
     }
   }
 }

@@ -102,13 +102,14 @@ final class DefinitionOperations {
 
   /** Those with the name, or all if it is empty. */
   static ControlReply.DefinitionsFound reply(
-      long requestId, Definitions all, String name, long nowMillis) {
+      long requestId, ClusterMap map, String name, long nowMillis) {
+    Definitions all = map.defined();
     var named = new Definitions(named(all.limits(), name), named(all.schedules(), name));
     Map<String, Long> next = new TreeMap<>();
     named
         .schedules()
         .forEach((key, each) -> next.put(key, Ticks.of(each.schedule()).after(nowMillis)));
-    return new ControlReply.DefinitionsFound(requestId, new Defined(named, next));
+    return new ControlReply.DefinitionsFound(requestId, new Defined(named, next), map.version());
   }
 
   private static @Nullable Rejected define(long requestId, Definitions after, Draft draft) {

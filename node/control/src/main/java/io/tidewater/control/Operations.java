@@ -118,8 +118,7 @@ final class Operations {
   }
 
   private Reply defined(long requestId, Topology topology, String name) {
-    return DefinitionOperations.reply(
-        requestId, topology.map().defined(), name, clock.wallMillis());
+    return DefinitionOperations.reply(requestId, topology.map(), name, clock.wallMillis());
   }
 
   private Refusal.@Nullable Rejected changePolicy(

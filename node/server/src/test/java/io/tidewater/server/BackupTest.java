@@ -594,6 +594,19 @@ class BackupTest {
   }
 
   @Test
+  void aCheckNamesTheLimitThatABackupLacks() throws Exception {
+    Path file = Path.of("src/test/resources/formats/lacks-limit.backup");
+    try (DatedNode fresh = start("fresh");
+        InputStream in = Files.newInputStream(file)) {
+      Admin admin = fresh.client().admin();
+      assertThatThrownBy(() -> admin.backups().check(in, false)).hasMessageContaining("limit db");
+      admin.putLimit("db", new Limit(5, 2));
+      admin.backups().restore(file, false, _ -> {});
+      assertThat(admin.policy("q", "t").own().limit()).isEqualTo("db");
+    }
+  }
+
+  @Test
   void aBackupWithAnExpiryIsRefusedWholeBeforeItsFormat() throws Exception {
     try (DatedNode upgraded = startSample();
         DatedNode source = start("source")) {

@@ -73,5 +73,9 @@ public sealed interface ControlReply extends Reply {
   record StopVerdict(long requestId, List<String> objections) implements ControlReply {}
 
   @Tag(74)
-  record DefinitionsFound(long requestId, Defined defined) implements ControlReply {}
+  record DefinitionsFound(
+      long requestId,
+      Defined defined,
+      @Extension(value = 335, advisory = true) @Nullable Long mapVersion)
+      implements ControlReply {}
 }
