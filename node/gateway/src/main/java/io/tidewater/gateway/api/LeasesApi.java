@@ -35,11 +35,12 @@ final class LeasesApi {
     Integer queues = said == null ? null : Integer.valueOf(said);
     return call.cluster()
         .poll(call.request().json(in -> read(in, queues)), call.request())
-        .thenApply(leased -> reply(call.cluster(), leased));
+        .thenApply(leased -> reply(call.cluster(), leased, call.request().replyRoomBytes()));
   }
 
-  private static Response reply(Cluster cluster, List<Delivery> leased) {
-    List<Delivery> jobs = leased.subList(0, JobForms.countThatFit(leased, Delivery::job));
+  private static Response reply(Cluster cluster, List<Delivery> leased, long roomBytes) {
+    List<Delivery> jobs =
+        leased.subList(0, JobForms.countThatFit(leased, Delivery::job, roomBytes));
     if (jobs.size() < leased.size()) {
       cluster.release(leased.subList(jobs.size(), leased.size()));
     }

@@ -51,7 +51,8 @@ final class ListsApi {
         .admin()
         .step(operation, selection, false, limit, call.text("cursor"))
         .thenCompose(page -> {
-          int fit = JobForms.countThatFit(page.jobs(), JobView::job);
+          int fit =
+              JobForms.countThatFit(page.jobs(), JobView::job, call.request().replyRoomBytes());
           return fit < page.jobs().size()
               ? list(call, operation, selection, fit)
               : CompletableFuture.completedFuture(

@@ -66,7 +66,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       server.traffic.strangers.add(channel);
     }
     watchdog = new Watchdog(channel, server.limits, this::timedOut);
-    writer = new ReplyWriter(server, channel, this::advance);
+    writer = new ReplyWriter(server, channel, watchdog::noteProgress, this::advance);
   }
 
   @Override
@@ -152,7 +152,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (!held.isEmpty()) {
       if (held.element() instanceof HttpRequest head && reading == null) {
         watchdog.enter(Phase.SERVER);
-        Request request = new Request(head, secure, channel.remoteAddress(), this::vouch);
+        Request request =
+            new Request(
+                head, secure, channel.remoteAddress(), this::vouch, server.traffic::replyRoomBytes);
         reading = new Exchange(server, routes, request, stranger);
         if (stranger) {
           watchStranger(reading);
@@ -308,7 +310,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Returns whether any was sent. */
   private boolean sendReplies() {
     boolean sent = false;
-    while (!running.isEmpty() && running.element().response() != null) {
+    while (!writer.isMidReply() && !running.isEmpty() && running.element().response() != null) {
       Exchange exchange = running.remove();
       writer.send(exchange, requireNonNull(exchange.response()));
       if (!exchange.keepsAlive()) {

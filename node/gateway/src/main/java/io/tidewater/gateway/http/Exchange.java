@@ -114,7 +114,8 @@ final class Exchange {
             new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
             false,
             null,
-            () -> {});
+            () -> {},
+            () -> 0);
     declaredBytes = 0;
     expectsContinue = false;
     bodies = server.traffic.bodiesOf(Route.Kind.FIXED);

@@ -13,8 +13,11 @@ import java.util.stream.Stream;
 
 /** What a server holds and has answered. Thread-safe. */
 public final class HttpTraffic {
+  /** A reply may take one such part of the room left, so large ones never shut out small ones. */
+  private static final int FILE_ROOM_PARTS = 8;
 
   final AtomicLong unsentBytes = new AtomicLong();
+  final AtomicLong spooledReplyBytes = new AtomicLong();
   final AtomicInteger connections = new AtomicInteger();
 
   final Strangers strangers = new Strangers();
@@ -38,7 +41,10 @@ public final class HttpTraffic {
 
   private final Map<Integer, LongAdder> replies = new ConcurrentHashMap<>();
 
+  private final long bufferBytes;
+
   HttpTraffic(long bufferBytes) {
+    this.bufferBytes = bufferBytes;
     for (Route.Kind kind : Route.Kind.values()) {
       long bytes = kind == Route.Kind.ENQUEUE ? bufferBytes : bufferBytes / 4;
       bodies.put(kind, new BodyBudget(bytes));
@@ -63,6 +69,25 @@ public final class HttpTraffic {
   public Map<Integer, Long> repliesByStatus() {
     return replies.entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().sum()));
+  }
+
+  boolean isFullOfReplies() {
+    return unsentBytes.get() > bufferBytes;
+  }
+
+  /** Half of what would fit now, as others may come first. */
+  long replyRoomBytes() {
+    return isFullOfReplies() ? fileRoomBytes() / 2 : Long.MAX_VALUE;
+  }
+
+  synchronized boolean takeFileRoom(int bytes) {
+    boolean fits = bytes <= fileRoomBytes();
+    spooledReplyBytes.addAndGet(fits ? bytes : 0);
+    return fits;
+  }
+
+  private long fileRoomBytes() {
+    return (HttpLimits.SPOOL_BYTES - spooledReplyBytes.get()) / FILE_ROOM_PARTS;
   }
 
   BodyBudget bodiesOf(Route.Kind kind) {

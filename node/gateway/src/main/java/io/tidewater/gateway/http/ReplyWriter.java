@@ -2,6 +2,7 @@ package io.tidewater.gateway.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -37,9 +38,12 @@ final class ReplyWriter {
   private final HttpServer server;
   private final Channel channel;
   private final Runnable onWritten;
+  private final Runnable onProgress;
   private int unwritten;
+  private boolean midReply;
 
-  ReplyWriter(HttpServer server, Channel channel, Runnable onWritten) {
+  ReplyWriter(HttpServer server, Channel channel, Runnable onProgress, Runnable onWritten) {
+    this.onProgress = onProgress;
     this.server = server;
     this.channel = channel;
     this.onWritten = onWritten;
@@ -47,6 +51,11 @@ final class ReplyWriter {
 
   boolean isBackedUp() {
     return unwritten > 0;
+  }
+
+  /** Whether a reply is going out in pieces, so that the next must wait. */
+  boolean isMidReply() {
+    return midReply;
   }
 
   void sendContinue() {
@@ -74,21 +83,14 @@ final class ReplyWriter {
     int bytes = body.readableBytes();
     HttpRequest head = exchange.request.head();
     boolean repeatable = response.ifUndelivered() != null || head.method().equals(HttpMethod.GET);
-    if (repeatable
-        && bytes > SMALL_BYTES_MAX
-        && exchange.route != null
-        && server.traffic.unsentBytes.get() > server.limits.bufferBytes()) {
-      body.release();
-      undo(response);
-      send(
-          exchange,
-          exchange.route.explain(
-              new HttpError(
-                  503, "busy", "too many replies are waiting for slow readers; ask again")));
-      return;
-    }
     if (head.method().equals(HttpMethod.HEAD)) {
       body.clear();
+    } else if (repeatable
+        && bytes > SMALL_BYTES_MAX
+        && exchange.route != null
+        && server.traffic.isFullOfReplies()) {
+      sendFromFile(exchange, exchange.route, response, body);
+      return;
     }
     FullHttpResponse message =
         new DefaultFullHttpResponse(
@@ -97,26 +99,53 @@ final class ReplyWriter {
     describe(exchange, response, message.headers());
     // A reply that can be refused has its bound above. The others keep their senders waiting.
     exchange.keepOnly(repeatable ? 0 : bytes);
-    unwritten++;
     server.traffic.unsentBytes.addAndGet(bytes);
-    channel
-        .write(message)
-        .addListener(written -> {
-          unwritten--;
-          exchange.keepOnly(0);
-          server.traffic.unsentBytes.addAndGet(-bytes);
-          if (!written.isSuccess()) {
-            // A caller that hangs up is no news.
-            LOG.atLevel(written.cause() instanceof IOException ? Level.DEBUG : Level.ERROR)
-                .setCause(written.cause())
-                .log("Could not send an HTTP reply of {} bytes", bytes);
-            undo(response);
-            var _ = channel.close();
-          } else if (!exchange.keepsAlive()) {
-            closeGently();
-          }
-          onWritten.run();
-        });
+    ChannelFuture write = channel.write(message);
+    write.addListener(_ -> server.traffic.unsentBytes.addAndGet(-bytes));
+    concludeAfter(write, exchange, response, bytes);
+  }
+
+  private void sendFromFile(Exchange exchange, Route route, Response response, ByteBuf body) {
+    int bytes = body.readableBytes();
+    SpooledReply spooled = SpooledReply.of(server, body);
+    body.release();
+    if (spooled == null) {
+      undo(response);
+      String why = "too many replies are waiting for slow readers; ask again";
+      send(exchange, route.explain(new HttpError(503, "busy", why)));
+      return;
+    }
+    var start =
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
+    start.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, bytes);
+    describe(exchange, response, start.headers());
+    exchange.keepOnly(0);
+    midReply = true;
+    concludeAfter(
+        spooled.send(channel, start, onProgress).addListener(_ -> midReply = false),
+        exchange,
+        response,
+        bytes);
+  }
+
+  private void concludeAfter(ChannelFuture write, Exchange exchange, Response response, int bytes) {
+    unwritten++;
+    write.addListener(written -> {
+      unwritten--;
+      exchange.keepOnly(0);
+      if (!written.isSuccess()) {
+        // A caller that hangs up is no news.
+        LOG.atLevel(written.cause() instanceof IOException ? Level.DEBUG : Level.ERROR)
+            .setCause(written.cause())
+            .log("Could not send an HTTP reply of {} bytes", bytes);
+        undo(response);
+        var _ = channel.close();
+      } else if (!exchange.keepsAlive()) {
+        closeGently();
+      }
+      onWritten.run();
+    });
   }
 
   private void describe(Exchange exchange, Response response, HttpHeaders headers) {

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,14 +32,21 @@ public final class Request {
   private final CompletableFuture<@Nullable Void> abandoned = new CompletableFuture<>();
   private final @Nullable SocketAddress from;
   private final Runnable vouch;
+  private final LongSupplier replyRoomBytes;
   private byte[] body = NO_BODY;
   private int length;
   private long overheadBytes;
   private @Nullable Upload upload;
   private @Nullable Spool spool;
 
-  Request(HttpRequest head, boolean secure, @Nullable SocketAddress from, Runnable vouch) {
+  Request(
+      HttpRequest head,
+      boolean secure,
+      @Nullable SocketAddress from,
+      Runnable vouch,
+      LongSupplier replyRoomBytes) {
     this.vouch = vouch;
+    this.replyRoomBytes = replyRoomBytes;
     this.from = from;
     this.head = head;
     this.secure = secure;
@@ -101,6 +109,11 @@ public final class Request {
   Upload startUpload() {
     upload = new Upload();
     return upload;
+  }
+
+  /** A reply that can be cut short should stay within this, or it may be refused. */
+  public long replyRoomBytes() {
+    return replyRoomBytes.getAsLong();
   }
 
   /** Runs the action if the caller hangs up before the reply is sent, at once if it has. */

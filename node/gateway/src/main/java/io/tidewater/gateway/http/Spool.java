@@ -34,10 +34,16 @@ final class Spool implements AutoCloseable {
   /** Its bytes, at the start of an array of this size. */
   byte[] read(int capacity) throws IOException {
     byte[] bytes = new byte[capacity];
-    for (int at = 0; at < length; at += BLOCK_BYTES) {
-      file.read(ByteBuffer.wrap(bytes, at, Math.min(BLOCK_BYTES, length - at)), positionOf(at));
-    }
+    read(0, bytes, length);
     return bytes;
+  }
+
+  /** {@code from} is the start of a block. */
+  void read(int from, byte[] into, int count) throws IOException {
+    for (int at = 0; at < count; at += BLOCK_BYTES) {
+      file.read(
+          ByteBuffer.wrap(into, at, Math.min(BLOCK_BYTES, count - at)), positionOf(from + at));
+    }
   }
 
   private long positionOf(int offset) {

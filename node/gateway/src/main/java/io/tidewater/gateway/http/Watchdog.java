@@ -50,6 +50,11 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** For a reply in pieces, of which as much may be unsent at each look. */
+  void noteProgress() {
+    sinceNanos = System.nanoTime();
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (phase == Phase.REQUEST) {

@@ -26,11 +26,11 @@ public final class JobForms {
   private JobForms() {}
 
   /** How many of the first fit one reply, once JSON has escaped them. At least one does. */
-  public static <T> int countThatFit(List<T> items, Function<T, Job> jobOf) {
+  public static <T> int countThatFit(List<T> items, Function<T, Job> jobOf, long roomBytes) {
     long bytes = 0;
     for (int i = 0; i < items.size(); i++) {
       bytes += jsonBytesOf(jobOf.apply(items.get(i)));
-      if (bytes > LISTING_BYTES_MAX && i > 0) {
+      if (bytes > Math.min(roomBytes, LISTING_BYTES_MAX) && i > 0) {
         return i;
       }
     }

@@ -48,7 +48,7 @@ final class Receiving {
           long waitMillis = 1000 * (askedSeconds < 0 ? settings.waitSeconds() : askedSeconds);
           return poll(call, new Cluster.Poll(queue, List.of(), max, waitMillis, leaseMillis, true));
         })
-        .thenApply(leased -> keepWhatFits(call.cluster(), leased))
+        .thenApply(leased -> keepWhatFits(call, leased))
         .thenApply(jobs ->
             SqsReplies.ok(
                     jobs.isEmpty()
@@ -60,10 +60,10 @@ final class Receiving {
                 .ifUndelivered(() -> call.cluster().release(jobs)));
   }
 
-  private static List<Delivery> keepWhatFits(Cluster cluster, List<Delivery> leased) {
-    int fit = JobForms.countThatFit(leased, Delivery::job);
+  private static List<Delivery> keepWhatFits(SqsCall call, List<Delivery> leased) {
+    int fit = JobForms.countThatFit(leased, Delivery::job, call.request().replyRoomBytes());
     if (fit < leased.size()) {
-      cluster.release(leased.subList(fit, leased.size()));
+      call.cluster().release(leased.subList(fit, leased.size()));
     }
     return leased.subList(0, fit);
   }

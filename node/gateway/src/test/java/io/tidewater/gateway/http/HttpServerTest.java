@@ -594,6 +594,70 @@ class HttpServerTest {
     assertThat(in.readNBytes(bytes).length).isEqualTo(bytes);
   }
 
+  @Test
+  void aReaderThatHoldsAllTheMemoryForRepliesGetsNoOtherRefused() throws Exception {
+    start();
+    holdUpReply(16 << 20);
+    RawHttp client = connect();
+    for (int bytes : List.of(100_000, 1 << 20, (8 << 20) + 1)) {
+      client.send(post("/held", "") + "GET /echo HTTP/1.1\r\n\r\n");
+      String jobs = digits(bytes);
+      calls.take().reply().complete(text(jobs).ifUndelivered(() -> {}));
+      assertThat(client.reply().body().equals(jobs)).as("a reply of %d bytes", bytes).isTrue();
+      assertThat(client.reply()).isEqualTo(new RawHttp.Reply(200, ""));
+    }
+    assertThat(server.traffic.spooledReplyBytes).hasValue(0);
+  }
+
+  @Test
+  void largeRepliesLeaveRoomInTheFileForSmallerOnes() throws Exception {
+    start();
+    holdUpReply(16 << 20);
+    server.traffic.spooledReplyBytes.set(HttpLimits.SPOOL_BYTES - (16 << 20));
+    assertThat(statusOfRepeatable(8 << 20)).isEqualTo(503);
+
+    connect().send(post("/held", ""));
+    int room = Math.toIntExact(calls.take().request().replyRoomBytes());
+    assertThat(room).isGreaterThanOrEqualTo(1 << 20);
+    assertThat(statusOfRepeatable(room)).isEqualTo(200);
+  }
+
+  @Test
+  void aReplyInTheFileIsUndoneIfItsReaderGoes() throws Exception {
+    start();
+    holdUpReply(16 << 20);
+    CountDownLatch undone = holdUpReply(24 << 20);
+    assertThat(server.traffic.bufferedBytes()).isLessThan(17 << 20);
+    assertThat(server.traffic.spooledReplyBytes).hasValue(24 << 20);
+    clients.getLast().close();
+    undone.await();
+    assertThat(server.traffic.spooledReplyBytes).hasValue(0);
+  }
+
+  @Test
+  void aReplyThatTheFileCannotTakeIsRefused() throws Exception {
+    temporaryBytes = 50_000;
+    start();
+    holdUpReply(16 << 20);
+    assertThat(statusOfRepeatable(100_000)).isEqualTo(503);
+    assertThat(server.traffic.spooledReplyBytes).hasValue(0);
+  }
+
+  /** Reads only its first byte. The latch opens if it is undone. */
+  private CountDownLatch holdUpReply(int bytes) throws Exception {
+    RawHttp reader = connect().send(post("/held", ""));
+    CountDownLatch undone = new CountDownLatch(1);
+    calls.take().reply().complete(text("x".repeat(bytes)).ifUndelivered(undone::countDown));
+    assertThat(reader.hasEnded()).isFalse();
+    return undone;
+  }
+
+  private int statusOfRepeatable(int bytes) throws Exception {
+    RawHttp client = connect().send(post("/held", ""));
+    calls.take().reply().complete(text("x".repeat(bytes)).ifUndelivered(() -> {}));
+    return client.reply().status();
+  }
+
   /** The body's share goes before the refusal is sent, and the refusal's own just after. */
   private void assertBudgetIsGivenBack() throws InterruptedException {
     assertThat(server.traffic.bufferedBytes()).as("at most the refusal itself").isLessThan(1_000);

@@ -26,10 +26,11 @@ class JobFormsTest {
         Collections.nCopies(
             1_000, new Delivery(new LeaseToken(new JobKey(1, 1), 1, 1, 1), job, 1, 1));
 
-    int fit = JobForms.countThatFit(leased, Delivery::job);
+    int fit = JobForms.countThatFit(leased, Delivery::job, Long.MAX_VALUE);
 
     var reply = new ByteArrayOutputStream();
     JsonObject.listing("jobs", leased.subList(0, fit), JobForms::of).writeTo(reply);
     assertThat(reply.size()).isBetween(4 << 20, 8 << 20);
+    assertThat(JobForms.countThatFit(leased, Delivery::job, 0)).as("with no room").isOne();
   }
 }
