@@ -9,6 +9,9 @@
 **Considered, not built.** Starting no limited job while leases take half of the memory. That frees the unlimited queues, but stops the other limited ones sooner.
 The whole fix is to hand these leases back too, and have the issuer count them, as it does after a dispatcher's loss.
 
+**Tried.** Just that. The issuer then asks each shard for its count twenty times a second, and the shard reads every such lease each time.
+A simulated test with 20,000 leases that takes about 15 s had not ended after 160 s, and one stack sample was in that count. It would first have to follow changes.
+
 **Until then,** give a dispatcher 1 KB of `--dispatch-memory` for each job that the limits let run at once.
 
-**Test.** `ManyLeasesTest.soDoThoseUnderAConcurrency`, which is expected to fail.
+**Tests.** `ManyLeasesTest.soDoThoseUnderAConcurrency` and `aConcurrencyCountsTheLeasesThatDoNotFitInTheDispatcher`, which are expected to fail.
