@@ -49,6 +49,9 @@ record Charges(History history, Verdict verdict, Faults faults) {
   /** A dispatcher that is later than this in ending a lease has stalled, and that is not calm. */
   private static final long NOTICED_WITHIN = Faults.SECOND / 4;
 
+  /** A suspect may wait for its next run. A fault in that time can hide the run that kills it. */
+  private static final long RUNS_AGAIN_WITHIN = 8 * Faults.SECOND;
+
   Charges(History history, Verdict verdict) {
     this(history, verdict, history.faults);
   }
@@ -57,7 +60,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
     Map<Run, Suspect> suspects = new LinkedHashMap<>();
     for (Job job : history.jobs.values()) {
       History.Id id = history.id(job.send.id());
-      Losses losses = Losses.NONE;
+      Losses losses = beforeFirstRun(job);
       for (int i = 0; i < job.runs.size(); i++) {
         Run run = job.runs.get(i);
         boolean isLast = i + 1 == job.runs.size();
@@ -77,10 +80,13 @@ record Charges(History history, Verdict verdict, Faults faults) {
           checkCost(id, run, spared, losses, cost);
           if (run.confirmed(Action.FAIL).findAny().isPresent()) {
             losses = Losses.NONE;
-          } else if (cost == 0 && expired(run)) {
-            losses = new Losses(losses.least + 1, losses.most + 1);
+          } else if (!wasGivenBack(run)) {
+            losses = cost == 0 ? new Losses(losses.least + 1, losses.most + 1) : losses;
+          } else if (mayHaveBeenRecorded(run)) {
+            // A shard records a suspect that has company as one loss short of a suspect.
+            losses = new Losses(Math.min(losses.least, LOSSES_OF_A_SUSPECT - 1), losses.most);
           }
-        } else if (spared) {
+        } else if (spared && faults.isCalm(until, until + RUNS_AGAIN_WITHIN)) {
           verdict.expect(
               CRASH_ISOLATION,
               job.deaths.stream().allMatch(DeadLetter::expired),
@@ -101,13 +107,25 @@ record Charges(History history, Verdict verdict, Faults faults) {
             history.id(suspect.job.send.id())));
   }
 
-  /** A fault may have lowered the count, or hidden runs. Each loss takes a lease's time. */
+  private Losses beforeFirstRun(Job job) {
+    long since = job.send.start();
+    long until = job.runs.isEmpty() ? since : job.runs.getFirst().delivery().end();
+    return faults.isCalm(since, until)
+        ? Losses.NONE
+        : new Losses(0, unseenLossesMax(job, since, until));
+  }
+
+  /** A fault may have lowered the count, or hidden runs. */
   private Losses afterFault(Losses before, Job job, Run run, long until) {
-    long since = faults.leasedAfter(run.delivery());
-    long lease = 1_000 * Math.min(Kind.LEASE_MILLIS, job.send.kind().leaseMillis());
-    long unseen = (until - since + faults.skew(since, until)) / lease;
+    long unseen = unseenLossesMax(job, faults.leasedAfter(run.delivery()), until);
     boolean failed = run.confirmed(Action.FAIL).findAny().isPresent();
     return new Losses(0, (failed ? 0 : before.most + 1) + unseen);
+  }
+
+  /** Each loss takes a lease's time. */
+  private long unseenLossesMax(Job job, long since, long until) {
+    long lease = 1_000 * Math.min(Kind.LEASE_MILLIS, job.send.kind().leaseMillis());
+    return (until - since + faults.skew(since, until)) / lease;
   }
 
   /** After its turn, or in a group of a type whose suspects have begun to prove harmless. */
@@ -192,6 +210,18 @@ record Charges(History history, Verdict verdict, Faults faults) {
     return endingsOf(run).allMatch(report -> report.status() == Status.STALE);
   }
 
+  /** If not, and its job ran again, it was lost, even if it completed in the end. */
+  private static boolean wasGivenBack(Run run) {
+    return run.said(Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE)
+        .anyMatch(report -> report.status() != Status.STALE);
+  }
+
+  private boolean mayHaveBeenRecorded(Run run) {
+    long recordedAfter = faults.leasedAfter(run.delivery()) + Faults.SECOND;
+    return run.reports().stream()
+        .anyMatch(report -> report.action() == Action.EXTEND || report.end() >= recordedAfter);
+  }
+
   private static Stream<Report> endingsOf(Run run) {
     return run.said(Action.COMPLETE, Action.FAIL, Action.FAIL_PERMANENTLY, Action.RELEASE);
   }
@@ -232,7 +262,15 @@ record Charges(History history, Verdict verdict, Faults faults) {
         && other.delivery().dispatcher() == run.delivery().dispatcher()
         && other.delivery().end() + silenceFor(run) < faults.deadline(run, false)
         && faults.deadline(other, false) > run.endsBy() + NOTICED_WITHIN
-        && faults.isCalm(other.delivery().start(), other.delivery().end());
+        && faults.isCalm(other.delivery().start(), other.delivery().end())
+        && (other.delivery().via() != Via.SQS || wasUnfinishedAtEndOf(other, run));
+  }
+
+  /** An SQS receive is company only while its job lasts. */
+  private boolean wasUnfinishedAtEndOf(Run other, Run run) {
+    Job job = history.jobs.get(other.delivery().job().key());
+    return job != null
+        && job.finishedAfter(history.id(job.send.id())) > run.endsBy() + NOTICED_WITHIN;
   }
 
   /** The job's losses at this run's address that may have been judged since that time. */
@@ -241,7 +279,7 @@ record Charges(History history, Verdict verdict, Faults faults) {
     return IntStream.range(0, job.runs.indexOf(run))
         .filter(i -> job.runs.get(i + 1).delivery().end() >= since)
         .mapToObj(job.runs::get)
-        .filter(earlier -> expired(earlier) && near.contains(earlier))
+        .filter(earlier -> !wasGivenBack(earlier) && near.contains(earlier))
         .count();
   }
 

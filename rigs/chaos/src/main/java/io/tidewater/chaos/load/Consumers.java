@@ -301,14 +301,20 @@ final class Consumers {
 
   /** A released job can return under the same attempt before its release is confirmed. */
   private void confirmed(LeasedJob leased, Outcome.Action action, Outcome.Status status) {
+    Said actual = new Said(leased.key(), leased.attempt(), Action.valueOf(action.name()));
+    // A shutdown that comes just as the handler returns gives the job back all the same.
+    boolean wasCutShort =
+        actual.action == Action.RELEASE
+            && Kind.ofType(leased.type()) == Kind.DEPLOYED
+            && !unconfirmed.containsKey(actual);
     unconfirmed.computeIfPresent(
-        new Said(leased.key(), leased.attempt(), Action.valueOf(action.name())),
+        wasCutShort ? new Said(actual.key, actual.attempt, Action.COMPLETE) : actual,
         (said, reports) -> {
           Report sent = reports.getFirst();
           history.add(
               new Report(
                   sent.delivery(),
-                  sent.action(),
+                  actual.action,
                   sent.millis(),
                   sent.start(),
                   history.now(),

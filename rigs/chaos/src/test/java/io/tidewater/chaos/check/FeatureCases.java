@@ -256,6 +256,75 @@ final class FeatureCases {
             "a long lease that began after a job's loss does not spare its next",
             s -> hangBesideLongLeases(s, 1, s.pick(List.of(20L), List.of(20L, 9_500L)))),
         new Case(
+            CRASH_ISOLATION,
+            "a stall before a job's first run, too short to hide eight losses, excuses a charge",
+            s -> {
+              long time = s.pick(70_000L, 9_000L);
+              List<Copy> jobs = List.of(s.saved("a", 0), s.saved("b", 0));
+              s.fault(Fault.STALL, 0, time - 2_000);
+              jobs.forEach(job -> s.lease(job, 1, time));
+              jobs.forEach(job -> s.finish(job, 2, time + 9_000));
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "a run that completes late uses up the sparing of a lease that began after it",
+            s -> {
+              runLong(s, s.pick(20, 9_500));
+              Copy job = s.saved("a", 0);
+              long late = s.lease(job, 1, 500);
+              s.lease(job, 1, 9_000);
+              s.finish(job, 2, 18_000);
+              s.report(late, Action.COMPLETE, 18_001, Status.OK);
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "a run that completes late is no loss on the way to a suspect",
+            s -> {
+              List<Copy> jobs = List.of(s.saved("a", 0), s.saved("b", 0));
+              jobs.forEach(job -> s.lease(job, 1, 10));
+              s.lease(jobs.get(0), 1, 9_000);
+              s.report(s.lease(jobs.get(1), 1, 9_000), Action.COMPLETE, 18_200, Status.OK);
+              s.finish(jobs.get(0), 1, 18_000);
+              s.finish(jobs.get(1), 1, s.pick(18_100, 18_000));
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "an SQS receive of an unfinished job is no company",
+            s -> {
+              Copy other = s.saved("b", -9_000);
+              long late = s.lease(other, 1, -8_500);
+              Copy job = s.saved("a", 0);
+              s.lease(job, 1, 10);
+              s.via = Via.SQS;
+              s.report(s.lease(other, 2, 5_000), Action.COMPLETE, 9_000, Status.OK);
+              s.report(late, Action.COMPLETE, s.pick(6_000, 8_900), Status.OK);
+              s.finish(job, 2, 9_100);
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "the release of a lease too short to be recorded clears two suspects",
+            s -> {
+              List<Copy> jobs = List.of(s.saved("a", 0), s.saved("b", 0));
+              List.of(10L, 9_000L).forEach(time -> jobs.forEach(job -> s.lease(job, 1, time)));
+              long held = s.pick(1_500, 500);
+              s.report(s.lease(jobs.get(0), 1, 18_000), Action.RELEASE, 18_000 + held, Status.OK);
+              s.report(s.lease(jobs.get(1), 1, 18_100), Action.RELEASE, 18_100 + held, Status.OK);
+              jobs.forEach(job -> s.finish(job, 1, 20_000));
+            }),
+        new Case(
+            CRASH_ISOLATION,
+            "a fault long after a shared crash excuses a death",
+            s -> {
+              s.kind = Kind.BYSTANDER;
+              Copy job = s.failedOnce();
+              Copy other = s.saved("b", 0);
+              s.lease(job, 2, 300);
+              s.lease(other, 1, 300);
+              s.finish(other, 1, 8_400);
+              s.fault(s.pick(9_000, 20_000), 21_000);
+              s.add(new DeadLetter(job, 2, false, true, Story.at(50_000)));
+            }),
+        new Case(
             ATTEMPTS,
             "a hand-back through SQS kills a job",
             s -> {
@@ -535,17 +604,19 @@ final class FeatureCases {
 
   /** A job is lost twice beside leases from those times on, and spared so often. */
   private static void hangBesideLongLeases(Story s, int timesSpared, List<Long> starts) {
-    for (long start : starts) {
-      long other = s.lease(s.saved("long" + start, 0), 1, start);
-      for (long time = start + 4_000; time < 18_000; time += 4_000) {
-        s.report(other, Action.EXTEND, time, Status.OK);
-      }
-      s.report(other, Action.COMPLETE, 18_500, Status.OK);
-    }
+    starts.forEach(start -> runLong(s, start));
     Copy job = s.saved("a", 0);
     s.lease(job, 1, 500);
     s.lease(job, 2 - timesSpared, 9_000);
     s.finish(job, 2, 18_000);
+  }
+
+  private static void runLong(Story s, long start) {
+    long lease = s.lease(s.saved("long" + start, 0), 1, start);
+    for (long time = start + 4_000; time < 18_000; time += 4_000) {
+      s.report(lease, Action.EXTEND, time, Status.OK);
+    }
+    s.report(lease, Action.COMPLETE, 18_500, Status.OK);
   }
 
   /** Two jobs whose first leases meet a stall, which is over and settled by that time. */
