@@ -8,4 +8,6 @@
 
 **Rejected.** Following the new cluster. A drill's cluster at a reused address would then get live jobs.
 
+Also stopping when only one seed of three is another cluster's and the rest are down. That looks the same as an outage in which an address has been reused, and workers must outlast that. The client logs a warning then.
+
 **Tests.** `EnqueuesTest.aClientWhoseClusterHasBeenReplacedSaysSo` and `TransportTest.aClientOfAClusterLeavesANodeThatHasNoneYet`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test of limits.
 
-**How it showed.** Each node in turn stood still for 0.4 s. Under a rate of 40 alone no second had more starts. With a concurrency as well, some had.
+**How it showed.** In the simulator, each node in turn stood still for 150 or 400 ms. Under a rate of 40 and a concurrency of 100, up to 44 jobs started in a second.
 
 **Cause.** A start was counted from its lease. But a job under a concurrency starts only once that lease is recorded, so those that a stalled shard had held up came on top of the next second's.
 

@@ -17,10 +17,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Dials real connections for a core, and hands their events to its thread. */
 final class Sockets implements Dialer {
+  private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final Settings PLAIN =
       Settings.of(Codec.ofFamilies(Message.class, Message.CLIENT_FAMILIES));
 
@@ -30,6 +34,7 @@ final class Sockets implements Dialer {
   private final String token;
   private final Executor core;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean metAnotherCluster = new AtomicBoolean();
 
   Sockets(
       Transport transport, EventLoop loop, @Nullable SslContext tls, String token, Executor core) {
@@ -80,6 +85,10 @@ final class Sockets implements Dialer {
         if (cause.kind() == TransportException.Kind.UNAUTHORIZED) {
           core.execute(() -> listener.denied("unauthorized", reason));
         } else if (cause.kind() == TransportException.Kind.WRONG_CLUSTER) {
+          // Workers stop only once most seeds say so, and until then have no other way to tell.
+          if (!metAnotherCluster.getAndSet(true)) {
+            LOG.warn("If this client's cluster has been replaced, start a new client: {}", reason);
+          }
           core.execute(() -> listener.denied(Failure.WRONG_CLUSTER, reason));
         } else if (cause.isMisconfiguration()) {
           core.execute(() -> listener.denied("misconfigured", reason));
