@@ -8,6 +8,7 @@ import io.tidewater.control.ControlMessage.Unwelcome;
 import io.tidewater.control.ControlMessage.Update;
 import io.tidewater.control.ControlMessage.Via;
 import io.tidewater.platform.Component;
+import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Limits;
@@ -76,6 +77,12 @@ public final class Control implements Component {
     watchers = new MapWatchers(platform, cache, replicas);
     statsTree = new StatsTree(platform, tiers, cache);
     inquiries = new Inquiries(platform, cache, statsTree);
+  }
+
+  /** How many copies the map on this disk asks for, or 0 if there is none. Blocks. */
+  public static int storedCopies(Disk disk) throws IOException {
+    MapCache.Saved saved = MapCache.FILE.read(disk);
+    return saved == null ? 0 : saved.map().copies();
   }
 
   public Topology topology() {

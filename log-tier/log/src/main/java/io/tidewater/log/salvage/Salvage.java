@@ -83,13 +83,16 @@ public final class Salvage implements Refill {
 
   /**
    * Recovers the write-ahead log, with room for a new one or for a copy of a damaged one. Blocks.
+   *
+   * @param copies as the node's map has it, or 0. A young shard has no row that names its peers.
    */
-  public static Consensus recoverLog(Ballast ballast, long walBytesMax) throws IOException {
+  public static Consensus recoverLog(Ballast ballast, long walBytesMax, int copies)
+      throws IOException {
     makeRoomToStart(ballast);
     try {
       return new Consensus(ballast.platform(), walBytesMax);
     } catch (SetAside.NoRoomException e) {
-      if (hasPeers(ballast.platform().index())) {
+      if (copies > 2 || hasPeers(ballast.platform().index())) {
         // Moving it takes no room, and the peers supply what the node then lacks.
         throw new DamagedIndexException(
             "the write-ahead log is damaged, and there is no room to copy it");

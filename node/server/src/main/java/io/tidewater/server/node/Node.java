@@ -83,7 +83,11 @@ public final class Node implements Side {
     Platform platform = ballast.platform();
     this.self = platform.self();
     this.settings = settings;
-    consensus = Salvage.recoverLog(ballast, LogTier.walBytesFor(settings.diskQuotaBytes()));
+    consensus =
+        Salvage.recoverLog(
+            ballast,
+            LogTier.walBytesFor(settings.diskQuotaBytes()),
+            Control.storedCopies(platform.disk()));
     relays = new RelayTier(platform, settings.logMemoryBytes() / 4);
     log =
         new LogTier(

@@ -146,6 +146,10 @@ final class OnlyCopy {
   }
 
   Place find(String folder, String text) throws IOException {
+    return find(drive, folder, text);
+  }
+
+  static Place find(Drive drive, String folder, String text) throws IOException {
     for (String name : drive.list(folder)) {
       String file = folder + "/" + name;
       ByteBuffer bytes = ByteBuffer.allocate(Objects.requireNonNull(drive.fileSizes().get(file)));
