@@ -88,6 +88,9 @@ public interface Group {
    */
   long heldTerm();
 
+  /** That of the log's last entry, committed or not. */
+  long lastIndex();
+
   /** Whether the log has committed entries that the machine has yet to see. */
   boolean hasEntriesToApply();
 

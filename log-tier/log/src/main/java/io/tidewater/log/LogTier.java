@@ -6,14 +6,17 @@ import io.tidewater.consensus.Room;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageDetours;
+import io.tidewater.log.copy.Provenance;
 import io.tidewater.log.lead.HashRange;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.salvage.Departures;
+import io.tidewater.log.salvage.Opening;
 import io.tidewater.log.salvage.Salvage;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.Storage;
 import io.tidewater.log.store.Usage;
+import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.files.CheckpointPace;
 import io.tidewater.log.store.files.PacedWriter;
 import io.tidewater.log.store.ids.FilterBudget;
@@ -64,6 +67,7 @@ public final class LogTier implements Component {
   private final Map<Integer, ShardStore> unopened;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Integer, Group> groups = new TreeMap<>();
+  private final Map<Integer, Provenance> provenances = new TreeMap<>();
 
   /** Shards whose old files are being deleted. A new replica of one writes nothing meanwhile. */
   private final Map<Integer, Integer> erasing = new HashMap<>();
@@ -127,9 +131,10 @@ public final class LogTier implements Component {
   }
 
   private Replica add(int shard, Group group) {
-    ShardStore store = unopened.remove(shard);
-    Replica replica =
-        new Replica(shard, group, store != null ? store : new ShardStore(storage, shard), context);
+    ShardStore recovered = unopened.remove(shard);
+    ShardStore store = recovered != null ? recovered : new ShardStore(storage, shard);
+    Replica replica = new Replica(shard, group, store, context);
+    provenances.put(shard, new Provenance(store, group));
     replicas.put(shard, replica);
     groups.put(shard, group);
     storage.names().shareAmong(replicas.size() + unopened.size());
@@ -139,7 +144,10 @@ public final class LogTier implements Component {
   /** Whether an open replica that the map does not list here is known to be needed no longer. */
   public boolean mayRemove(int shard) {
     boolean storesJobs = Objects.requireNonNull(replicas.get(shard)).storedBelow() > 1;
-    return departures.isReleased(shard, Objects.requireNonNull(groups.get(shard)), storesJobs);
+    Group group = Objects.requireNonNull(groups.get(shard));
+    Changes.Range range = Objects.requireNonNull(provenances.get(shard)).range();
+    Opening opening = Opening.of(range, group.applied().index() == group.lastIndex());
+    return departures.isReleased(shard, group, storesJobs, opening);
   }
 
   /** Deletes a replica that has left its group for good. */
@@ -161,6 +169,7 @@ public final class LogTier implements Component {
         };
     unopened.remove(shard);
     groups.remove(shard);
+    provenances.remove(shard);
     departures.removed(shard);
     erasing.merge(shard, 1, Integer::sum);
     storage.names().shareAmong(replicas.size() + unopened.size());
@@ -210,12 +219,18 @@ public final class LogTier implements Component {
         .toList();
   }
 
-  /** The children that the shards led here will never give a range to. */
+  /** The children that will never get a range, by the word of their leader or their parent's. */
   public List<Integer> calledOffSplits() {
     return policies.topology().map().splits().stream()
-        .filter(split -> rangeLed(split.parent()).filter(range -> range.isRidOf(split)).isPresent())
+        .filter(this::isCalledOff)
         .map(ClusterMap.Split::child)
         .toList();
+  }
+
+  private boolean isCalledOff(ClusterMap.Split split) {
+    Provenance child = provenances.get(split.child());
+    return (child != null && child.isSpoiled())
+        || rangeLed(split.parent()).filter(range -> range.isRidOf(split)).isPresent();
   }
 
   private Optional<HashRange> rangeLed(int shard) {
@@ -237,7 +252,7 @@ public final class LogTier implements Component {
             .isPresent()) {
       return;
     }
-    if (message instanceof LogMessage.Page page && detours.passOn(page)) {
+    if (message instanceof LogMessage.Page page && (detours.passOn(page) || !admits(page))) {
       return;
     }
     Group group = groups.get(message.shard());
@@ -251,6 +266,11 @@ public final class LogTier implements Component {
     } else if (replica != null && !wouldSplitTooSoon(message)) {
       replica.receive(from, message);
     }
+  }
+
+  private boolean admits(LogMessage.Page page) {
+    Provenance provenance = provenances.get(page.shard());
+    return provenance != null && provenance.admits(page, policies.topology());
   }
 
   /** The child would answer for jobs that are still in this node's set-aside files. */
@@ -290,6 +310,7 @@ public final class LogTier implements Component {
   public void tick() {
     kept.tick();
     quota.tick();
+    provenances.values().forEach(Provenance::tick);
     salvage.tick(groups, quota.room() == Room.EXHAUSTED);
     departures.tick(policies.topology());
     if (quota.isFull()) {

@@ -17,7 +17,7 @@ public final class Epochs {
     return term / TERMS;
   }
 
-  static long firstTermOf(long epoch) {
+  public static long firstTermOf(long epoch) {
     return epoch * TERMS;
   }
 

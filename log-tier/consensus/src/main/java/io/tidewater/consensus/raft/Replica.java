@@ -134,6 +134,7 @@ public final class Replica implements Group {
     return store.group();
   }
 
+  @Override
   public long lastIndex() {
     return log.last();
   }

@@ -39,6 +39,7 @@ public final class SplitImport {
   private boolean committing;
   private int parentLeader;
   private long heardAtMillis;
+  private long movedAtMillis;
 
   public SplitImport(ShardLeader child, ClusterMap.Split split, Platform platform) {
     this.child = child;
@@ -56,6 +57,8 @@ public final class SplitImport {
       heardAtMillis = now;
       return;
     }
+    // A parent that returns from a loss should go on serving while a fresh child is filled.
+    giveAway &= now - movedAtMillis < INHERITED_ASK_MILLIS;
     boolean searching = parentLeader == 0 || now - heardAtMillis > SHORT_PASS_MILLIS;
     parentLeader = parentLeader != 0 ? parentLeader : parentReplicas.getFirst();
     ask();
@@ -78,6 +81,7 @@ public final class SplitImport {
       return;
     }
     parentLeader = from;
+    movedAtMillis = platform.clock().monotonicMillis();
     boolean stopped = page.range() != null && page.range().lastHash() < split.firstHash();
     if (!stopped && !child.majorityHasRoom()) {
       // Only a stopped parent's jobs may use the reserve, as they cannot drain until they are here.
@@ -134,5 +138,6 @@ public final class SplitImport {
       ask();
     }
     heardAtMillis = platform.clock().monotonicMillis();
+    movedAtMillis = heardAtMillis;
   }
 }

@@ -135,6 +135,7 @@ public final class HashRange {
     ClusterMap.Shard listed = topology.shard(leader.shard());
     if (listed != null
         && listed.equals(topology.shardOf(listed.firstHash()))
+        && !leader.group.hasDiverged()
         && leader.hasAllCopies()) {
       open(listed, topology.map());
     }

@@ -16,14 +16,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gets salvaged jobs saved by the shards that own their IDs now, one request at a time. */
-final class Delivery {
+public final class Delivery {
   private static final long RETRY_MILLIS = 50;
   private static final long SILENCE_MILLIS = 2_000;
 
-  private record Numbered(long serial, JobView view) {}
+  private record Numbered(long serial, LogMessage.History history, JobView view) {}
 
   private final Platform platform;
-  private final LogMessage.History history;
   private final long sender;
   private final List<Numbered> unsaved = new ArrayList<>();
   private List<Numbered> sent = List.of();
@@ -38,15 +37,14 @@ final class Delivery {
   private long sendAtMillis = Long.MIN_VALUE;
   private int leader;
 
-  Delivery(Platform platform, LogMessage.History history) {
-    this.history = history;
+  public Delivery(Platform platform) {
     this.platform = platform;
     sender = platform.random().nextLong();
     requestId = sender >>> 2;
   }
 
-  void add(List<JobView> jobs) {
-    jobs.forEach(job -> unsaved.add(new Numbered(++lastSerial, job)));
+  public void add(LogMessage.History history, List<JobView> jobs) {
+    jobs.forEach(job -> unsaved.add(new Numbered(++lastSerial, history, job)));
   }
 
   /**
@@ -57,7 +55,7 @@ final class Delivery {
     untold = coverage;
   }
 
-  boolean isDone() {
+  public boolean isDone() {
     return unsaved.isEmpty() && untold == null;
   }
 
@@ -65,7 +63,7 @@ final class Delivery {
     return lastSerial - unsaved.size();
   }
 
-  void sendIfDue(Topology topology) {
+  public void sendIfDue(Topology topology) {
     long now = platform.clock().monotonicMillis();
     if (untold != null && epochs.keySet().stream().anyMatch(id -> topology.shard(id) == null)) {
       untold = null;
@@ -98,8 +96,10 @@ final class Delivery {
   }
 
   private LogMessage jobsFor(ClusterMap.Shard owner, Topology topology) {
+    LogMessage.History history = unsaved.getFirst().history();
     sent =
         unsaved.stream()
+            .takeWhile(job -> job.history().equals(history))
             .filter(job -> owner.equals(topology.shardOf(job.view().key().hash())))
             .toList();
     var request =
@@ -113,7 +113,7 @@ final class Delivery {
     return new LogMessage.Salvaged(owner.id(), request, history);
   }
 
-  void receive(LogMessage.Restored answer) {
+  public void receive(LogMessage.Restored answer) {
     ClusterMap.Shard owner = awaited;
     if (answer.id() != requestId || owner == null) {
       return;

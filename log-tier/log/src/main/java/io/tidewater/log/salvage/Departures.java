@@ -21,6 +21,7 @@ public final class Departures {
     final long queryId;
     long askAtMillis = Long.MIN_VALUE;
     boolean storesJobs;
+    Opening opening = Opening.UNKNOWN;
     boolean released;
 
     Departure(Group group, long queryId) {
@@ -37,10 +38,11 @@ public final class Departures {
   }
 
   /** The first call for a replica starts the inquiry, which ends if the map lists it again. */
-  public boolean isReleased(int shard, Group group, boolean storesJobs) {
+  public boolean isReleased(int shard, Group group, boolean storesJobs, Opening opening) {
     Departure departure =
         departures.computeIfAbsent(shard, _ -> new Departure(group, platform.random().nextLong()));
     departure.storesJobs = storesJobs;
+    departure.opening = opening;
     return departure.released && !group.hasDiverged();
   }
 
@@ -58,7 +60,8 @@ public final class Departures {
     if (listed != null && listed.replicas().contains(platform.self())) {
       return false;
     }
-    if (departure.group.heldTerm() == Group.HOLDS_NOTHING || topology.hasFailedToForm(shard)) {
+    if (departure.group.heldTerm() == Group.HOLDS_NOTHING
+        || departure.opening.isDiscarded(shard, topology)) {
       departure.released = true;
     } else if (listed != null) {
       ask(listed, departure);

@@ -115,15 +115,22 @@ public final class Remains {
     this.ownsHash = range == null ? ownsHash : ownsHash.or(range::contains);
   }
 
+  Opening opening() {
+    return Opening.of(states.range(), states.listsEveryJob(log.wholeAfter(shard)));
+  }
+
+  LogMessage.History history() {
+    return new LogMessage.History(shard, log.lastTerm(shard));
+  }
+
   /** What all the jobs that it has given amount to, as far as that can be proved. */
   Optional<Coverage> coverage() {
     Changes.Range range = states.range();
     if (range == null || !states.listsEveryJob(log.wholeAfter(shard))) {
       return Optional.empty();
     }
-    var history = new LogMessage.History(shard, log.lastTerm(shard));
     return Optional.of(
-        Coverage.of(history, range, committedBelow, states.loggedBelow(), states.unmet()));
+        Coverage.of(history(), range, committedBelow, states.loggedBelow(), states.unmet()));
   }
 
   /** Whether the index shows that the log starts too late. */

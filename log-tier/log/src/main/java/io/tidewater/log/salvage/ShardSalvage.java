@@ -55,7 +55,7 @@ final class ShardSalvage {
     this.shard = shard;
     this.batchBytes = batchBytes;
     queryId = platform.random().nextLong();
-    delivery = new Delivery(platform, new LogMessage.History(shard, files.lastTerm(shard)));
+    delivery = new Delivery(platform);
     moving = files.wasMoving(shard);
   }
 
@@ -152,11 +152,7 @@ final class ShardSalvage {
       notBeforeMillis = platform.clock().monotonicMillis() + ASK_MILLIS;
       var query = new LogMessage.LossQuery(shard, queryId, files.lastTerm(shard), null, null);
       listed.replicas().forEach(node -> platform.network().send(node, query));
-    } else if (topology.hasFailedToForm(shard)) {
-      // It never had a job, but would claim those of every shard in a damaged batch.
-      LOG.info("Shard {} failed to form, so its files in {} are deleted", shard, files.name());
-      stage = Stage.DELETING;
-    } else if (topology.map().coversAllHashes()) {
+    } else if (topology.hasFailedToForm(shard) || topology.map().coversAllHashes()) {
       // Nobody can vouch for a shard that the map has lost.
       stage = Stage.SALVAGING;
     }
@@ -183,10 +179,15 @@ final class ShardSalvage {
     Remains reading = remains;
     if (reading == null) {
       inBackground(() -> files.read(shard, topology), opened -> remains = opened);
+    } else if (reading.opening().isDiscarded(shard, topology)) {
+      // It never had a job, but would claim those of every shard in a damaged batch.
+      LOG.info("Shard {} failed to form, so its files in {} are deleted", shard, files.name());
+      remains = null;
+      stage = Stage.DELETING;
     } else if (!delivery.isDone()) {
       delivery.sendIfDue(topology);
     } else if (reading.hasNext()) {
-      inBackground(() -> reading.next(batchBytes), delivery::add);
+      inBackground(() -> reading.next(batchBytes), jobs -> delivery.add(reading.history(), jobs));
     } else if (!concluded && Turn.isKeptIn(topology)) {
       inBackground(
           reading::coverage,

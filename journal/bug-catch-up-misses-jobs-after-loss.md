@@ -1,0 +1,14 @@
+# A replica that was catching up as a loss was accepted lacked later jobs
+
+**Found by** looking for [a split's mistake](bug-split-misses-jobs-after-loss.md) elsewhere, and shown on simulated nodes. Once that replica led, jobs that had been saved after `accept-risk` were gone.
+
+**Cause.** It had fetched jobs from the lost leader, but its log was empty, so it did not diverge. The survivor gave those numbers to new jobs, which the replica took for ones that it had.
+
+**Fix.** `Provenance` knows while a store is ahead of its log, and from which epoch. If the epoch rises meanwhile the replica diverges, and is set aside and salvaged, unless it is itself the survivor that leads.
+After a restart, jobs beside an empty log show the same.
+
+**What it leaves.** A restart forgets a lead over a log that is not empty. That matters only if the new leader's log still reaches that one, and stops short of what was fetched.
+
+**Cost.** Such a node fetches all its replicas again, even if the loss took nothing.
+
+**Test.** `LossInMidCopyTest.aReplicaThatWasCatchingUpHasEveryLaterJob`.

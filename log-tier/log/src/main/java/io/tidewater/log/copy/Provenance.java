@@ -1,0 +1,119 @@
+package io.tidewater.log.copy;
+
+import io.tidewater.consensus.Group;
+import io.tidewater.consensus.raft.Epochs;
+import io.tidewater.log.copy.LogMessage.Page;
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.log.store.entry.Changes;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Topology;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one replica from mixing the pages of two histories. After an accepted loss a shard gives
+ * out again the numbers that its survivor never had, and a store cannot go back to take those jobs.
+ */
+public final class Provenance {
+  private static final Logger LOG = LoggerFactory.getLogger(Provenance.class);
+
+  /** A parent that starts again empty may repeat an epoch, but not a seal. */
+  private record Origin(long epoch, @Nullable Long seal) {
+    static final Origin BEFORE_ANY_LOSS = new Origin(0, null);
+
+    static Origin of(Page page, Changes.Range range) {
+      long epoch = Epochs.of(page.place().term());
+      return epoch == 0 ? BEFORE_ANY_LOSS : new Origin(epoch, range.seal());
+    }
+  }
+
+  /** The store has state from this epoch that the log lacks until it has applied the index. */
+  private record Lead(long epoch, long index) {}
+
+  private final ShardStore store;
+  private final Group group;
+  private final int self;
+  private @Nullable Lead lead;
+
+  // These hold for one term in which the replica leads a split's child.
+  private long importTerm;
+  private @Nullable Origin origin;
+  private boolean spoiled;
+
+  public Provenance(ShardStore store, Group group) {
+    this.store = store;
+    this.group = group;
+    self = store.storage().platform().self();
+    if (group.lastIndex() == 0 && store.nextSequence() > 1) {
+      lead = new Lead(group.epoch(), 1);
+    }
+  }
+
+  /** Whether the replica may see the page. */
+  public boolean admits(Page page, Topology topology) {
+    ClusterMap.Shard listed = topology.shard(store.shard());
+    Changes.Range range = page.range();
+    if (range != null && listed != null && range.firstHash() < listed.firstHash()) {
+      return group.leader() == self && admitsFromParent(page, range);
+    }
+    if (group.leader() == self) {
+      return false;
+    }
+    Lead before = lead;
+    lead =
+        before == null
+            ? new Lead(group.epoch(), page.newestIndex())
+            : new Lead(before.epoch(), Math.max(before.index(), page.newestIndex()));
+    tick();
+    return !group.hasDiverged();
+  }
+
+  private boolean admitsFromParent(Page page, Changes.Range range) {
+    if (importTerm != group.term()) {
+      importTerm = group.term();
+      // Nothing says where an earlier leader's copies are from, so they may be the oldest.
+      origin = store.nextSequence() > 1 ? Origin.BEFORE_ANY_LOSS : null;
+      spoiled = false;
+    }
+    if (spoiled) {
+      return false;
+    }
+    Origin offered = Origin.of(page, range);
+    if (origin == null && page.to() > 1) {
+      origin = offered;
+    }
+    spoiled = origin != null && !origin.equals(offered);
+    if (spoiled) {
+      LOG.warn(
+          "shard {} gives way to a fresh one, as its parent may have lost what it copied",
+          store.shard());
+    }
+    return !spoiled;
+  }
+
+  /** Null while all that the replica holds is copies. */
+  public Changes.@Nullable Range range() {
+    return store.range();
+  }
+
+  /** Whether this replica leads a split's child that can never take over. */
+  public boolean isSpoiled() {
+    return spoiled && importTerm == group.term() && group.leader() == self && store.range() == null;
+  }
+
+  /** A replica that is ahead of a history which has been lost is set aside, unless it leads. */
+  public void tick() {
+    Lead ahead = lead;
+    if (ahead == null) {
+      return;
+    }
+    if (ahead.epoch() == group.epoch()) {
+      lead = group.applied().index() >= ahead.index() ? null : ahead;
+    } else if (group.leader() == self && store.range() != null) {
+      lead = null;
+    } else if (group.leader() != 0 || group.lastIndex() == 0) {
+      group.diverge();
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidewater.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.log.copy.LogMessage;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Host;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard gives out again, after a loss, the numbers of jobs that were being copied from it. */
+class LossInMidCopyTest {
+  private final LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
+  private boolean holdsCopies = true;
+
+  private List<String> save(String prefix, int count) {
+    cluster.enqueueBacklog(prefix, count);
+    return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+  }
+
+  private Drive.Snapshot diskOf(int node) {
+    cluster.world.runFor(1_000);
+    cluster.host(node).crash();
+    Drive.Snapshot disk = cluster.host(node).drive().snapshot();
+    cluster.host(node).start();
+    cluster.world.runFor(1_000);
+    return disk;
+  }
+
+  private void acceptLoss() {
+    cluster.hosts.stream().filter(host -> !host.isUp()).forEach(Host::start);
+    cluster.world.runFor(3_000);
+    Disasters.acceptRisk(cluster);
+    cluster.world.runFor(5_000);
+  }
+
+  @ParameterizedTest(name = "format {0}, restarted: {1}")
+  @CsvSource({"3, false", "4, false", "4, true"})
+  void aReplicaThatWasCatchingUpHasEveryLaterJob(int format, boolean restarts) {
+    cluster.setFormat(format);
+    save("a", 20);
+    Drive.Snapshot early = diskOf(3);
+    save("a-job-of-two-kilobytes-", 1_500);
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) ->
+            !(holdsCopies && message instanceof LogMessage.Page page && page.ending() != null));
+    cluster.host(2).crash();
+    cluster.host(2).drive().wipe();
+    cluster.host(2).start();
+    cluster.world.runFor(10_000);
+    assertThat(cluster.unfinishedOn(2)).isGreaterThan(100);
+    (restarts ? List.of(1, 2, 3) : List.of(1, 3)).forEach(node -> cluster.host(node).crash());
+    cluster.host(1).drive().wipe();
+    cluster.host(3).drive().rollBackTo(early);
+    holdsCopies = false;
+    acceptLoss();
+
+    List<String> later = save("later", 50);
+    cluster.world.runFor(10_000);
+    cluster.lead(2);
+
+    assertThat(later).filteredOn(id -> cluster.lookUp(id).isEmpty()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "format {0}")
+  @ValueSource(ints = {3, 4})
+  void aChildWithCopiesFromBeforeALossTakesNoRange(int format) {
+    cluster.setFormat(format);
+    save("a", 20);
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) ->
+            !(holdsCopies && message instanceof LogMessage.PageRequest ask && ask.giveAway()));
+    cluster.startSplit();
+    cluster.world.runFor(1_000);
+    cluster.hosts.forEach(Host::crash);
+    cluster.hosts.subList(0, 2).forEach(host -> host.drive().wipe());
+    acceptLoss();
+    holdsCopies = false;
+    cluster.hosts.forEach(host -> host.execute(node -> node.consensus.acceptRisk(2)));
+    cluster.world.runFor(5_000);
+
+    assertThat(cluster.hosts).flatMap(host -> host.program().log.finishedSplits()).isEmpty();
+    assertThat(cluster.hosts).flatMap(host -> host.program().log.calledOffSplits()).contains(2);
+  }
+}

@@ -1,0 +1,216 @@
+package io.tidewater.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.ControlMessage;
+import io.tidewater.log.copy.LogMessage;
+import io.tidewater.platform.DamagedIndexException;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Message;
+import io.tidewater.protocol.message.WorkerReply;
+import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.rehearsal.HostedNode;
+import io.tidewater.world.Drive;
+import io.tidewater.world.Host;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Shards on nodes 1 to 3 split onto nodes 4 to 6, and one side then loses most of its disks. */
+class SplitAndLossTest {
+  /** How far the splits have got as the disks are lost. */
+  enum Phase {
+    STARTED,
+    FIRST_COPY,
+    NEARLY_LEVEL,
+    HANDED_OVER,
+    TAKEN_OVER,
+    LISTED
+  }
+
+  private static final class Story {
+    final SmallCluster cluster;
+    private final Set<Integer> served = new HashSet<>();
+    private Predicate<Message> held = _ -> false;
+
+    Story(long seed) {
+      cluster = new SmallCluster(seed);
+      cluster.world.network().tap((_, _, message) -> !held.test(message));
+    }
+
+    ClusterMap map() {
+      return cluster.node(6).topology().map();
+    }
+
+    List<String> save(String prefix, int count) {
+      List<String> ids = OnlyCopy.ids(prefix, count);
+      ids.forEach(id -> assertThat(cluster.enqueue(id)).isEqualTo(EnqueueResult.Status.SAVED));
+      return ids;
+    }
+
+    void startSplits() {
+      held = message -> holdsUp(Phase.STARTED, message);
+      List.of(4, 5, 6).forEach(cluster::start);
+      cluster.hosts.forEach(this::restartsAfterSettingAside);
+      cluster.world.runFor(10_000);
+      assertThat(map().splits()).isNotEmpty();
+    }
+
+    private void restartsAfterSettingAside(Host<HostedNode> host) {
+      host.onStop(reason -> {
+        DamagedIndexException damage = DamagedIndexException.behind(reason);
+        if (damage != null) {
+          host.drive().setAside(damage, Long.MAX_VALUE);
+          cluster.world.afterMillis(10, host::start);
+        }
+      });
+    }
+
+    void advanceTo(Phase phase) {
+      held = message -> holdsUp(phase, message);
+      cluster.world.runFor(2_500);
+    }
+
+    private boolean holdsUp(Phase phase, Message message) {
+      return switch (message) {
+        case LogMessage.PageRequest request when request.asker() != request.shard() ->
+            phase == Phase.STARTED
+                || (phase == Phase.FIRST_COPY && served.contains(request.asker()))
+                || (phase == Phase.NEARLY_LEVEL && request.giveAway());
+        case LogMessage.Page page -> {
+          served.add(page.shard());
+          yield phase == Phase.HANDED_OVER && page.range() != null && page.range().strays();
+        }
+        case ControlMessage.Heartbeat beat ->
+            phase == Phase.TAKEN_OVER && !beat.finishedSplits().isEmpty();
+        case ControlMessage.Update update ->
+            phase == Phase.TAKEN_OVER && update.finishedSplits() != null;
+        default -> false;
+      };
+    }
+
+    /** The splits stay where they are until {@link #advanceTo} is called again. */
+    List<Drive.Snapshot> loseDisks(List<Integer> nodes) {
+      held = held.or(message -> holdsUp(Phase.STARTED, message));
+      List<Drive.Snapshot> disks = new ArrayList<>();
+      for (int node : nodes) {
+        cluster.host(node).crash();
+        disks.add(cluster.host(node).drive().snapshot());
+        cluster.host(node).drive().wipe();
+      }
+      cluster.hosts.stream().filter(host -> !host.isUp()).forEach(Host::start);
+      for (int round = 0; round < 3; round++) {
+        cluster.world.runFor(2_000);
+        map().groups().forEach(each -> cluster.ask(6, new ControlRequest.AcceptRisk(1, each.id())));
+      }
+      cluster.world.runFor(2_000);
+      return disks;
+    }
+
+    void endSplits() {
+      advanceTo(Phase.LISTED);
+      cluster.world.await("the splits end", () -> map().forming().isEmpty(), 60_000);
+      cluster.world.runFor(3_000);
+    }
+
+    void putBack(int node, Drive.Snapshot disk) {
+      cluster.host(node).crash();
+      cluster.host(node).drive().rollBackTo(disk);
+      cluster.host(node).start();
+      cluster.world.runFor(15_000);
+    }
+
+    /** Completes jobs until none comes, and returns the ID of each run. */
+    List<String> drain() {
+      List<String> runs = new ArrayList<>();
+      for (List<Delivery> jobs = poll(); !jobs.isEmpty(); jobs = poll()) {
+        for (Delivery each : jobs) {
+          runs.add(each.job().id());
+          cluster.tellDispatcher(Outcome.of(each.lease(), Outcome.Action.COMPLETE));
+        }
+      }
+      return runs;
+    }
+
+    private List<Delivery> poll() {
+      int dispatcher = cluster.node(6).topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
+      var poll = new WorkerRequest.Poll(1, SmallCluster.QUEUE, List.of(), 100, 3_000, 60_000);
+      return ((WorkerReply.Deliveries) cluster.ask(dispatcher, poll)).jobs();
+    }
+  }
+
+  static Stream<Arguments> phasesBeforeTheTakeOver() {
+    Set<Phase> phases = EnumSet.range(Phase.STARTED, Phase.HANDED_OVER);
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 1))
+        .boxed()
+        .flatMap(seed -> phases.stream().map(phase -> Arguments.of(phase, seed)));
+  }
+
+  @ParameterizedTest(name = "{0}, seed {1}")
+  @MethodSource("phasesBeforeTheTakeOver")
+  void parentsThatGoOnFromAnEarlierStateRunEachLaterJobOnce(Phase phase, long seed) {
+    checkLossOfParents(phase, seed);
+  }
+
+  @Test
+  @ExpectedToFail(value = "parent-forgets-handover", withExceptions = AssertionError.class)
+  void aParentThatHasForgottenItsHandoverPassesOnItsLaterJobs() {
+    checkLossOfParents(Phase.TAKEN_OVER, 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "parent-forgets-handover", withExceptions = AssertionError.class)
+  void aParentThatHasForgottenItsHandoverRunsNoneOfItsChildsJobs() {
+    checkLossOfParents(Phase.LISTED, 1);
+  }
+
+  private static void checkLossOfParents(Phase phase, long seed) {
+    Story story = new Story(seed);
+    List<String> before = story.save("before", 30);
+    story.startSplits();
+    story.cluster.host(3).crash();
+    story.save("missed", 60);
+    story.advanceTo(phase);
+    story.loseDisks(List.of(1, 2));
+
+    List<String> later = story.save("later", 90);
+    story.endSplits();
+
+    assertThat(later).filteredOn(id -> story.cluster.lookUp(id).isEmpty()).isEmpty();
+    assertThat(story.drain()).containsAll(before).containsAll(later).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail(value = "salvage-reruns-a-childs-copies", withExceptions = AssertionError.class)
+  void theLostDiskOfAChildBringsBackNoFinishedJob() {
+    Story story = new Story(1);
+    List<String> before = story.save("before", 30);
+    story.startSplits();
+    story.advanceTo(Phase.FIRST_COPY);
+    story.cluster.host(6).crash();
+    story.save("missed", 60);
+    story.advanceTo(Phase.NEARLY_LEVEL);
+    List<Drive.Snapshot> disks = story.loseDisks(List.of(4, 5));
+    story.endSplits();
+    List<String> runs = story.drain();
+
+    story.putBack(4, disks.getFirst());
+    runs.addAll(story.drain());
+
+    assertThat(runs).containsAll(before).doesNotHaveDuplicates();
+  }
+}
