@@ -15,7 +15,9 @@ And once 140 hourly types of a queue had each started a job, a restart held back
 
 **Rejected.** Logging the start once a slot is free, but before the lease. A backlog that shares the limit or the workers would take the slot meanwhile.
 
-**Cost.** Each such job waits for two commits after its lease, and an issuer reads once for each limit. A start can come 1.5 s late after a failover or an idle minute.
+**Wrong guess.** That a claim could be given up after a second, and wait behind the first reads of other limits. Of 40,000 slow types on a busy machine, 306 then ran a job. Claims now go first and last 5 s.
+
+**Cost.** Each such job waits for two commits after its lease, and an issuer reads once for each limit. A start can come 2.5 s late after a failover or an idle minute.
 Every replica keeps the last start of each slow rate that is waiting, and writes them with each checkpoint. Their bound of 100,000 is now the cluster's, where it was each issuer's.
 
 **What remains.** If a dispatcher dies between a claim and its job's start, that start counts. Nothing can tell it from one whose job began just before.

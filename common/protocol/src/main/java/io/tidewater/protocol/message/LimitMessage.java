@@ -29,9 +29,6 @@ public sealed interface LimitMessage extends Message {
   /** Nor for longer than this after it made its request, as the answer may be a late repeat. */
   long STARTS_LAST_MILLIS_MAX = 1_000;
 
-  /** A claim to a slow rate's start is given up if it has not been granted after this long. */
-  long CLAIM_MILLIS = 1_000;
-
   /** A horizon that is further ahead than this is reviewed, as its lease may have ended. */
   long FAR_MILLIS = 45_000;
 

@@ -232,7 +232,7 @@ final class Gate {
     runningMax = permit.runningMax();
     newerStarts += permit.starts();
     refuseOverdueClaim(now);
-    if (claim != null && claim == askedClaim && permit.granted() != null) {
+    if (claim != null && claim == askedClaim && permit.granted() != null && now < startsLapseAt) {
       claim.decide(this, permit.granted(), now);
     }
     return limitsConcurrency() && Math.max(running, runningMax) < held;

@@ -1,6 +1,5 @@
 package io.tidewater.dispatch.limits;
 
-import io.tidewater.protocol.message.LimitMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  * the issuer has had it logged, so nothing is logged for a job that waits for a slot or a worker.
  */
 public final class StartClaim {
-  private static final long LASTS = TimeUnit.MILLISECONDS.toNanos(LimitMessage.CLAIM_MILLIS);
+  /** Its worker waits meanwhile. This outlasts the failover of an issuer. */
+  private static final long LASTS = TimeUnit.SECONDS.toNanos(5);
 
   /** Told once, unless the claim has ended by then. */
   public interface Listener {

@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * every start that an earlier issuer has allowed or ever will.
  */
 final class SlowRates {
-  /** A start is logged for so much later, which leaves time to record its lease too. */
-  private static final long AHEAD_MILLIS = LimitMessage.CLAIM_MILLIS + 500;
+  /** A dispatcher may act on an answer for this long. */
+  private static final long USED_WITHIN_MILLIS = LimitMessage.STARTS_LAST_MILLIS_MAX;
+
+  /** A start is logged for so much later, which leaves time to log it and say so. */
+  private static final long AHEAD_MILLIS = USED_WITHIN_MILLIS + 1_500;
 
   /** The shards know all that is forgotten here, but for that a start came sooner than logged. */
   private static final long IDLE_MILLIS = 60_000;
@@ -53,7 +56,7 @@ final class SlowRates {
   private final Issuer.Host host;
   private final Platform platform;
   private final Map<Long, Rate> rates = new HashMap<>();
-  private final Set<Rate> unsent = new LinkedHashSet<>();
+  private final SequencedSet<Rate> unsent = new LinkedHashSet<>();
 
   /** What has been sent, and by shard the answers so far. One batch is open at a time. */
   private List<SlowStart> batch = List.of();
@@ -71,7 +74,7 @@ final class SlowRates {
 
   /** Takes a dispatcher's word on its starts. False while the limit's last start is unknown. */
   boolean hear(long limit, Claims claims) {
-    Rate rate = rates.computeIfAbsent(limit, _ -> toLog(new Rate(limit)));
+    Rate rate = rates.computeIfAbsent(limit, _ -> toRead(new Rate(limit)));
     rate.neededAtMillis = now();
     if (!rate.isRead) {
       return false;
@@ -117,7 +120,12 @@ final class SlowRates {
       return null;
     }
     if (rate.wanted.claim() == claims.next()) {
-      return rate.isLogged ? true : null;
+      if (!rate.isLogged) {
+        return null;
+      }
+      if (rate.wanted.atMillis() >= wallMillis() + USED_WITHIN_MILLIS) {
+        return true;
+      }
     }
     if (!isDue(limit, perSecond, claims)) {
       return false;
@@ -132,10 +140,11 @@ final class SlowRates {
     rate.latestMillis = atMillis;
     rate.wanted = new SlowStart(rate.wanted.limit(), atMillis, atMillis + intervalMillis, claim);
     rate.isLogged = false;
-    toLog(rate);
+    // A worker waits for it, which is not so for a read.
+    unsent.addFirst(rate);
   }
 
-  private Rate toLog(Rate rate) {
+  private Rate toRead(Rate rate) {
     unsent.add(rate);
     return rate;
   }

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slow rate charges only the starts that its jobs have made. */
 final class UnusedStartTest {
@@ -73,6 +74,38 @@ final class UnusedStartTest {
     }
     cluster.enqueue("second", "report", 1);
     assertThat(startWithin(20_000)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unstarted-job-uses-slow-start", withExceptions = AssertionError.class)
+  void norDoesOneThatWasOnRecordTooLateForItsPoll() {
+    rules.setPolicy("report", HOURLY);
+    cluster.enqueue("first", "report", 1);
+    LeaseToken lease = startWithin(10_000).getFirst();
+    cluster.world.runFor(2_000);
+    cluster.tellDispatcher(new Outcome(lease, Outcome.Action.RELEASE, "", Outcome.BY_POLICY, true));
+    assertThat(startWithin(10_000)).hasSize(1);
+  }
+
+  @Test
+  void aJobStartsThoughLoggingItsStartTakesOverASecond() {
+    rules.setPolicy("report", HOURLY);
+    long[] heldUntil = {0};
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> {
+          if (!(message instanceof LimitMessage.StartsLogged logged)
+              || logged.last().getFirst().claim() == 0) {
+            return true;
+          }
+          long now = cluster.world.nowMillis();
+          heldUntil[0] = heldUntil[0] == 0 ? now + 1_200 : heldUntil[0];
+          return now >= heldUntil[0];
+        });
+    cluster.enqueue("first", "report", 1);
+    assertThat(cluster.tellDispatcher(recording(cluster.lease(60_000).getFirst())))
+        .isEqualTo(Outcome.Status.OK);
   }
 
   @Test
