@@ -20,6 +20,8 @@ And once 140 hourly types of a queue had each started a job, a restart held back
 **Cost.** Each such job waits for two commits after its lease, and an issuer reads once for each limit. A start can come 2.5 s late after a failover or an idle minute.
 Every replica keeps the last start of each slow rate that is waiting, and writes them with each checkpoint. Their bound of 100,000 is now the cluster's, where it was each issuer's.
 
-**What remains.** If a dispatcher dies between a claim and its job's start, that start counts. Nothing can tell it from one whose job began just before.
+**What remains.** Tens of thousands of slow types that all have a job at once get through more slowly than before. On three cores that a test run shared, 6,943 of 40,000 had run after about half a minute,
+and one job of another queue waited 7.4 s. Before this fix all ran under that load, and without the load all still do. Each was one run. The cause is not traced, and there is no test yet.
+If a dispatcher dies between a claim and its job's start, that start counts. Nothing can tell it from one whose job began just before.
 
 **Tests.** `UnusedStartTest`, of which five cases failed before. `SilentShardLimitTest.norDoPartitionsAndCrashesLetASlowRateBePassed` guards the rate, and `LoggedStartsTest` the shard's part.
