@@ -7,8 +7,10 @@
 **Fix.** `Provenance` knows while a store is ahead of its log, and from which epoch. If the epoch rises meanwhile the replica diverges, and is set aside and salvaged, unless it is itself the survivor that leads.
 After a restart, jobs beside an empty log show the same.
 
-**What it leaves.** A restart forgets a lead over a log that is not empty. That matters only if the new leader's log still reaches that one, and stops short of what was fetched.
+A restart forgot a lead over a log that was not empty, which lost jobs where the survivor's log reached that one. The store now stops its node when an entry from a later epoch has a number that it had at its start.
+
+**What it leaves.** That check goes by the last checkpoint, so a replica misses it if it restarts or falls behind once more before its shard has saved a job.
 
 **Cost.** Such a node fetches all its replicas again, even if the loss took nothing.
 
-**Test.** `LossInMidCopyTest.aReplicaThatWasCatchingUpHasEveryLaterJob`.
+**Tests.** `LossInMidCopyTest.aReplicaThatWasCatchingUpHasEveryLaterJob` and `aReplicaThatWasAheadOfItsOwnLogHasEveryLaterJob`.

@@ -133,8 +133,9 @@ public final class LogTier implements Component {
   private Replica add(int shard, Group group) {
     ShardStore recovered = unopened.remove(shard);
     ShardStore store = recovered != null ? recovered : new ShardStore(storage, shard);
-    Replica replica = new Replica(shard, group, store, context);
-    provenances.put(shard, new Provenance(store, group));
+    Provenance provenance = new Provenance(store, group);
+    Replica replica = new Replica(shard, group, store, provenance, context);
+    provenances.put(shard, provenance);
     replicas.put(shard, replica);
     groups.put(shard, group);
     storage.names().shareAmong(replicas.size() + unopened.size());

@@ -7,6 +7,7 @@ import io.tidewater.consensus.StateMachine;
 import io.tidewater.log.copy.CatchUp;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.copy.PageSource;
+import io.tidewater.log.copy.Provenance;
 import io.tidewater.log.copy.Repair;
 import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
@@ -57,6 +58,7 @@ final class Replica implements StateMachine {
   private final Context context;
   private final Platform platform;
   private final Checkpointer checkpointer;
+  private final Provenance provenance;
   private final CatchUp catchUp;
   private final Repair repair;
   private final PendingRequests pending;
@@ -66,7 +68,8 @@ final class Replica implements StateMachine {
   private long appliedAtMillis;
   private int lastFollowed;
 
-  Replica(int shard, Group group, ShardStore store, Context context) {
+  Replica(int shard, Group group, ShardStore store, Provenance provenance, Context context) {
+    this.provenance = provenance;
     this.shard = shard;
     this.group = group;
     this.store = store;
@@ -95,6 +98,7 @@ final class Replica implements StateMachine {
 
   @Override
   public void apply(long index, byte[] data, long walPosition) {
+    provenance.checkBeforeApplying(data);
     catchUp.abandon();
     appliedAtMillis = platform.clock().monotonicMillis();
     store.apply(index, data, walPosition);

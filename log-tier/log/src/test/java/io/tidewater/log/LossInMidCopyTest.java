@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard gives out again, after a loss, the numbers of jobs that were being copied from it. */
 class LossInMidCopyTest {
-  private final LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
+  private LogCluster cluster = Disasters.cluster(1, 1, 2, 3);
   private boolean holdsCopies = true;
 
   private List<String> save(String prefix, int count) {
@@ -44,22 +44,54 @@ class LossInMidCopyTest {
     save("a", 20);
     Drive.Snapshot early = diskOf(3);
     save("a-job-of-two-kilobytes-", 1_500);
+    cluster.host(2).crash();
+    cluster.host(2).drive().wipe();
+    letNodeTwoFetchNearlyAll();
+    (restarts ? List.of(1, 2, 3) : List.of(1, 3)).forEach(node -> cluster.host(node).crash());
+    cluster.host(1).drive().wipe();
+    cluster.host(3).drive().rollBackTo(early);
+
+    checkThatNodeTwoGetsEveryJobAfterTheLoss();
+  }
+
+  @ParameterizedTest(name = "format {0}, restarted: {1}")
+  @CsvSource({"3, false", "3, true", "4, false", "4, true"})
+  void aReplicaThatWasAheadOfItsOwnLogHasEveryLaterJob(int format, boolean restarts) {
+    cluster = Disasters.cluster(1, 1, 2, 3, 4, 5);
+    cluster.setFormat(format);
+    for (int node : List.of(2, 3)) {
+      save("before-crash-" + node + "-", 20);
+      cluster.world.runFor(1_000);
+      cluster.host(node).crash();
+    }
+    save("a-job-of-two-kilobytes-", 1_500);
+    cluster.world.runFor(10_000);
+    letNodeTwoFetchNearlyAll();
+    if (restarts) {
+      cluster.host(2).crash();
+    }
+    for (int node : List.of(1, 4, 5)) {
+      cluster.host(node).crash();
+      cluster.host(node).drive().wipe();
+    }
+
+    checkThatNodeTwoGetsEveryJobAfterTheLoss();
+  }
+
+  private void letNodeTwoFetchNearlyAll() {
     cluster
         .world
         .network()
         .tap((_, _, message) ->
             !(holdsCopies && message instanceof LogMessage.Page page && page.ending() != null));
-    cluster.host(2).crash();
-    cluster.host(2).drive().wipe();
     cluster.host(2).start();
     cluster.world.runFor(10_000);
     assertThat(cluster.unfinishedOn(2)).isGreaterThan(100);
-    (restarts ? List.of(1, 2, 3) : List.of(1, 3)).forEach(node -> cluster.host(node).crash());
-    cluster.host(1).drive().wipe();
-    cluster.host(3).drive().rollBackTo(early);
+  }
+
+  private void checkThatNodeTwoGetsEveryJobAfterTheLoss() {
     holdsCopies = false;
     acceptLoss();
-
     List<String> later = save("later", 50);
     cluster.world.runFor(10_000);
     cluster.lead(2);

@@ -5,8 +5,13 @@ import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.copy.LogMessage.Page;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
+import java.io.UncheckedIOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +39,7 @@ public final class Provenance {
   private final ShardStore store;
   private final Group group;
   private final int self;
+  private final ShardStore.Committed recovered;
   private @Nullable Lead lead;
 
   // These hold for one term in which the replica leads a split's child.
@@ -47,6 +53,22 @@ public final class Provenance {
     self = store.storage().platform().self();
     if (group.lastIndex() == 0 && store.nextSequence() > 1) {
       lead = new Lead(group.epoch(), 1);
+    }
+    recovered =
+        lead == null
+            ? store.committed()
+            : new ShardStore.Committed(lead.epoch(), store.nextSequence());
+  }
+
+  /** Stops the node before its store takes a new job for one that it had before the restart. */
+  public void checkBeforeApplying(byte[] entry) {
+    if (JobRecords.anyIn(entry)
+        && JobRecords.sequenceAt(entry, EntryBuilder.RECORDS_AT) < recovered.sequencesBelow()
+        && Epochs.of(group.applied().term()) > recovered.epoch()) {
+      throw new UncheckedIOException(
+          new DamagedIndexException(
+              "shard " + store.shard() + " has given the numbers of this node's jobs to others",
+              Set.of(store.shard())));
     }
   }
 
