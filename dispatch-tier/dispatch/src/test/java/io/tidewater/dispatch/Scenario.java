@@ -40,7 +40,8 @@ record Scenario(
                 "stall creep cold-start long-healthy busy-fleet dump swelling bursty large-payloads",
                 "large-payloads-tight long-jobs-small two-backlogs rare-and-long lone-backlog",
                 "hung hung-tiny hung-burst hung-crowd collapse collapse-shared collapse-patient",
-                "collapse-and-recover outage poisoned broken-worker stalling-worker any-fleet")
+                "collapse-and-recover outage poisoned broken-worker stalling-worker any-fleet",
+                "collapse-and-hiccup")
             .flatMap(names -> Stream.of(names.split(" ", -1)))
             .map(Scenario::isolation);
     return Stream.concat(

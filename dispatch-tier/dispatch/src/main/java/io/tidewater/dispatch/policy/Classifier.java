@@ -30,6 +30,10 @@ final class Classifier {
       conduct.acquit();
       setSluggish(flow, false, now);
     }
+    if (flow.isSluggish() && flow.parole().tryGrant(now)) {
+      conduct.forgetRecentRuns(now);
+      setSluggish(flow, false, now);
+    }
     if (flow.isSluggish() && (search.hasFoundOverload() || (search.isLimiting() && behind))) {
       return Tier.LIMITED;
     }
@@ -74,6 +78,10 @@ final class Classifier {
     } else if (onTime && !search.hasFoundOverload()) {
       setSluggish(flow, false, now);
     }
+    boolean besideSlowTypes = slowdown.isOn(now) && now - slowdown.calmAt() > LASTING;
+    if (completed && onTime && !behind && besideSlowTypes && !flow.isSluggish()) {
+      flow.parole().keptUpBesideSlowTypes();
+    }
     // A run time becomes the habit only while it does no harm.
     boolean isFirst = !conduct.hasHabit() && !behind;
     boolean harmless = onTime || !(isFirst ? slowdown.harms() : slowdown.isOn(now));
@@ -98,9 +106,10 @@ final class Classifier {
     // One late completion may be chance, but where there is an overload no type may escape.
     boolean telling =
         (!completed && run.tellsOfLoad())
-            || search.hasFoundOverload()
+            || (search.hasFoundOverload() && !flow.parole().isEligible())
             || flow.strikes(now) == STRIKES_MAX;
     if (allSlowed || (!onTime && telling)) {
+      flow.parole().wasSlow(now);
       setSluggish(flow, true, now);
     }
     if (flow.isSluggishSince(run.startedAt()) && run.tellsOfLoad()) {

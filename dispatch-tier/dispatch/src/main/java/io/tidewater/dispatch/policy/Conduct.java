@@ -25,7 +25,7 @@ final class Conduct {
   private static final long NONE = Long.MAX_VALUE;
 
   private final Average habit = new Average(MEMORY);
-  private final Average recentRun = new Average(LASTING);
+  private Average recentRun = new Average(LASTING);
   private int running;
 
   /** Those of the running jobs that were started elsewhere, and since when there have been any. */
@@ -165,6 +165,14 @@ final class Conduct {
     running--;
     recentRun.add((double) took, now);
     heardOfAt = now;
+  }
+
+  /** They count as usual ones, so that it takes several slow runs to tell otherwise. */
+  void forgetRecentRuns(long now) {
+    recentRun = new Average(LASTING);
+    for (int i = 0; i < JOBS_AVERAGED; i++) {
+      recentRun.add(habit(), now);
+    }
   }
 
   void learn(long took, long now) {

@@ -7,6 +7,8 @@ public final class Flow<D extends Demand> {
 
   private final Conduct conduct = new Conduct();
 
+  private final Parole parole = new Parole();
+
   private final WaitingFlows.Place place = new WaitingFlows.Place();
 
   /** Whether it has been slow since it last caught up, and so may be overloading something. */
@@ -28,6 +30,10 @@ public final class Flow<D extends Demand> {
 
   Conduct conduct() {
     return conduct;
+  }
+
+  Parole parole() {
+    return parole;
   }
 
   WaitingFlows.Place place() {
