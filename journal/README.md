@@ -157,12 +157,14 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 Each entry says who found it, how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
 
-- [A job that is redriven during a backup can be restored with a false dead letter](bug-backup-doubles-redriven-job.md)
+- [A job that was redriven during a backup was restored with a false dead letter](bug-backup-doubles-redriven-job.md)
 - [A backup missed messages that moved to their dead-letter queue](bug-backup-misses-moved-messages.md)
 - [A backup of grown payloads killed two nodes](bug-backup-of-replaced-payloads.md)
+- [A backup took its policies from a cut-off node](bug-backup-takes-stale-policies.md)
 - [Most mistakes in a node's settings exited 1, which systemd retries for ever](bug-bad-settings-restart-for-ever.md)
 - [On an ext4 with no free block, a node with a damaged log did not start](bug-ballast-pays-for-no-folder.md)
 - [One sender's enqueues of an ID swapped at a split](bug-batch-out-of-order-after-split.md)
+- [Slow senders' files took the descriptors that were kept for the log](bug-body-files-use-descriptors.md)
 - [A good job waits behind the held jobs of a failing type](bug-breaker-holds-good-jobs.md)
 - [After `accept-risk`, a parent could call off a child that had taken over](bug-call-off-drops-serving-child.md)
 - [A cancel left an ID held by a dead letter](bug-cancel-leaves-id-held.md)
@@ -170,15 +172,19 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A good job was charged for a crash by a cancelled job that had outlasted its lease](bug-cancelled-culprit-outlasts-its-lease.md)
 - [A job that was cancelled while it ran freed its slot at once](bug-cancelled-job-frees-its-slot.md)
 - [A cancelled payload started after a later request had been answered](bug-cancelled-payload-starts-after-next-answer.md)
-- [A cancelled payload can start after a plain enqueue has taken its ID](bug-cancelled-payload-starts-after-plain-enqueue.md)
+- [A cancelled payload could start after a plain enqueue had taken its ID](bug-cancelled-payload-starts-after-plain-enqueue.md)
+- [A replica that was catching up as a loss was accepted lacked later jobs](bug-catch-up-misses-jobs-after-loss.md)
 - [A returning node ran out of heap as it caught up](bug-catch-up-out-of-memory.md)
 - [A returning node fetched every status when a few had changed](bug-catch-up-with-retries.md)
 - [`certs` used only the first authority in `ca.pem`](bug-certs-drops-second-authority.md)
+- [`chaos` expected a long lease to spare a job again and again](bug-chaos-expects-every-loss-spared.md)
+- [`chaos` could refuse sound histories of lost leases](bug-chaos-miscounts-losses.md)
 - [After a failed sync and a power cut, a whole log passed for damaged](bug-cleared-segment-returns.md)
 - [The Node.js and Python clients hid why an enqueue timed out](bug-client-timeout-hides-cause.md)
 - [Two collapsing downstreams share one limit](bug-collapses-share-a-limit.md)
 - [Room that was kept for a compaction stopped the log for good](bug-compaction-claim-stops-log.md)
 - [A completed job started at a dispatcher that had been written off](bug-completed-job-starts-at-lost-dispatcher.md)
+- [A concurrency that was lifted and set again did not count the jobs that started meanwhile](bug-concurrency-set-again-forgets-leases.md)
 - [Concurrent listings ran the node out of heap](bug-concurrent-listings.md)
 - [Hundreds of different writes of one policy at once timed out](bug-contended-policy-writes-time-out.md)
 - [A copy of a data directory could take its node's place](bug-copy-takes-its-nodes-place.md)
@@ -187,6 +193,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A range of days could not start with `SUN`](bug-cron-week-from-sunday.md)
 - [After a crowd of new clients, an older payload overwrote a newer one](bug-crowd-reorders-one-id.md)
 - [A crowd at the HTTP port used up the descriptors, and the node exited](bug-crowd-uses-up-descriptors.md)
+- [Over HTTP/1.0, a backup that was cut short looked whole](bug-cut-backup-looks-whole.md)
 - [One cut link in a split's last pass stopped the child's range](bug-cut-link-in-split-stops-range.md)
 - [One cut link kept jobs from the pollers at both its ends](bug-cut-link-starves-pollers.md)
 - [One cut link stopped limited jobs, and failed the statistics](bug-cut-link-stops-limited-jobs.md)
@@ -220,9 +227,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [One failed read destroyed intact jobs](bug-failed-read-erases-jobs.md)
 - [After an accepted loss, a replica that was merely far behind is set aside](bug-far-behind-replica-diverges.md)
 - [Requests that were answered 403 had taken effect](bug-forbidden-yet-done.md)
+- [A lease of another cluster could move a job to a dead-letter queue](bug-foreign-lease-moves-job.md)
 - [A backup went on in its old format after `raise-format`](bug-format-raised-in-a-backup.md)
 - [A replica on a full disk applied its log without any bound on memory](bug-full-disk-fills-memory.md)
-- [On a disk that another program has filled, jobs that fail again and again stop all calls](bug-full-index-keeps-old-rows.md)
+- [On a disk that another program had filled, jobs that failed again and again stopped all calls](bug-full-index-keeps-old-rows.md)
 - [A shard waits when its majority needs a full replica that lacks jobs](bug-full-majority-lacks-jobs.md)
 - [A full node could not start once its index was damaged](bug-full-node-cannot-start-anew.md)
 - [A handler that was a generator completed its job without running](bug-generator-handler-completes-job.md)
@@ -233,6 +241,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Open: a job that hangs at an unnamed poller may be spared its attempt](bug-hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](bug-hang-up-fails-jobs.md)
 - [A long lease that had ended still held up limited jobs](bug-horizon-outlasts-its-lease.md)
+- [A program that keeps taking room can use up the ballast while the index is written](bug-index-room-is-taken.md)
 - [On a full disk, large writes to the index stalled a node that had ballast left](bug-index-works-in-borrowed-room.md)
 - [After a restore at the same addresses, Java workers stayed idle and said nothing](bug-java-client-outlives-its-cluster.md)
 - [Short-lived Java clients stopped plain HTTP enqueues](bug-java-crowd-stops-http-enqueues.md)
@@ -240,6 +249,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [An interrupted Java enqueue did not name its job](bug-java-interrupted-enqueue-has-no-id.md)
 - [A Java job was saved with another job's bytes](bug-java-unknown-keeps-buffer.md)
 - [A Java worker failed jobs that only waited for a thread](bug-job-waiting-for-thread-is-charged.md)
+- [A purge of very many running limited jobs stalls or stops a node](bug-kept-slots-outgrow-entry.md)
 - [A killed node waits for a peer that is down](bug-killed-node-waits-for-peer.md)
 - [A standing lag holds senders back where only some types are slow](bug-lag-holds-slow-types-senders.md)
 - [Raising the quota of a node on a full file system crashed it](bug-larger-quota-on-full-disk.md)
@@ -259,12 +269,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Listings each waited 15 s, one after another](bug-listings-wait-in-turn.md)
 - [Damage in the only log undid every later completion](bug-log-damage-undoes-completions.md)
 - [A long job was charged for the crashes of another dispatcher's job](bug-long-job-beside-other-dispatchers-culprit.md)
+- [One shard's long lease made limited jobs wait for another shard](bug-long-lease-holds-up-silent-shard.md)
 - [An open receive moved messages by a `RedrivePolicy` that had been removed](bug-long-poll-keeps-old-redrive-policy.md)
 - [A look-up missed a job that was being redriven](bug-lookup-during-redrive.md)
 - [An only copy that lost its index in a move stayed down](bug-lost-index-in-a-move.md)
 - [A Java worker began jobs that it knew it had lost](bug-lost-job-starts-when-thread-frees.md)
 - [The slots of many removed jobs stayed taken after their workers had reported](bug-many-cancels-hold-slots.md)
-- [Huge batches can still run the smallest node out of heap](bug-many-large-batches-kill-node.md)
+- [Huge batches still ran the smallest node out of heap](bug-many-large-batches-kill-node.md)
 - [Many jobs that expired together ran a small node out of heap](bug-mass-expiry-fills-memory.md)
 - [A purge of 10,000 running limited jobs ran a node out of heap](bug-mass-purge-of-limited-jobs.md)
 - [A merge or a salvage dropped the earlier of two jobs with one ID](bug-merge-drops-earlier-job.md)
@@ -273,6 +284,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A merge deleted a waiting job for a remembered ID](bug-merge-remembered-id-drops-job.md)
 - [Finishing a restore that was cut short ran finished jobs again](bug-merge-reruns-finished-jobs.md)
 - [A merge ran a finished job again if its payload had been replaced](bug-merge-reruns-replaced-job.md)
+- [A merge skipped jobs that were purged before the format was raised](bug-merge-skips-jobs-purged-before-format-4.md)
 - [A merge left out purged jobs that had been redriven or moved](bug-merge-skips-moved-then-purged.md)
 - [A merge skipped jobs that had been purged after a partial restore](bug-merge-skips-purged-jobs.md)
 - [A merge undid a pause](bug-merge-undoes-pause.md)
@@ -282,8 +294,9 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [Two nodes that moved at one restart never found each other](bug-moved-together.md)
 - [A job that was confirmed as cancelled started at a dispatcher that the last leader had written off](bug-new-leader-forgets-write-off.md)
 - [A file system with no inodes left stopped enqueues and completions](bug-no-inodes-stops-draining.md)
+- [The Node.js client's batches could be three times their limit](bug-node-batch-counts-characters.md)
 - [A Node.js worker ran a whole poll's blocking handlers in one turn, and lost their leases](bug-node-batch-starves-renewals.md)
-- [A Node.js handler that blocks from its start can expire half done](bug-node-blocking-handler-expires.md)
+- [A job whose handler blocked or crashed from its start expired half done](bug-node-blocking-handler-expires.md)
 - [Node.js handlers that blocked for a quarter of the lease still lost leases](bug-node-blocking-still-loses-leases.md)
 - [A Node.js enqueue was `NotDone`, and saved](bug-node-not-done-yet-saved.md)
 - [A Node.js job with `id: null` was made anew by each try](bug-node-null-id.md)
@@ -294,7 +307,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [One slow signed SQS sender got a burst of fast ones refused](bug-one-slow-sqs-sender-refuses-others.md)
 - [In a lasting overload, workers dialled their witnesses again and again](bug-overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](bug-overload-saves-given-up-jobs.md)
-- [A pause applies late if a link was just cut](bug-pause-late-in-link-cut.md)
+- [After `accept-risk`, a parent can keep the range that its child has taken over](bug-parent-forgets-handover.md)
+- [A pause applied late if a link was cut](bug-pause-late-in-link-cut.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](bug-paused-client-resends-too-late.md)
 - [Policies within their limit ran small nodes out of heap](bug-policies-fill-the-heap.md)
 - [A poller's job was charged for a crash that another dispatcher's job caused](bug-poller-of-two-dispatchers.md)
@@ -302,6 +316,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [After a graceful restart, polls waited at the wrong dispatcher](bug-polls-stranded-after-restart.md)
 - [A purge by time removed a payload that came after the cutoff](bug-purge-by-time-takes-newer.md)
 - [A purge left an ID held by an older dead letter](bug-purge-leaves-id-held.md)
+- [A job that was removed while it had no concurrency kept no slot](bug-purge-then-concurrency-frees-slots.md)
 - [On a slow link, a full batch never got through](bug-python-batch-too-large-for-link.md)
 - [A Python callback that enqueued stopped the client](bug-python-callback-stops-client.md)
 - [A Python handler's forked children survived SIGTERM, and the worker hung](bug-python-children-ignore-sigterm.md)
@@ -311,8 +326,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A busy Python worker sometimes ignored SIGTERM](bug-python-worker-misses-sigterm.md)
 - [One batch passed a queue's quota several times over](bug-queue-quota-passed-by-batch.md)
 - [A queue was refused for its quota while it held a quarter of it](bug-queue-quota-refuses-early.md)
+- [Under a rate and a concurrency, a short stall let too many jobs start in a second](bug-rate-bunches-behind-concurrency.md)
 - [More jobs started in a second than their rate](bug-rate-is-passed.md)
 - [Types with low rates filled the dispatcher, and other queues stopped](bug-rate-limit-pins-types.md)
+- [A rate that was lowered during a failover stopped its type](bug-rate-lowered-in-failover-stops-type.md)
 - [A node said that it was ready before it had begun to catch up](bug-ready-before-catch-up.md)
 - [An SQS redrive policy dropped a newer payload](bug-redrive-policy-drops-newer-payload.md)
 - [An enqueue was refused for its token, and saved](bug-refused-after-token-change.md)
@@ -328,6 +345,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [An old payload started after its replacement was confirmed](bug-replaced-payload-still-starts.md)
 - [A replica that was replaying its log said that it lacked records in it](bug-replaying-peer-disowns-records.md)
 - [The end of an older run restarted a new payload's expiry](bug-rerun-restarts-expiry.md)
+- [Three fixes need cluster format 4](bug-reruns-below-format-4.md)
 - [A late first try brought back a cancelled job](bug-resend-revives-cancelled-job.md)
 - [A Node.js or Python resend put an old payload back](bug-resend-undoes-newer-payload.md)
 - [An expiry that was sent again took effect again](bug-resent-expiry.md)
@@ -344,9 +362,10 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [The backup of an upgraded cluster could not be restored](bug-restore-refuses-upgraded-policy.md)
 - [A restore restarted the expiry of a job](bug-restore-restarts-expiry.md)
 - [A restored rerun started an hour early](bug-restore-runs-rerun-early.md)
+- [A restore left out deleted dead letters whose IDs were remembered](bug-restore-skips-deleted-dead-letters.md)
 - [After a restore, a begun job's newer payload did not expire](bug-restored-begun-job-never-expires.md)
 - [A purge that started from a dry run's cursor left no audit line](bug-resumed-purge-not-audited.md)
-- [Retries stop all calls on a file system that only the node's own jobs have filled](bug-retries-fill-small-file-system.md)
+- [Retries stopped all calls on a file system that only the node's own jobs had filled](bug-retries-fill-small-file-system.md)
 - [A dry run of `retry-now` counted too many](bug-retry-now-dry-run-counts-too-many.md)
 - [`retry-now` ended the snooze of a job that had once failed](bug-retry-now-ends-snooze.md)
 - [`retry-now` misjudged a job whose payload had been replaced](bug-retry-now-misjudges-replaced-job.md)
@@ -362,6 +381,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A moment of failed reads made a salvage give up an intact index](bug-salvage-gives-up-on-index.md)
 - [Salvage could make a job out of a payload's bytes](bug-salvage-invents-jobs.md)
 - [A salvage runs a finished job again if every record of its finish is lost](bug-salvage-lacks-every-finish.md)
+- [After a loss in a split's child, its old disk brings back finished jobs](bug-salvage-reruns-a-childs-copies.md)
 - [Below cluster format 4, a disk that turns up brings back finished jobs](bug-salvage-reruns-below-format-4.md)
 - [Salvage ran jobs again whose completion had been confirmed](bug-salvage-reruns-completed-jobs.md)
 - [One failed read in a salvage destroyed intact jobs](bug-salvage-skips-failed-read.md)
@@ -374,10 +394,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A slot was lost if its job ended while the subscription was connecting](bug-slot-leaks-while-connecting.md)
 - [A slow answer set a right clock back, and a retry ran early](bug-slow-answer-sets-clock-back.md)
 - [One slow HTTP producer stopped every other enqueue at its node](bug-slow-producer-stops-http.md)
-- [A slow rate charges a start that no job used](bug-slow-rate-counts-unused-start.md)
+- [A slow rate charged a start that no job used](bug-slow-rate-counts-unused-start.md)
+- [A few slow workers got other queues' replies refused](bug-slow-readers-refuse-other-pollers.md)
 - [Slow types delay healthy ones where they outnumber the slots](bug-slow-types-outnumber-slots.md)
 - [A valid 1 MiB job stopped a node whose file system was small](bug-small-disk-large-job.md)
-- [As root on a small, full ext4, a node that has lost its index does not start](bug-small-ext4-seems-to-have-room.md)
+- [As root on a small, full ext4, a node that had lost its index did not start](bug-small-ext4-seems-to-have-room.md)
+- [A small temporary folder refused a large batch for ever](bug-small-temp-folder-refuses-bodies.md)
 - [A node crashed at every start after its memory was lowered](bug-smaller-memory-crash-loop.md)
 - [A node over a lowered quota gave up its ballast, and a full disk then stopped the drain](bug-smaller-quota-drops-ballast.md)
 - [After the quota was lowered, enqueues never resumed](bug-smaller-quota-never-resumes.md)
@@ -385,10 +407,12 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A few snoozes backed a healthy type off](bug-snoozes-back-off-type.md)
 - [Two new nodes that died during a split could not be removed](bug-split-child-lost-blocks-removal.md)
 - [After `accept-risk` and a split, a node that returned brought back finished jobs](bug-split-defeats-survival.md)
-- [Jobs saved after `accept-risk` are lost if their shard was splitting](bug-split-misses-jobs-after-loss.md)
+- [A split put two of three copies in one zone](bug-split-ignores-zones.md)
+- [Jobs saved after `accept-risk` were lost if their shard was splitting](bug-split-misses-jobs-after-loss.md)
 - [A split never ended while a few delayed jobs failed](bug-split-with-retries.md)
 - [A split that ended without a control majority stopped its range](bug-split-without-control.md)
 - [A burst of signed SQS sends was refused on a healthy cluster](bug-sqs-burst-refused-for-memory.md)
+- [SQS's counts left out most of a queue with many message groups](bug-sqs-count-omits-many-groups.md)
 - [SQS went by the machine's clock](bug-sqs-goes-by-machine-clock.md)
 - [One queue's messages in flight filled every dispatcher](bug-sqs-in-flight-stops-other-queues.md)
 - [SQS `ListQueues` listed no queues at a node that was cut off](bug-sqs-list-omits-queues.md)
@@ -402,12 +426,13 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A token's first SQS call used queue attributes of any age](bug-sqs-stale-queue-delay.md)
 - [SQS messages that timed out halved their queue's limit on messages in flight](bug-sqs-timeouts-cap-in-flight.md)
 - [After an outage, a schedule's stale ticks ran though they had an expiry](bug-stale-ticks-run.md)
+- [After a stall, healthy types shared the slow types' limit for minutes](bug-stall-limits-healthy-types.md)
 - [Small signed requests kept a stalled line of SQS bodies alive](bug-stalled-line-kept-alive.md)
 - [Expiry: late starts of limited jobs, and a begun job that expired](bug-started-job-expires.md)
 - [A node that woke from a pause counted its shards' jobs twice](bug-stats-count-a-shard-twice.md)
 - [After a split, statistics count the child's jobs twice for a while](bug-stats-count-strays.md)
 - [After a restart, running jobs counted as waiting](bug-stats-forget-running-jobs.md)
-- [Above six nodes, statistics leave out a live node that is marked down](bug-stats-omit-node-marked-down.md)
+- [Above six nodes, statistics left out a live node that was marked down](bug-stats-omit-node-marked-down.md)
 - [`status` gave a full count, and said that it left out every shard](bug-status-misnames-what-it-lacks.md)
 - [`status` exited 0 while hashes had no owner](bug-status-misses-unowned-hashes.md)
 - [On a disk that another program had filled, many failures stopped all calls](bug-statuses-need-free-room.md)
@@ -418,7 +443,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [A dispatcher that held only crash suspects called for no worker](bug-suspects-call-no-worker.md)
 - [A follower's shrunken log can be too small for what a new leader must commit](bug-tail-outgrows-shrunken-log.md)
 - [After a salvage, every past tick made its job again](bug-ticks-after-salvage.md)
-- [Thousands of ticks a second fall ever further behind](bug-ticks-fall-behind.md)
+- [Thousands of ticks a second fell ever further behind](bug-ticks-fall-behind.md)
 - [The simulator wanted a schedule's ticks while dead letters filled the disks](bug-ticks-wait-for-room.md)
 - [An enqueue that timed out unsent was a refusal](bug-timeout-is-a-refusal.md)
 - [Clients with TLS settings sent their token in clear](bug-tls-option-ignored.md)
@@ -431,13 +456,16 @@ Each entry says who found it, how it showed, its cause, its fix and its test. Th
 - [One unreadable sector kept a node from starting](bug-unreadable-sector-keeps-node-down.md)
 - [A job that no worker saw was charged after a link cut](bug-unseen-job-dies-after-link-cut.md)
 - [A caller with no token stopped every enqueue, poll and outcome at a secure node](bug-unsigned-request-stops-http.md)
+- [A job that is given back unstarted, once its lease is on record, uses its slow rate's start](bug-unstarted-job-uses-slow-start.md)
 - [Valid items were refused for what came with them](bug-valid-items-refused.md)
 - [Wide damage to the index could be "mended" as one flipped bit](bug-wide-damage-mended-as-one-bit.md)
 - [`work` could not kill a command's children while its payload was unread](bug-work-cannot-kill-large-payload.md)
+- [`work` failed a job whose command had exited 0](bug-work-fails-command-that-exited-0.md)
 - [`work --json` failed good jobs once it could not write its report](bug-work-json-fails-good-jobs.md)
 - [`work` exited on `wrong_cluster` and left its commands running](bug-work-leaves-commands-running.md)
 - [A worker that fails only one of its types keeps getting that type](bug-worker-fails-one-type.md)
 - [Workers that do not fit in dispatch memory take turns of seconds](bug-workers-beyond-memory-take-turns.md)
 - [Workers stayed with a cut-off node](bug-workers-stay-at-cut-off-node.md)
 - [An interrupted Java handler completed its job behind a plain `Executor`](bug-wrapped-executor-completes-interrupted-job.md)
+- [A full node with young shards stopped on a damaged log, though it had peers](bug-young-shard-seems-alone.md)
 - [Losing a zone stopped a shard that was moving within it](bug-zone-lost-in-a-move.md)

@@ -47,7 +47,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K6 | The same, at a poller that does not name its queues | Open | [poller-without-header](bug-poller-without-header.md) |
 | K6 | A ninth loss in a row is charged whatever its company | No bug | With no bound, a culprit on a busy worker would never die, against promise 2. The guarantees state it, and [suspects are kept apart](suspects-apart.md) before then |
 | K7 | A hang at an unnamed poller may cost no attempt | Open | [hang-beside-long-lease](bug-hang-beside-long-lease.md) |
-| K8, K20 | Overload saved jobs after their senders gave up, and so outlasted itself | Fixed | [overload-saves-given-up-jobs](bug-overload-saves-given-up-jobs.md). The real hour has not been run again |
+| K8, K20 | Overload saved jobs after their senders gave up, and so outlasted itself | Fixed | [overload-saves-given-up-jobs](bug-overload-saves-given-up-jobs.md) |
 | K9 | A timeout was a refusal | Fixed | [timeout-is-a-refusal](bug-timeout-is-a-refusal.md) |
 | K10 | Salvage made a job of a payload's bytes | Fixed | [salvage-invents-jobs](bug-salvage-invents-jobs.md) |
 | K11 | Salvage ran completed jobs again | Fixed | [salvage-reruns-completed-jobs](bug-salvage-reruns-completed-jobs.md) |
@@ -59,7 +59,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K14 | A cut-off dispatcher started finished jobs | Fixed | [cut-off-dispatcher-runs-finished-job](bug-cut-off-dispatcher-runs-finished-job.md), [completed-job-starts-at-lost-dispatcher](bug-completed-job-starts-at-lost-dispatcher.md), [new-leader-forgets-write-off](bug-new-leader-forgets-write-off.md) |
 | K14 | One starved run of `chaos` saw a start 1.14 s into an outage | Not tried | Seed 575277 has not been run again |
 | K15 | A rate was passed, and a cancelled job freed its slot | Fixed | [rate-is-passed](bug-rate-is-passed.md), [cancelled-job-frees-its-slot](bug-cancelled-job-frees-its-slot.md) |
-| K15 | After a failover, a slow rate charges a start that was never used | Open | It came with that fix: [slow-rate-counts-unused-start](bug-slow-rate-counts-unused-start.md) |
+| K15 | After a failover, a slow rate charges a start that was never used | Fixed | It came with that fix: [slow-rate-counts-unused-start](bug-slow-rate-counts-unused-start.md) |
 | K15 | Each queue has the whole of a shared limit; a handler past its lease is not counted | No bug | A limit is defined on a queue's types, and on leases. Nothing tells a dead worker from one that runs on |
 | K16 | A begun job expired, and a limited one started late | Fixed | [started-job-expires](bug-started-job-expires.md) |
 | K17 | Node.js and Python resends made a second job | Fixed | [resend-undoes-newer-payload](bug-resend-undoes-newer-payload.md) |
@@ -73,7 +73,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K21 | Full disks do not drain: a needed replica lacks jobs | Open | [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
 | K22 | A full follower fills its log and stalls | Unsettled | Not seen in 1,500 seeds with full disks, and no fix was made: [full-majority-lacks-jobs](bug-full-majority-lacks-jobs.md) |
 | K23 | Many failures on a full file system stopped all calls | Fixed | [statuses-need-free-room](bug-statuses-need-free-room.md) |
-| K23 | Jobs that fail there again and again still do | Fixed | [full-index-keeps-old-rows](bug-full-index-keeps-old-rows.md) |
+| K23 | Jobs that fail there again and again still do | Fixed | [full-index-keeps-old-rows](bug-full-index-keeps-old-rows.md). It leaves [index-room-is-taken](bug-index-room-is-taken.md) |
 | K23 | So do jobs that fail while another program keeps taking room | Open | [index-room-is-taken](bug-index-room-is-taken.md) |
 | K24 | A full node with a damaged index could not start | Fixed | [full-node-cannot-start-anew](bug-full-node-cannot-start-anew.md) |
 | K25 | A long lease that had ended held up limited jobs | Fixed | [horizon-outlasts-its-lease](bug-horizon-outlasts-its-lease.md) |
@@ -94,7 +94,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K35 | A copy of a directory misled a cut-off peer | Fixed | [copy-takes-its-nodes-place](bug-copy-takes-its-nodes-place.md) |
 | K35 | A copy takes the place of a node that is down | Open | [copy-takes-its-nodes-place](bug-copy-takes-its-nodes-place.md) |
 | K36 | Slow types that outnumber the slots delay healthy ones | Open | [slow-types-outnumber-slots](bug-slow-types-outnumber-slots.md) |
-| K37, K40 | Healthy types waited in a brownout, and as a queue widened | Unsettled | One cause is fixed in the model: [refused-trial-blocks-others](bug-refused-trial-blocks-others.md). Real nodes have not been run again |
+| K37, K40 | Healthy types waited in a brownout, and as a queue widened | Unsettled | Two causes are fixed: [refused-trial-blocks-others](bug-refused-trial-blocks-others.md), [stall-limits-healthy-types](bug-stall-limits-healthy-types.md). The widening has not been run again |
 | K38 | Delayed jobs waited as a mass of others fell due | Fixed | [delayed-jobs-wait-among-pulls](bug-delayed-jobs-wait-among-pulls.md). It was shown and fixed in the model, and real nodes have not been run again |
 | K39 | Workers beyond dispatch memory take turns | Open | [workers-beyond-memory-take-turns](bug-workers-beyond-memory-take-turns.md) |
 | K39 | Thousands of different lists of types delayed jobs | Unsettled | Not reproduced in the model, which has no gateway and no cost in CPU |
@@ -105,7 +105,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | K44 | Memory passed its bound at 144 million jobs | Unsettled | That size was not run again. Nodes of 384 MB kept their bound with 11.5 million: [mass-expiry-fills-memory](bug-mass-expiry-fills-memory.md) |
 | K45 | Cost grows with the backlog, and disk comes back late | Not tried | Left as speed work |
 | K46 | An unreleased build could not read later data | No bug | No release is affected. What is stored anew since 5226a23d waits for cluster format 4 ([formats](../docs/formats.md)) |
-| K47 | The brief's hour has never passed | Not tried | |
+| K47 | The brief's hour has never passed | Unsettled | At half the rate it kept every rule, and missed its latencies: [real-hour](real-hour.md#the-whole-hour-at-half-the-rate) |
 | K48 | CI skipped the miss of K36, and lacked five failing seeds | Fixed | That test is now expected to fail: [slow-types-outnumber-slots](bug-slow-types-outnumber-slots.md). Three of the seeds are in `once-failed.txt`. The two of K21 are traced in its entries, and take other paths now |
 | K48 | Two runs of `chaos` let four rules have no case; 12 nodes are overloaded for only 20 s | Not tried | `ChaosCommandTest`, `scripts/rolling-upgrade` and `PastCapacityTest` still do so |
 | K49 | The simulator excused early runs after any `retry-now` | Fixed | [retry-now-ends-snooze](bug-retry-now-ends-snooze.md) |
@@ -117,7 +117,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | | An old payload started after a join | Fixed | [edit-between-rounds](bug-edit-between-rounds.md), [replaced-payload-still-starts](bug-replaced-payload-still-starts.md) |
 | | A late completion and an edit made two jobs of one ID | Fixed | [late-complete-doubles-id](bug-late-complete-doubles-id.md) |
 | | Jobs reached a poller 0.6 s after their expiry, in a join and after a kill | Unsettled | Not reproduced through three kills and a join. Of 11,598 starts, half in their last 200 ms, none went to a poll that was made after the deadline, and the latest reply came 161 ms after it |
-| | A pause took about 2 s to apply around a link cut | Unsettled | Of 36 pauses on real nodes, three that came just after a cut took 1.1 to 1.2 s, and with no cut none was late. The manual promises one calm second. It was not traced, and has no test |
+| | A pause took about 2 s to apply around a link cut | Fixed | [pause-late-in-link-cut](bug-pause-late-in-link-cut.md) |
 | | `/readyz` gave 200 before a catch-up | Fixed | [ready-before-catch-up](bug-ready-before-catch-up.md) |
 | | With 30,000 types and a kill, delayed jobs ran up to 21 s late | Unsettled | Not reproduced: in one run on shared cores the latest was 2.5 s late, and 0.6 s with no kill |
 | | Shards had no leader after a catch-up with 700,000 types | Unsettled | Not reproduced: with 2 million types a catch-up took 35 s, and every shard was led |
@@ -189,7 +189,7 @@ and P for places where the manual promised less than the brief, or contradicted 
 | P25 | Slowed types share a limit; mild overload passes for normal | Open | [collapses-share-a-limit](bug-collapses-share-a-limit.md), [mild-overload-passes-for-normal](bug-mild-overload-passes-for-normal.md) |
 | P26 | One shard's loss holds up limited jobs | No bug | As K25 |
 | P27 | Delayed jobs waited 1.7 s | Fixed | As K38: [delayed-jobs-wait-among-pulls](bug-delayed-jobs-wait-among-pulls.md) |
-| P28 | The brief's hour, and its rate on three machines | Not tried | As K47. The rate is speed work |
+| P28 | The brief's hour, and its rate on three machines | Unsettled | As K47. The rate is speed work |
 | P29, P39 | A cut-off dispatcher started a finished job, against the guarantees | Fixed | [completed-job-starts-at-lost-dispatcher](bug-completed-job-starts-at-lost-dispatcher.md) |
 | P30 | A rate could be passed | Fixed | [rate-is-passed](bug-rate-is-passed.md). For the rest, see K15 |
 | P31 | A merge after a partial restore ran finished jobs again | Fixed | [merge-reruns-finished-jobs](bug-merge-reruns-finished-jobs.md) |

@@ -46,3 +46,17 @@ There was time only for a run of half the length, on d51efb33 with that change, 
 - **A job's cost is not:** it rose by 18% from the second window to the last, and by 11% in the first run's 26 sound minutes. What grows was not measured. In a profile of the first run at 41 million jobs, the log thread's commonest frame was the probing of the ID tables' filters, with 39 samples and none of the rest far behind.
 - Enqueue p99 missed 25 ms throughout. [A bare program](three-machines.md#the-floor) missed it on the same machines too, with 26 to 114.
 - **Healthy types were not always in limits.** They missed around the kill and in the recovery, and the worst type's p99 was 1,349 ms. From the node's return on, some job of `previews` often waited for seconds. Each dispatcher then had up to 300 of the 700 slow types on trial. Whether that is the cause was not traced.
+
+## The whole hour at half the rate
+
+On 9e8b4cca, `bench workloads/hour.json --scale 0.5 --kill 2=1800s --restart 2=1860s` ran three nodes and the generator on 8 cores of one machine. Builds and tests ran on its other cores and shared its disk, which had no room for the whole quota of the full rate beside them.
+
+| | |
+|---|---|
+| Saved | 102,639,717, at 22,500 a second. None was refused |
+| Completed, dead letters, lost | 102,637,491, 2,226 and 0. 18 ran twice |
+| Backlog | 9.4 million at the kill, and over 19 million at the end of the hour. It drained |
+| Peaks, for all three nodes | 10.2 GB resident, 173 of 256 MB of dispatch memory, 33.8 of 72 GB of disk |
+
+Every rule held. **It failed on latency:** enqueue p99 was 31 to 997 ms by window, against 25. The node's return held up some healthy jobs for 12 s.
+Healthy types also waited up to 118 s after a stall early on, and 54 s as the recovery began. The first was [a bug](bug-stall-limits-healthy-types.md). The second looks the same, but has not been run on the mended code.
